@@ -2,7 +2,8 @@
 
 **Problem.** Every default of 0.3.0 was chosen on about 100 steps. Over 1,000 steps with the formats of `20b`, it ended at 2.984 in 8 stages and 2.602 in 24,
 and over 4,000 steps at 2.824. The goal was a [token multiplier](../docs/design/convergence.md) of 1.3 at 1,000 steps in 24 stages, and of 1.6 at 4,000 steps.
-**Both goals are missed.** In 24 stages the multiplier fell from 2.9 to 1.7. [Benchmarks](../docs/benchmarks.md#convergence) has the final figures.
+**Both goals are missed.** In 24 stages the multiplier fell from 2.9 to 1.7; the 2.9 is that one earlier run, without crashes, against today's reference.
+[Benchmarks](../docs/benchmarks.md#convergence) has the final figures.
 
 **Method.** All figures are emulated, in nats of held-out loss. Unless stated, a run has `tiny` with the norms and formats of `20b`, 8 stages of 8 replicas,
 16-row tiles, 1,000 steps of 10,240 tokens of English, and a flag in each stage about every 30 steps. Sweeps used faster passes and a batched floating-point copy
@@ -127,6 +128,12 @@ six in 24 stages, and five each at 200 and 2,200 steps. The swarm had about 500.
 
 Three things favour the swarm. The reference's rates for widths 128 and 256 follow the width exponent without a sweep. At 200 and 2,200 steps, 0.6 times its rate gained 0.04 and 0.007 in single runs.
 And it takes steps of the swarm's size: at 6M tokens, steps a quarter as large gained 0.08, which is worth about a fifth of its tokens.
+
+## Real swarms
+
+The referee's 256 held-out sequences read 0.021 higher than the benchmark's 1,024 (one model), and these multipliers subtract that.
+Three measured runs of `long_run.toml` ended at 2.785, 2.759 and 2.754 after 10.5M, 12.4M and 11.9M tokens, which gives multipliers of 1.3 to 1.4.
+They do not confirm the figures for `20b`: they have the wider formats of `tiny`, no flags and only 650 to 750 steps, and the reference was not tuned again for a model without norm gains.
 
 ## The critical batch
 

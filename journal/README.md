@@ -95,12 +95,15 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 
 ## Network
 
+- [packet-loss](packet-loss.md): parallel TCP against three QUIC libraries
+- [household-delay](household-delay.md): pacing by one-way delay, so that the modem's queue stays short
 - [transport](transport.md): the choice of library, priorities and handshakes
 - [nat-traversal](nat-traversal.md): hole punching, relays and pacing
 - [relay-traffic](relay-traffic.md): UPnP, IPv6 and volunteers as forwarders, which take the circuits off the lab
 
 ## Volunteers and operators
 
+- [traffic-caps](traffic-caps.md): how a worker spends a monthly cap
 - [volunteer-platforms](volunteer-platforms.md): the worker on Windows and macOS
 - [worker-identity](worker-identity.md): one process for each identity
 - [data-format](data-format.md): shards and the order of batches

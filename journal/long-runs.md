@@ -109,7 +109,7 @@ follow the depth, and the term for the step's size is gone.
 |---|---|
 | The outer rate | 0.007 costs 0.028 against 0.011, and 0.017 costs 0.022. |
 | The product of peak rate, weight decay and steps | 2.2 is kept. Half of it costs 0.01 to 0.02 at 1,000 steps. At 4,000 steps, 0.8 to 5.7 are equal, and at width 256 so are 0.8 and 2.2. |
-| The exponent of the length | At 4,000 steps, 0.57 times the outer rate and 0.44 times the local rate each gained 0.01 (one seed). It is now -0.3 beyond 1,000 steps. |
+| The exponent of the length | At 4,000 steps, 0.57 times the outer rate and 0.44 times the local rate each gained 0.01 (one seed). It is now -0.3 beyond 1,000 steps. The production code then showed no gain (2.503 against 2.502), but the lower rate is the safer extrapolation. |
 | The embedding's rate in a wide model | At width 256, ratios of 8, 30 and 100 to the outer rate give +0.10, 0 and +0.03. The best ratio is that of width 64, so the rate should fall with the width. |
 | Two warmup steps | 25 steps cost 0.006 at width 64, and 30 cost 0.024 at width 256. Neither is a gain, so two stay. |
 | Momentum | 0.85 beats 0.94 by 0.012, and 0.83 beats 0.7 by 0.012. A `gradient_weight` of 0.4 beats 0.2 by 0.038, and 0.6 by 0.012. |
@@ -134,6 +134,9 @@ And it takes steps of the swarm's size: at 6M tokens, steps a quarter as large g
 The referee's 256 held-out sequences read 0.021 higher than the benchmark's 1,024 (one model), and these multipliers subtract that.
 Three measured runs of `long_run.toml` ended at 2.785, 2.759 and 2.754 after 10.5M, 12.4M and 11.9M tokens, which gives multipliers of 1.3 to 1.4.
 They do not confirm the figures for `20b`: they have the wider formats of `tiny`, no flags and only 650 to 750 steps, and the reference was not tuned again for a model without norm gains.
+
+One run of `long_run_20b_formats.toml`, stopped and resumed at step 777, gave 1.8 without faults, where the emulation gives 1.54. It had 3 replicas a stage instead of 8,
+and steps 1.5 times as large as the reference's. I did not emulate that shape, so the difference is unexplained.
 
 ## The critical batch
 

@@ -49,6 +49,10 @@ All 300 seeds then recovered, but one took 267 s. A cut in one direction let a w
 
 A timeout also cancelled the leader's handler, so on a slow disk no attempt could finish. The append now outlasts its request.
 
+A disk that blocks raises no error, so a coordinator also gives up its roles when it neither reads nor applies the log for 6 s. That missed a leader
+that blocked on its own copy of the stage records: it held the append lock, no entry arrived, and its reads kept succeeding (simulated). It now waits
+5 s for that copy, and then commits on those of a majority of the coordinators.
+
 The leader assumed that replicas serve recent steps, which fails after a restart or a join. It cannot ask them, since most are behind NAT.
 A rollback therefore always needs the referees' copy, and `admin steps` lists exactly what is accepted.
 

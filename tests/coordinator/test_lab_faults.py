@@ -189,3 +189,12 @@ def test_workers_that_only_pretend_to_be_stranded_move_no_stage_that_saves():
         monitor.record_redirects({201: 0}, now)
     assert monitor.find_failures(20.0, is_save_overdue=False) == []
     assert monitor.find_failures(20.0, is_save_overdue=True) == [(0, 1)]
+
+
+def test_leader_whose_archive_blocks_during_a_proposal_is_replaced(start_simulation):
+    simulation = start_simulation()
+    state, event = simulation.oracle.state, Event(action="slow_disk", delay_s=500.0)
+    leader_index = state.leader_index
+    simulation.world.phase_actions["step_proposed"] = lambda machine: simulation.faults.set_condition(machine, event)
+    wait_for_tokens(simulation, 30.0)
+    assert leader_index not in (state.leader_index, *state.supervisor_indices)

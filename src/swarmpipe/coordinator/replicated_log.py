@@ -138,7 +138,16 @@ class ReplicatedLog:
                 self._compacted_index = index
 
     async def _replicate_blobs(self, blobs: list[bytes]) -> None:
-        """A leader with a full disk commits on the others' copies. It then cannot follow the log, and is replaced."""
+        """A leader with a full or blocked disk commits on the others' copies, cannot apply that, and is replaced."""
+        detail = ""
+
+        async def put_locally() -> bool:
+            nonlocal detail
+            try:
+                await self._store_blobs(blobs)
+            except UnavailableError as error:
+                detail = f"; {error}"
+            return not detail
 
         async def put_remotely(peer: Contact) -> bool:
             try:
@@ -151,15 +160,12 @@ class ReplicatedLog:
                 return False
             return True
 
-        tasks = [asyncio.create_task(put_remotely(peer)) for peer in self._peers]
+        tasks = [asyncio.create_task(put) for put in (put_locally(), *map(put_remotely, self._peers))]
         self._put_tasks.update(tasks)
         for task in tasks:
             task.add_done_callback(self._put_tasks.discard)
-        copy_count, detail = 1, ""
-        try:
-            await self._store_blobs(blobs)
-        except UnavailableError as error:
-            copy_count, detail = 0, f"; {error}"
+        await asyncio.wait(tasks[:1], timeout=PUT_TIMEOUT_S)  # Without a local copy, the leader must download it.
+        copy_count = 0
         for result in asyncio.as_completed(tasks):
             copy_count += await result
             if copy_count >= self._majority:

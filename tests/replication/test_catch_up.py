@@ -151,8 +151,9 @@ def test_many_updates_share_one_open_request_a_source(tmp_path):
 
 
 async def start_holder(network, node_id, directory, history):
-    """Return the contact and the requested roots of a replica that follows history from the files in directory."""
-    holder, roots = await create_follower(network, node_id, directory), set()
+    """Return the contact and the requested roots of a replica that follows each step from the files in directory."""
+    endpoint, roots = await network.start_node(node_id), set()
+    holder = StageFollower(endpoint, SavedWeights(LAYOUT), Checkpoints(directory, LAYOUT), needs_earlier_steps=True)
     await holder.catch_up(Sources(history, []))
 
     def serve(request):
@@ -217,3 +218,47 @@ def test_step_is_recovered_from_a_joiner_that_has_no_earlier_one(tmp_path, held_
         assert np.array_equal(follower.saved.read_weights(15), weights[15])
 
     network.run(run_case)
+
+
+def test_returning_worker_hashes_only_snapshot_steps_and_the_latest_available_step(tmp_path):
+    _, saved, history, weights = train_steps(tmp_path / "holder", 7)
+    train_steps(tmp_path / "returner", 1)
+    network, hashed_steps = Network(tmp_path), []
+
+    async def run_case():
+        contact, _ = await start_holder(network, 100, tmp_path / "holder", history)
+        follower = await create_follower(network, 101, tmp_path / "returner")
+        follower.on_step = lambda summary: hashed_steps.append(summary.step)
+        with pytest.raises(UnavailableError):
+            await follower.catch_up(Sources([*history, StepSummary(8, 0.01, bytes(32), bytes(32))], [contact]))
+        assert hashed_steps == [0, 4, 7]
+        assert follower.checkpoints.get_blob(history[6].weights_root) is None
+        served = follower.checkpoints.get_blob(saved.root)
+        assert (served.root, b"".join(served.chunks)) == (saved.root, weights[7].tobytes())
+
+    network.run(run_case)
+
+
+@pytest.mark.parametrize("is_snapshot_smaller", [False, True])
+def test_returning_worker_fetches_the_smaller_of_updates_and_snapshot(tmp_path, is_snapshot_smaller):
+    checkpoints, _, history, _ = train_steps(tmp_path / "returner", 3)
+    max_update_count = 4 * LAYOUT.parameter_count // sum(map(len, checkpoints.get_update(history[3]).chunks))
+    step = 3 + max_update_count + is_snapshot_smaller
+    checkpoints, _, history, weights = train_steps(tmp_path / "holder", step, retained_steps=step)
+    network, roots = Network(tmp_path), set()
+
+    def serve(request):
+        roots.add(request.root)
+        return download.select_chunks(checkpoints.get_blob(request.root, includes_old_steps=True), request)
+
+    async def run_case():
+        await StageFollower(await network.start_node(99), SavedWeights(LAYOUT), checkpoints).catch_up(
+            Sources(history, [])
+        )
+        follower = await create_follower(network, 101, tmp_path / "returner")
+        await follower.catch_up(Sources(history, [await start_source(network, 100, serve)]))
+        assert np.array_equal(follower.checkpoints.restore(history), weights[step])
+
+    network.run(run_case)
+    update_roots = {summary.update_root for summary in history[4:]}
+    assert roots == ({history[step].weights_root} if is_snapshot_smaller else update_roots)

@@ -9,7 +9,7 @@ from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.protocol.blobs import Blob, get_digest
 from swarmpipe.protocol.session_messages import Sources, StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints
-from swarmpipe.replication.download import Download, Source, create_sources
+from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source, create_sources
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.replication.snapshot_download import SnapshotDownload
 from swarmpipe.runtime.errors import UnavailableError
@@ -17,6 +17,7 @@ from swarmpipe.storage.files import delete_file
 from swarmpipe.transport.endpoint import Endpoint
 
 MAX_PREFETCH_BYTES = 64 << 20
+JOIN_SOURCE_COUNT = 48  # During averaging, a 40 Mbps source gives a joiner about 2 Mbps; journal/join-time.md.
 
 
 class StageFollower:
@@ -39,6 +40,7 @@ class StageFollower:
         self.find_tile_roots: Callable[[StepSummary], bytes] = lambda summary: b""
         self._needs_earlier_steps = needs_earlier_steps
         self._stalled_step = -1  # whose next update no source had
+        self._downloaded_step = -1  # of the latest snapshot from peers
         self._sources: list[Source] = []
         self._fetches: dict[int, asyncio.Task[Blob]] = {}  # of updates, by step
         layout = saved.layout
@@ -59,6 +61,8 @@ class StageFollower:
             history = await self._skip_to_rollback(history)
             if self.saved.step < history[0].step - bool(history[0].update_root):
                 await self._load_snapshot(history)
+            if self._is_snapshot_smaller(history):
+                await self._fetch_snapshot([summary for summary in history if summary.step > self.saved.step])
             try:
                 await self._apply_updates(history)
             except UnavailableError:
@@ -81,6 +85,13 @@ class StageFollower:
                 await self.catch_up(Sources(history[:index], [source.contact for source in self._sources]))
         return history[index:]
 
+    def _is_snapshot_smaller(self, history: Sequence[StepSummary]) -> bool:
+        """Return whether the missing updates have more bytes. A slow snapshot download is not repeated."""
+        min_step = history[-1].step - 4 * self.saved.layout.parameter_count / sum(self._update_sizes)
+        if self._needs_earlier_steps or self.saved.step >= min_step or self.saved.step == self._downloaded_step:
+            return False
+        return max(self.checkpoints.list_held_steps(history), default=self.saved.step) < min_step
+
     def _prefetch_updates(self, summaries: Sequence[StepSummary]) -> None:
         """Fetch as many of these updates as MAX_PREFETCH_BYTES allows, and stop fetching any others."""
         previous, self._fetches = self._fetches, {}
@@ -93,10 +104,28 @@ class StageFollower:
 
     async def _apply_updates(self, history: Sequence[StepSummary]) -> None:
         while summaries := [summary for summary in history if summary.step > self.saved.step]:
-            self._prefetch_updates(summaries)
-            update = await self._fetches.pop(summaries[0].step)
-            await asyncio.to_thread(self.saved.advance, summaries[0], update, self.find_tile_roots(summaries[0]))
+            *unhashed_steps, (summary, update) = await self._fetch_next_updates(summaries)
+            for earlier_summary, earlier_update in unhashed_steps:  # Hashing a step takes longer than fetching it.
+                self.saved.advance(earlier_summary, earlier_update, None)
+                self.checkpoints.serve_step(earlier_summary, b"", has_snapshot=False)
+            await asyncio.to_thread(self.saved.advance, summary, update, self.find_tile_roots(summary))
             await self._finish_step(history)
+
+    async def _fetch_next_updates(self, summaries: Sequence[StepSummary]) -> list[tuple[StepSummary, Blob]]:
+        """Return the updates up to the next step that needs its root, or up to the last available one."""
+        steps: list[tuple[StepSummary, Blob]] = []
+        for index, summary in enumerate(summaries):
+            self._prefetch_updates(summaries[index:])
+            try:
+                steps.append((summary, await self._fetches[summary.step]))
+            except UnavailableError:
+                if steps:
+                    break  # The next call raises the same task's error.
+                del self._fetches[summary.step]
+                raise
+            if self._needs_earlier_steps or self.checkpoints.is_snapshot_step(summary.step):
+                break
+        return steps
 
     async def _finish_step(self, history: Sequence[StepSummary], is_on_disk: bool = False) -> None:
         """Check the held step against the log, and write its snapshot if one is due or no earlier step is on disk."""
@@ -148,10 +177,13 @@ class StageFollower:
 
     async def _download_snapshot(self, summary: StepSummary) -> None:
         path = self._get_partial_path(summary)
-        download = SnapshotDownload(self.endpoint, self._sources, self.saved.layout, summary.weights_root, path)
+        # A referee downloads several stages at once, which share the transport's limit on unprocessed bytes.
+        source_count = MAX_SOURCE_COUNT if self._needs_earlier_steps else JOIN_SOURCE_COUNT
+        layout, root = self.saved.layout, summary.weights_root
+        download = SnapshotDownload(self.endpoint, self._sources, layout, root, path, source_count)
         snapshot = await download.fetch_snapshot(lambda fraction: setattr(self, "download_fraction", fraction))
         snapshot = await asyncio.to_thread(self.checkpoints.store_snapshot, summary.step, snapshot)
-        self.durable_step = -1
+        self.durable_step, self._downloaded_step = -1, summary.step
         await asyncio.to_thread(self.saved.load_snapshot, summary.step, snapshot.chunks)
         delete_file(path)
 

@@ -51,12 +51,12 @@ class Checkpoints:
             if is_served and (blob := segment.get(root)):
                 return blob
         for history, tile_roots in self._served_steps.copy():
-            if history[-1].weights_root == root:
+            if tile_roots and history[-1].weights_root == root:
                 return Blob(self._compute_tiles(history), tile_roots)
         return None
 
     def serve_step(self, summary: StepSummary, tile_roots: bytes, has_snapshot: bool) -> None:
-        """Make get_blob return this step. Without a snapshot, it must follow the previous one."""
+        """Make get_blob return this step, if it has tile_roots. Without a snapshot, it must follow the previous one."""
         self._served_steps.append(([summary] if has_snapshot else [*self._served_steps[-1][0], summary], tile_roots))
 
     def put_update(self, step: int, update: Blob) -> None:

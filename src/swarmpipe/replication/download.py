@@ -101,7 +101,12 @@ class Download:
             for task in tasks:
                 task.cancel()
 
-    async def fetch_chunks(self, indices: Collection[int], store: Callable[[int, bytes], Awaitable[None]]) -> None:
+    async def fetch_chunks(
+        self,
+        indices: Collection[int],
+        store: Callable[[int, bytes], Awaitable[None]],
+        source_count: int = MAX_SOURCE_COUNT,
+    ) -> None:
         """Pass each of these chunks to store once, verified. The largest come first, which shortens the end."""
         order = sorted(indices, key=lambda index: (-max(REQUEST_BYTES, self._chunk_sizes[index]), index))
         self._request_times = {index: [] for index in order}
@@ -116,7 +121,7 @@ class Download:
                             stored_indices.add(index)
                     return
 
-        tasks = {asyncio.create_task(drain_sources()) for _ in range(min(MAX_SOURCE_COUNT, len(self._sources)))}
+        tasks = {asyncio.create_task(drain_sources()) for _ in range(min(source_count, len(self._sources)))}
         try:
             while tasks and len(stored_indices) < len(order):
                 finished, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

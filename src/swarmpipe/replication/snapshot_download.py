@@ -12,20 +12,30 @@ from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.files import delete_file, open_shared
 from swarmpipe.transport.endpoint import Endpoint
 
+MAX_OPEN_REQUEST_BYTES = 384 << 20  # The transport closes a connection when 512 MiB of all replies are incomplete.
+
 
 class SnapshotDownload:
     """path is named PURPOSE-ROOT. The files of other roots with the same purpose are deleted."""
 
     def __init__(
-        self, endpoint: Endpoint, sources: Sequence[Source], layout: StageLayout, root: bytes, path: Path
+        self,
+        endpoint: Endpoint,
+        sources: Sequence[Source],
+        layout: StageLayout,
+        root: bytes,
+        path: Path,
+        source_count: int = MAX_SOURCE_COUNT,
     ) -> None:
         self.path = path
         self._tiles = layout.tiles
-        self._download = Download(endpoint, sources, root, [4 * tile.size for tile in self._tiles], hash_weight_tile)
+        tile_sizes = [4 * tile.size for tile in self._tiles]
+        self._source_count = min(source_count, max(MAX_SOURCE_COUNT, MAX_OPEN_REQUEST_BYTES // max(tile_sizes)))
+        self._download = Download(endpoint, sources, root, tile_sizes, hash_weight_tile)
 
     async def fetch_snapshot(self, report_fraction: Callable[[float], None] = lambda fraction: None) -> Blob:
         """Return a view of the file at path, which the caller deletes."""
-        await self._download.fetch_digests(MAX_SOURCE_COUNT)  # which also dials all of them at once
+        await self._download.fetch_digests(self._source_count)  # which also dials all of them at once
         missing = await asyncio.to_thread(self._find_missing_tiles)
 
         async def store_tile(index: int, chunk: bytes) -> None:
@@ -33,7 +43,7 @@ class SnapshotDownload:
             missing.discard(index)
             report_fraction(1 - len(missing) / len(self._tiles))
 
-        await self._download.fetch_chunks(missing, store_tile)
+        await self._download.fetch_chunks(missing, store_tile, self._source_count)
         return Blob(ComputedChunks(len(self._tiles), self._read_tile), self._download.digests)
 
     def _find_missing_tiles(self) -> set[int]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import threading
 from dataclasses import dataclass
 
 from swarmpipe.model.layout import Tile
@@ -163,8 +164,11 @@ class Saver:
 
     def _hash_step(self, result: RoundResult, update: Blob) -> bytes:
         """Return the candidate's tile roots."""
+        hash_lock = threading.Lock()  # Concurrent hashes contend for the interpreter lock; journal/join-time.md.
 
         def hash_tile(tile: Tile) -> bytes:
-            return hash_weight_tile(view_bytes(self._compute_tile(result, update, tile)))
+            values = self._compute_tile(result, update, tile)
+            with hash_lock:
+                return hash_weight_tile(view_bytes(values))
 
         return b"".join(map_tiles(hash_tile, self.context.layout.tiles))

@@ -67,6 +67,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [lab-faults](lab-faults.md): broken links, resent commands, wrong clocks, and a restore that keeps the volunteers
 - [scheduled-saves](scheduled-saves.md): deadlines instead of restarts, partitions among workers, and one plan for all replicas
 - [save-time](save-time.md): where the time from a cutoff to its commit goes
+- [join-time](join-time.md): the sources of a download, returning workers, hashing in threads, and waking from sleep
 - [saturated-rounds](saturated-rounds.md): deadlines on saturated machines, saves with a flag, and the slowest joins
 - [cheap-faults](cheap-faults.md): what a flag or a departure costs
 - [run-lifecycle](run-lifecycle.md): divergence, rollback, restore and the end of a run

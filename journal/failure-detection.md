@@ -53,7 +53,7 @@ for this time.
 
 Sources now rebuild a recent step from their snapshot and updates, one tile a request, which a commit does not disturb.
 The joiner stores it as its first snapshot. The guess that the seven updates were fetched in sequence was wrong: they
-were concurrent, and the cost was their bytes. Measured with `benchmarks/join_download.py`, alternating, three times each:
+were concurrent, and the cost was their bytes. Measured with the `benchmarks/join_download.py` of 0.3.0, alternating, three times each:
 
 | Steps after a snapshot | Snapshot and updates | Latest step |
 |---|---|---|

@@ -23,7 +23,7 @@ lint: .venv/.installed-test
 	$(BIN)/lint-imports
 
 unit-tests: .venv/.installed-test system-packages
-	$(BIN)/pytest -q -n $(UNIT_JOBS) -m "not swarm"
+	$(BIN)/pytest -q -n $(UNIT_JOBS) --dist worksteal -m "not swarm"
 
 swarm-tests: .venv/.installed-test system-packages
 	$(BIN)/pytest -q -n $(SWARM_JOBS) -m swarm

@@ -19,8 +19,8 @@ def test_single_coordinator_refuses_an_emptied_or_reinstalled_directory(tmp_path
         shutil.copytree(directory, tmp_path / "fresh")
         run.start_lab("coordinator-0", "referee")
         run.create_invite("ada")
-        path = run.lab / "referee/archive.sqlite"
-        run.wait_until(lambda: "started" in (run.lab / "referee/events.jsonl").read_text() if path.exists() else False)
+        path, events_path = run.lab / "referee/archive.sqlite", run.lab / "referee/events.jsonl"
+        run.wait_until(lambda: path.exists() and events_path.exists() and "started" in events_path.read_text())
         run.wait_until(Archive(path, read_only=True).count_entries)
         run.stop_process("coordinator-0")
 

@@ -1,10 +1,12 @@
 """The life of a check at its supervisor: verifiers, disputes, deadlines and failovers."""
 
 from typing import get_args
+from unittest import mock
 
 import pytest
 from msgspec.structs import astuple, replace
 
+from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.protocol.audit_messages import AuditReport, ContributionTask, Outcome, TileTask, Verdict
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
@@ -551,3 +553,15 @@ def test_aggregator_cannot_outlast_the_check_of_its_tile(harness):
         assert harness.get_retention().checked_ids
         harness.report(outcome)
     assert not harness.is_allowed("aggregate")
+
+
+def test_dispute_is_sent_to_the_log_without_the_delay_of_a_sample(harness):
+    recorder, messages = OutcomeRecorder(harness.stage, harness.audits), []
+    harness.submit()
+    for outcome in (None, "failed"):
+        if outcome:
+            harness.report(outcome)
+        harness.advance(0.25)
+        with mock.patch.object(harness.stage, "send", lambda _, message: messages.append(message)):
+            recorder.tick()
+        assert len(messages) == bool(outcome)

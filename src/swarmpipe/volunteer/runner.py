@@ -118,6 +118,8 @@ class VolunteerRunner:
                 if worker.replica:
                     self._may_have_audits = self.progress.open_audit_count > 0
                 if is_audit_only:
+                    # The ledger may have checks of which this process has not been told yet.
+                    self._may_have_audits |= self.credit is None or self.credit.open_audit_count > 0
                     if self._is_drain_requested() or not (self._may_have_audits and self._is_audit_only()):
                         worker.leave(drain=False)
                 elif suspension and departure not in (suspension.departure, "stop"):

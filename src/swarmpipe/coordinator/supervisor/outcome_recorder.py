@@ -3,7 +3,7 @@
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
-from swarmpipe.runlog.entries import AuditsRecorded, CheckClosed
+from swarmpipe.runlog.entries import AuditsRecorded, CheckClosed, CheckProgress
 from swarmpipe.runlog.messages import RecordAudits
 
 SEND_INTERVAL_S = 0.2
@@ -34,7 +34,8 @@ class OutcomeRecorder:
             if all(event.check_id in passed_ids for event in outcomes.checks):  # A pass can wait for the next step.
                 self._logged_time = stage.now
             delay_s = max(MIN_CHECK_DELAY_S, CHECK_DELAY_STEPS * state.step_interval_s)
-            is_due = bool(outcomes.penalties) or stage.now >= self._logged_time + delay_s
+            has_progress = any(isinstance(event, CheckProgress) for event in outcomes.checks)  # such as a new dispute
+            is_due = has_progress or bool(outcomes.penalties) or stage.now >= self._logged_time + delay_s
         if is_due:
             entry = AuditsRecorded(stage.stage_index, outcomes, is_settled)
             stage.send(FIRST_COORDINATOR_ID + state.leader_index, RecordAudits(entry, state.entry_count))

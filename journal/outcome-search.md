@@ -159,3 +159,14 @@ The state is pickled into the user's cache, and never read from the run's direct
 
 On the synthetic log of 100,000 steps, 2 million nodes and 26 million hops, a first `check` took 424 s and 3.3 GB at one commit, and 379 s and 3.1 GB at a later one. A second took 85 and 75 s,
 with the same memory (measured, on a shared machine). The production ledger and its two million rows therefore set both the peak and the floor.
+
+## The search at 1032e1f
+
+3,994 of 4,000 further seeds passed. The six failures are not diagnosed.
+
+| Seeds | Finding |
+|---|---|
+| 1760210, 1800011, 1830095 | An honest node was suspended for `sending` or `receiving` |
+| 1770150 | A stage needed six rounds for one step |
+| 1840084 | Twelve steps saved forged updates of a node that restarts to withhold evidence |
+| 1840273 | An update was paid although its node sent a forged gradient, and then kept that receipt's evidence from the lab |

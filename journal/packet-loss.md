@@ -70,5 +70,7 @@ The likelier cause is that the referee's connection had a single socket, so a qu
 | Plus a window that follows the delay of tensors, and time to submit before a cutoff | 42,400 | 45,500 | 24,300 |
 | Plus rounds that include the replicas that stored the previous step late | | | 27,900 |
 
-At 2% the transport alone keeps about 90% of its throughput, so the swarm's remaining loss is delay. Retransmissions double the round trip and the save,
+Three runs of 7682d69 alternated with those of 0.3.0, before subflows were reserved for verifiers. They kept 108%, 86% and 81% at 0.5%, and 59%, 62% and 65% at 2%, with up to 16% of hops unpaid.
+
+At 2% the transport alone keeps about 85% of its throughput, so the swarm's remaining loss is delay. Retransmissions double the round trip and the save,
 which matters with steps of two seconds. Whether it matters with the 150 s of `20b` was not measured.

@@ -7,7 +7,7 @@ so all capped volunteers would leave in the same week, and a household billed fr
 
 ## Options
 
-The figures are projected by `doctor --model 20b` for a machine of 1,610 GFLOP/s: 11.7 Mbps for averaging and audits whatever its speed, 5.3 Mbps for hops,
+The figures are projected by `doctor --model 20b` with the formats of 0.3.0, for a machine of 1,610 GFLOP/s: 11.7 Mbps for averaging and audits whatever its speed, 5.3 Mbps for hops,
 15.3 GB an hour in both directions, and 4.2 GB to download the stage. A cap of 1 TB leaves 31.7 GB a day.
 
 | Rule | Share of the bytes that carry hops | Days with work |

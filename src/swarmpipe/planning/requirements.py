@@ -62,11 +62,8 @@ def estimate_requirements(config: RunConfig, precision: Precision) -> Requiremen
 
 
 def estimate_download_bytes(layout: StageLayout) -> float:
-    """A joiner fetches a snapshot, and on average half of the updates up to the next one."""
-    config = layout.config
-    return 4 * layout.parameter_count + config.membership.snapshot_steps / 2 * get_quantized_size(
-        layout, config.optimizer.published_bits
-    )
+    """A joiner fetches the latest step, and the update of the step that is saved meanwhile."""
+    return 4 * layout.parameter_count + get_quantized_size(layout, layout.config.optimizer.published_bits)
 
 
 def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:

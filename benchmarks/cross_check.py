@@ -23,7 +23,6 @@ Tile = namedtuple("Tile", "aggregator_id state_root holder_id backup_root backup
 Audits = namedtuple("Audits", "format_version checks penalties hop_price")
 OPENED_TAG, CLOSED_TAG = 0, 2
 Hop = namedtuple("Hop", "node_id sequence step is_sampled is_delivered")
-# A crash or a slow link causes none of these.
 
 
 def read_events(path):
@@ -50,6 +49,7 @@ class CrossCheck:
         for path in paths:
             for event in read_events(path):
                 self.events[event["event"]].append(event)
+        self.correct_times()
         machines = {event["name"]: event for event in self.events["planned"]}
         archives = [read_archive(path) for path in directory.glob("lab/*/archive.sqlite")]
         entries = max((entries for entries, _ in archives), key=len)
@@ -75,6 +75,9 @@ class CrossCheck:
         self.sampled_updates, self.checked_updates, self.penalties = set(), {}, set()
         self.state_sources = {b"": set()}  # the contributors and aggregators that are in each optimizer state
         self.rollback_step, self.min_version, self.entry_types = None, 0, set()
+
+    def correct_times(self):
+        """A run on one machine has one clock."""
 
     def require(self, condition, message):
         if not condition:
@@ -196,15 +199,17 @@ class CrossCheck:
         times = sorted(self.save_times.values())
         self.counts["longest save gap in s"] = round(max(b - a for a, b in pairwise(times)))
 
-    def check_ledger(self):
+    def read_ledger_rows(self):
         command = [sys.executable, "-m", "swarmpipe", "ledger", "export", self.directory, "--hops"]
-        rows = csv.DictReader(subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines())
+        return csv.DictReader(subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines())
+
+    def check_ledger(self):
         unpaid = {key: hop for key, hop in self.hops.items() if hop.is_delivered}
         self.counts["finished runs"] = int("RunFinished" in self.entry_types)
         self.counts["undelivered hops"] = len(self.hops) - len(unpaid)
         forged_updates = {(event["node_id"], event.get("sequence")) for event in self.events["cheated"]}
         forged_hops = {(event["node_id"], event.get("batch_id")) for event in self.events["cheated"]}
-        for row in rows:
+        for row in self.read_ledger_rows():
             key = int(row["epoch"]) * self.entries[0]["batches_per_epoch"] + int(row["batch_index"])
             key = key, int(row["stage_index"])
             hop = unpaid.pop(key, None)
@@ -226,6 +231,11 @@ class CrossCheck:
                 self.counts[f"final hops with a dishonest operation: {self.machines[hop.node_id]['strategy']}"] += 1
         self.require(not unpaid, f"promise 4: {len(unpaid)} delivered hops have no ledger row")
 
+    def print_summary(self):
+        print(f"{self.directory}: {self.step} steps, {len(self.hops)} saved hops, {len(self.flagged_ids)} flags")
+        print(f"  {dict(sorted((+self.counts).items()))}\n  {len(self.violations)} violations")
+        print("".join(f"    {message}\n" for message in self.violations[:10]), end="")
+
 
 def main():
     violation_count = 0
@@ -235,9 +245,7 @@ def main():
         check.check_steps()
         check.check_ledger()
         violation_count += len(check.violations)
-        print(f"{directory}: {check.step} steps, {len(check.hops)} saved hops, {len(check.flagged_ids)} flags")
-        print(f"  {dict(sorted((+check.counts).items()))}\n  {len(check.violations)} violations")
-        print("".join(f"    {message}\n" for message in check.violations[:10]), end="")
+        check.print_summary()
     return int(bool(violation_count))
 
 

@@ -80,7 +80,7 @@ paid a hop twice, used a flagged node's work, diverged or flagged an honest node
    as absent, and lost all 31 hops, 18 s after training ended. Absence during training counts toward the settlement's 60 s. A worker could instead register with its observed address.
 6. **Open: a crash loses a conviction (rule 6).** In `mixed_faults` on 15fa556, an auditor disputed a forged contribution, and the referee convicted its node 0.4 s later. Within about 2 s the leader,
    which also supervised that stage, was killed, and all power failed. The log had neither the dispute nor the flag. After the restart, the run finished and paid all 1,299 hops of that node.
-   `swarmpipe check` reported it, and this checker only after a rule was added. Disputes could be logged at once, and a restarted referee could send the flags of its evidence files again.
+   `swarmpipe check` reported it, and this checker only after a rule was added. c349ff4 now logs a dispute at once, which shortens the window but was not rerun. To close it, a restarted referee must send the flags of its evidence files again.
 
 `swarmpipe check` passed the runs with violations 2, 3 and 5, when it had one coordinator's files.
 

@@ -78,9 +78,9 @@ paid a hop twice, used a flagged node's work, diverged or flagged an honest node
 4. **A period after the run's end could not be exported (fixed by 45adced).** The error named a restore that had never happened. It now pays nothing.
 5. **Open: an outage of the relay voids honest credit (rule 6).** On 00af7f5, in namespaces, three workers restarted while no relay answered. They could not register, counted
    as absent, and lost all 31 hops, 18 s after training ended. Absence during training counts toward the settlement's 60 s. A worker could instead register with its observed address.
-6. **Open: a crash loses a conviction (rule 6).** In `mixed_faults` on 15fa556, an auditor disputed a forged contribution, and the referee convicted its node 0.4 s later. Within about 2 s the leader,
+6. **A crash loses a conviction (rule 6).** In `mixed_faults` on 15fa556, an auditor disputed a forged contribution, and the referee convicted its node 0.4 s later. Within about 2 s the leader,
    which also supervised that stage, was killed, and all power failed. The log had neither the dispute nor the flag. After the restart, the run finished and paid all 1,299 hops of that node.
-   `swarmpipe check` reported it, and this checker only after a rule was added. c349ff4 now logs a dispute at once, which shortens the window but was not rerun. To close it, a restarted referee must send the flags of its evidence files again.
+   `swarmpipe check` reported it, and this checker only after a rule was added. c349ff4 now logs a dispute at once, which shortens the window but was not rerun. A referee now also stores each flag and sends it until the log has it. That is tested in the simulator only.
 
 `swarmpipe check` passed the runs with violations 2, 3 and 5, when it had one coordinator's files.
 

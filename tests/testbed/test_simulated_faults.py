@@ -190,3 +190,28 @@ def test_moved_worker_serves_the_steps_of_its_open_audits_until_they_are_closed(
         world.start_machine(referee)
         simulation.wait_until(lambda: not (mover.directory / "stage-0").exists(), lambda: "the removal of stage 0")
         assert oracle.state.ledger.get_credit(mover_id).void == 0
+
+
+def test_conviction_reaches_the_log_after_a_crash_of_the_whole_lab(tmp_path, monkeypatch):
+    run = {**MINIMAL_MODEL, "stage_count": 2, "step_interval_s": 2.0, "max_window_size": 1, "audit_rate": 1.0}
+    cheaters = [CheaterGroup(strategy="random_update", stage=0)]
+    scenario = Scenario(duration_s=100, run=run, swarm=SwarmTable(replicas_per_stage=[4, 3]), cheaters=cheaters)
+    simulation = Simulation(SimulationSettings(scenario=scenario, fault_interval_s=1.0), tmp_path)
+    world, flags = simulation.world, []
+
+    async def lose_flag(_, flag):
+        flags.append(flag)
+        await asyncio.Future()
+
+    with simulation.enter_environment():
+        with monkeypatch.context() as patch:
+            patch.setattr("swarmpipe.referee.verdicts.VerdictService._commit_flag", lose_flag)
+            simulation.start_swarm()
+            simulation.wait_until(lambda: flags, lambda: "a conviction")
+        state, lab_machines = simulation.oracle.state, [*world.coordinators, *world.referees]
+        for machine in (world.machines[state.nodes[flags[0].node_id].account], *lab_machines):
+            world.kill_machine(machine, is_silent=False)  # Without the cheater, no check can convict it again.
+        for machine in lab_machines:
+            world.start_machine(machine)
+        simulation.wait_until(lambda: flags[0].node_id in state.flags, lambda: "the flag", 30.0)
+        assert state.flags[flags[0].node_id] == flags[0]

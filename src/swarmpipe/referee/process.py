@@ -170,6 +170,7 @@ class Referee:
             endpoint.send(contact, RefereeStarted())
         self._storage.start_services(self._tasks)
         self._tasks.spawn_service(monitor.run())
+        self._tasks.spawn(service.resend_flags())
         self._tasks.spawn_service(self._evaluate_steps())
         self._tasks.spawn_service(self._score_steps())
         while True:

@@ -19,6 +19,7 @@ from swarmpipe.protocol.audit_messages import (
     Verdict,
 )
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.referee.stages import AccountedThread, StageCopy
@@ -30,7 +31,7 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
-from swarmpipe.storage.files import create_directory
+from swarmpipe.storage.files import create_directory, delete_file, write_durably
 from swarmpipe.verification.evidence import write_evidence
 from swarmpipe.verification.evidence_directory import (
     find_evidence_path,
@@ -155,8 +156,18 @@ class VerdictService:
         self._tile_slots = asyncio.Semaphore(URGENT_SLOT_COUNT)
         self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine tasks never displace disputes
         self._flag_lock = asyncio.Lock()
-        self._flags: dict[int, Flag] = {}  # whose evidence is written but which may not be in the log yet
-        create_directory(get_evidence_path(directory, 0).parent)
+        create_directory(evidence_directory := get_evidence_path(directory, 0).parent)
+        # These flags may not be in the log yet. Each has a file until it is, so that no crash loses a conviction.
+        flags = [decode(path.read_bytes(), Flag) for path in sorted(evidence_directory.glob("node-*.flag"))]
+        self._flags = {flag.node_id: flag for flag in flags}
+
+    async def resend_flags(self) -> None:
+        """Send each flag until the log has it or refuses it, even if its supervisor has forgotten the check."""
+        while self.state.phase != "finished":
+            for flag in list(self._flags.values()):
+                with contextlib.suppress(UnavailableError, OSError):
+                    await self._commit_flag(flag)
+            await asyncio.sleep(LOG_WAIT_S)
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         """Return once the leader has the flag of each node that the verdict convicts. Raises UnavailableError."""
@@ -238,12 +249,17 @@ class VerdictService:
                     )
                     flag = Flag(node_id, reason, evidence_id, assignment.entry_count)
                     await asyncio.to_thread(retain_evidence, self._directory, flag)
+                    await asyncio.to_thread(write_durably, path.with_suffix(".flag"), [encode(flag)])
                     self._flags[node_id] = flag
                     self._events.emit("convicted", flagged_id=node_id, reason=reason, evidence_id=evidence_id)
                 flags.append(self._flags[node_id])
         return verdict, flags
 
     async def _commit_flag(self, flag: Flag) -> None:
-        await self._client.call(FlagNode(flag), type(None))
-        await self.changes.wait_until(lambda: flag.node_id in self.state.flags, LOG_WAIT_S)
-        self._flags.pop(flag.node_id, None)
+        if self.state.accepts_flag(flag):
+            await self._client.call(FlagNode(flag), type(None))
+        if await self.changes.wait_until(lambda: not self.state.accepts_flag(flag), LOG_WAIT_S):
+            async with self._flag_lock:
+                if self._flags.get(flag.node_id) is flag:
+                    delete_file(get_evidence_path(self._directory, flag.node_id).with_suffix(".flag"))
+                    del self._flags[flag.node_id]

@@ -28,7 +28,7 @@ from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.messages import FlagNode
 from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.files import create_directory, delete_file, write_durably
@@ -125,6 +125,13 @@ class TaskReplayer:
         return await self.compute(lambda: function(self._cache.load_executor(self.layout, weights, precision)))
 
 
+def _read_flag(path: Path) -> Flag:
+    try:
+        return decode(path.read_bytes(), Flag)
+    except (OSError, ProtocolError) as error:
+        raise UserError(f"{path} is damaged ({error}); delete it to drop that conviction") from error
+
+
 class VerdictService:
     def __init__(
         self,
@@ -158,7 +165,7 @@ class VerdictService:
         self._flag_lock = asyncio.Lock()
         create_directory(evidence_directory := get_evidence_path(directory, 0).parent)
         # These flags may not be in the log yet. Each has a file until it is, so that no crash loses a conviction.
-        flags = [decode(path.read_bytes(), Flag) for path in sorted(evidence_directory.glob("node-*.flag"))]
+        flags = map(_read_flag, sorted(evidence_directory.glob("node-*.flag")))
         self._flags = {flag.node_id: flag for flag in flags}
 
     async def resend_flags(self) -> None:

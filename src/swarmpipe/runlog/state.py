@@ -224,9 +224,9 @@ class RunState(msgspec.Struct):
         return f"account {account!r} is suspended after a flag until step {end_step}, in about {hour_count} h"
 
     def accepts_flag(self, flag: Flag) -> bool:
-        """Return False if the node is flagged, or if the operator has overturned a flag since this check began."""
+        """Return False after the run's end, for a flagged node, or if a flag was overturned since this check began."""
         balance = self.ledger.get_balance(flag.node_id)
-        return not balance.is_flagged and flag.entry_count >= balance.overturn_entry_count
+        return self.phase != "finished" and not balance.is_flagged and flag.entry_count >= balance.overturn_entry_count
 
     def get_holder_account(self, node_id: int) -> str:
         """Return the account that two holders may not share, or "" if the operator vouches for the node's host."""

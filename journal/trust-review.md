@@ -56,3 +56,11 @@ Read from the source:
   replaced gradient streams; old receipts of an honest node reported as consumed; false claims to hold optimizer states; and different verdicts of an auditor and the referee.
 
 Failovers, several referees, changes of settings and moves between stages were read, but not combined with any attack.
+
+## One aggregator can make the model diverge
+
+In one run of `test_audits_convict_subtle_cheats` at 3b40b4f, `bad_aggregate` forged nine tiles, and the held-out loss rose from 3.81 at step 3 to 8.31 at step 8.
+All other cheaters had been flagged by step 5. The run paused itself, so no further tile was sampled, and that node was never flagged. This is open.
+
+Only one of its tiles was sampled, at a rate of 0.4, and `lazy_auditor` passed it. The attestation of a tile is unpaid, so it is never sampled for a second replay.
+Three changes would help: sample every attestation, check all retained tiles when the loss diverges, and make replicas bound the size of a published tile.

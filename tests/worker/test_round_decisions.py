@@ -12,7 +12,12 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.round_schedule import GRACE_S
+from swarmpipe.protocol.round_schedule import (
+    GRACE_S,
+    MAX_AGGREGATOR_COUNT,
+    list_publication_groups,
+    select_first_receiver,
+)
 from swarmpipe.protocol.session_messages import (
     ROOT_PREFIX_SIZE,
     RoundPlan,
@@ -94,6 +99,36 @@ def start_collecting(arrived_count=LAST_INDEX):
     machine.set_result(RESULT, 2.0)
     assert machine.take_effects(2.0) == []
     return machine
+
+
+def publish_to_last_group(withholding_id=None):
+    """Return the machines of the last full group of a stage with 417 replicas, after the result."""
+    plan = msgspec.structs.replace(PLAN, replicas=[Contact(node_id, "", 1) for node_id in range(100, 517)])
+    groups = list_publication_groups(plan.replicas)
+    assert [contact for group in groups for contact in group] == plan.replicas
+    assert len(groups) < 1.3 * MAX_AGGREGATOR_COUNT
+    machines = {contact.node_id: RoundMachine(LAYOUT, contact.node_id, plan, 0.0) for contact in groups[-2]}
+    for index, aggregator_id in enumerate(NODE_IDS):
+        receiver_id = select_first_receiver(groups[-2], aggregator_id).node_id
+        for contact in machines[receiver_id].add_published(aggregator_id, index, PUBLISHED[index]):
+            if receiver_id != withholding_id:
+                assert machines[contact.node_id].add_published(receiver_id, index, PUBLISHED[index]) == []
+    for machine in machines.values():
+        machine.set_result(RESULT, 0.1)
+    return machines
+
+
+def test_members_of_a_publication_group_relay_every_tile_to_each_other():
+    for machine in publish_to_last_group().values():
+        assert not any(map(machine.is_awaited, range(len(NODE_IDS))))
+        with pytest.raises(ProtocolError, match="does not aggregate"):
+            machine.add_published(300, 0, PUBLISHED[0])
+
+
+def test_tiles_that_a_group_member_withholds_are_fetched_before_the_deadline():
+    withholding_id = 510  # the first receiver of tile 0
+    for node_id, machine in publish_to_last_group(withholding_id).items():
+        assert (FetchTile(0, hash_bytes(PUBLISHED[0])) in machine.take_effects(0.1)) == (node_id != withholding_id)
 
 
 def take_after_validation(machine, now, invalid_index=None):

@@ -1,7 +1,10 @@
-"""The deadlines of a round, and the tree through which its replicas relay the plan and the result."""
+"""The deadlines of a round, and how its replicas relay the plan, the published tiles and the result."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
+
+from swarmpipe.protocol.contact import Contact
 
 GRACE_S = 0.5  # added to each deadline: a new connection and one message, at a round trip of 200 ms
 QUORUM_FRACTION = 0.6  # of a phase's messages; the pace of fewer says too little, and cheaters could influence it
@@ -34,6 +37,21 @@ class Deadline:
     def get_time(self, margin_ratio: float = MARGIN_RATIO) -> float:
         duration_s = max(self.expected_s, margin_ratio * self.projected_s)
         return self.start_time + min(self.timeout_s, duration_s) + GRACE_S
+
+
+def list_publication_groups(replicas: Sequence[Contact]) -> list[Sequence[Contact]]:
+    """Divide a plan's replicas into groups. An aggregator publishes to one member of each, which relays to the others.
+
+    Only replicas beyond the aggregators share a group, since their uplinks are idle; journal/scheduled-saves.md.
+    """
+    others = [contact for contact in replicas[MAX_AGGREGATOR_COUNT:] if contact.reachability != "relayed"]
+    grouped = set(others)
+    groups: list[Sequence[Contact]] = [[contact] for contact in replicas if contact not in grouped]
+    return groups + [others[start : start + RELAY_FANOUT] for start in range(0, len(others), RELAY_FANOUT)]
+
+
+def select_first_receiver(group: Sequence[Contact], aggregator_id: int) -> Contact:
+    return group[aggregator_id % len(group)]
 
 
 def count_seeds(document_size: int) -> int:

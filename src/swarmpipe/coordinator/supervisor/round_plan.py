@@ -13,7 +13,7 @@ from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.hosts import select_independent
-from swarmpipe.protocol.round_schedule import GRACE_S, RELAY_FANOUT, count_seeds
+from swarmpipe.protocol.round_schedule import GRACE_S, RELAY_FANOUT, count_seeds, list_publication_groups
 from swarmpipe.protocol.session_messages import (
     ROOT_PREFIX_SIZE,
     RoundNotice,
@@ -44,9 +44,8 @@ def create_schedule(
         loads[assignment.owner] += tile.size
     largest_share = max(loads.values(), default=0) / layout.parameter_count
     contribution_bytes = get_contribution_size(layout) * (1 - 1 / len(replicas))
-    publication_bytes = (
-        get_quantized_size(layout, config.optimizer.published_bits) * largest_share * (len(replicas) - 1)
-    )
+    receiver_count = len(list_publication_groups([member.contact for member in replicas])) - 1
+    publication_bytes = get_quantized_size(layout, config.optimizer.published_bits) * largest_share * receiver_count
     median_rate = get_reported_median([member.pipeline.upload_rate for member in replicas]) or math.inf
     timeout_s = (
         BASE_TIMEOUT_HEARTBEATS * config.membership.heartbeat_timeout_s

@@ -10,6 +10,7 @@ from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
 from swarmpipe.protocol.peer_messages import Publish
+from swarmpipe.protocol.round_schedule import list_publication_groups, select_first_receiver
 from swarmpipe.protocol.session_messages import RoundPlan, TilesAggregated
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement
@@ -120,8 +121,9 @@ class Aggregator:
         return context.signer.sign(statement), payload, state, blobs
 
     async def _publish_to_replicas(self) -> None:
-        receivers = [contact for contact in self._plan.replicas if contact.node_id != self._context.node_id]
-        deferred_ids = set(self._plan.deferred_ids)
+        node_id, groups = self._context.node_id, list_publication_groups(self._plan.replicas)
+        receivers = [item for group in groups if (item := select_first_receiver(group, node_id)).node_id != node_id]
+        deferred_ids = {group[0].node_id for group in groups if len(group) == 1}.intersection(self._plan.deferred_ids)
         random.shuffle(receivers)
         receivers.sort(key=lambda contact: contact.node_id in deferred_ids)
         await asyncio.gather(*(self._publish_tiles(item, item.node_id in deferred_ids) for item in receivers))

@@ -71,7 +71,7 @@ class Averager:
         self._backup_permits.add_plan(plan, context.node_id)
         sender = TileSender(context.endpoint, plan.schedule.timeout_s)
         aggregator = Aggregator(context, plan, sender, self.states, self._backups, self.compute_aggregate)
-        self.round = driver = RoundDriver(context, plan, aggregator, self._store_if_current)
+        self.round = driver = RoundDriver(context, plan, aggregator, sender, self._store_if_current)
         if driver.machine.own_indices:
             driver.start_task(aggregator.run(lambda message: driver.add_published(context.node_id, message)))
         admitted_ids = [update_id for update_id, _ in plan.contributors.get(context.node_id, ())]

@@ -17,6 +17,7 @@ from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.worker.averaging.aggregator import Aggregator
 from swarmpipe.worker.averaging.machine import AggregateTile, FetchTile, RoundMachine, StoreStep, ValidateTiles
+from swarmpipe.worker.averaging.sender import TileSender
 from swarmpipe.worker.context import ReplicaContext
 
 FETCH_SOURCE_COUNT = 4  # the replicas that one attempt asks in turn
@@ -24,7 +25,12 @@ FETCH_SOURCE_COUNT = 4  # the replicas that one attempt asks in turn
 
 class RoundDriver:
     def __init__(
-        self, context: ReplicaContext, plan: RoundPlan, aggregator: Aggregator, store_step: Callable[[StoreStep], None]
+        self,
+        context: ReplicaContext,
+        plan: RoundPlan,
+        aggregator: Aggregator,
+        sender: TileSender,
+        store_step: Callable[[StoreStep], None],
     ) -> None:
         self.plan = plan
         self.machine = RoundMachine(context.layout, context.node_id, plan, time.monotonic())
@@ -32,6 +38,7 @@ class RoundDriver:
         self.sources = [item for item in plan.replicas[:MAX_AGGREGATOR_COUNT] if item.node_id != context.node_id]
         self._context = context
         self._aggregator = aggregator
+        self._sender = sender
         self._store_step = store_step
         self._tasks: list[asyncio.Task[None]] = []
         self._timer: asyncio.Task[None] | None = None
@@ -51,7 +58,8 @@ class RoundDriver:
         self.perform_effects()
 
     def add_published(self, sender_id: int, message: Publish) -> None:
-        self.machine.add_published(sender_id, message.tile_index, message.payload)
+        for contact in self.machine.add_published(sender_id, message.tile_index, message.payload):
+            self.start_task(self._sender.relay_publication(contact, message))
         self.perform_effects()
 
     def stop_awaiting(self, node_ids: list[int]) -> None:

@@ -9,7 +9,8 @@ from dataclasses import dataclass, field
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.blobs import Blob, get_digest, hash_bytes
-from swarmpipe.protocol.round_schedule import GRACE_S, Deadline
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.round_schedule import GRACE_S, Deadline, list_publication_groups, select_first_receiver
 from swarmpipe.protocol.session_messages import RoundPlan, RoundResult, TilesMissing
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput
@@ -96,6 +97,8 @@ class RoundMachine:
         self._published_indices: set[int] = set()
         self._validities: dict[int, bool] = {}  # by tile index
         self._lost_ids: set[int] = set()
+        groups = list_publication_groups(plan.replicas)
+        self._group = next((group for group in groups if any(item.node_id == node_id for item in group)), ())
 
     def add_input(self, tile_index: int, statement: Signed, payload: bytes, now: float) -> None:
         """Accept a contribution whose signature is verified. A repeated one is ignored."""
@@ -121,19 +124,25 @@ class RoundMachine:
         self._lost_ids.update(node_ids)
         self.stop_awaiting(node_ids)
 
-    def add_published(self, sender_id: int, tile_index: int, payload: bytes) -> None:
-        """Keep the first payload that the tile's aggregator sends."""
-        if tile_index >= len(self.plan.tiles) or self.plan.tiles[tile_index].aggregator_id != sender_id:
+    def add_published(self, sender_id: int, tile_index: int, payload: bytes) -> list[Contact]:
+        """Keep the first payload from the tile's aggregator or first receiver. Return the replicas to relay it to."""
+        if tile_index >= len(self.plan.tiles) or sender_id not in (
+            self.plan.tiles[tile_index].aggregator_id,
+            self._get_first_receiver_id(tile_index),
+        ):
             raise ProtocolError(f"node {sender_id} does not aggregate tile {tile_index}")
         tile = self._layout.tiles[tile_index]
         if len(payload) > get_tile_size(
             tile.row_count, tile.column_count, self._layout.config.optimizer.published_bits
         ):
             raise ProtocolError(f"published tile {tile_index} has size={len(payload)}")
-        if tile_index not in self._published_indices:
-            self._published_indices.add(tile_index)
-            self.published[hash_bytes(payload)] = payload
-            self._collect_tile(tile_index)
+        if tile_index in self._published_indices:
+            return []
+        self._published_indices.add(tile_index)
+        self.published[hash_bytes(payload)] = payload
+        self._collect_tile(tile_index)
+        is_first_receiver = self._get_first_receiver_id(tile_index) == self._node_id
+        return [contact for contact in self._group if is_first_receiver and contact.node_id != self._node_id]
 
     def add_fetched(self, fetch: FetchTile, payload: bytes) -> None:
         if hash_bytes(payload) == fetch.digest:
@@ -169,6 +178,15 @@ class RoundMachine:
             return self._advance_gathering(self.phase, now)
         return self._advance_collecting(self.phase, now) if isinstance(self.phase, Collecting) else []
 
+    def _get_first_receiver_id(self, tile_index: int) -> int:
+        aggregator_id = self.plan.tiles[tile_index].aggregator_id
+        return select_first_receiver(self._group, aggregator_id).node_id if self._group else self._node_id
+
+    def _is_sent_directly(self, tile_index: int) -> bool:
+        """Fetching waits only for such tiles, so a member of the group cannot delay the others by withholding."""
+        is_lost = self.plan.tiles[tile_index].aggregator_id in self._lost_ids
+        return not is_lost and self._get_first_receiver_id(tile_index) == self._node_id
+
     def _collect_tile(self, index: int) -> None:
         if isinstance(phase := self.phase, Collecting) and index in phase.awaited_indices:
             if (payload := self.published.get(phase.digests[index])) is None:
@@ -193,9 +211,7 @@ class RoundMachine:
         phase.deadline.record_progress(now, len(phase.digests) - len(awaited_indices), len(awaited_indices))
         if phase.report_time is None:
             self.wake_time = phase.deadline.get_time(margin_ratio=1.0)  # fetching is the margin
-            if now >= self.wake_time or all(
-                self.plan.tiles[i].aggregator_id in self._lost_ids for i in awaited_indices
-            ):
+            if now >= self.wake_time or not any(map(self._is_sent_directly, awaited_indices)):
                 phase.report_time = now + FETCH_FRACTION * (now - self._start_time) + GRACE_S
                 effects += [FetchTile(index, phase.digests[index]) for index in sorted(awaited_indices)]
         batch_size = sum(self._layout.tiles[index].size for index in phase.unvalidated)

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.peer_messages import Message, Publish
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint, Priority
 
@@ -68,6 +68,11 @@ class TileSender:
 
         concurrency = math.ceil(self._window_bytes / (transfer.peer_count * transfer.mean_message_bytes))
         await asyncio.gather(*(send_remaining() for _ in range(min(concurrency, transfer.message_count))))
+
+    async def relay_publication(self, contact: Contact, message: Publish) -> None:
+        with contextlib.suppress(UnavailableError):
+            async with self._reserve_window(Phase.PUBLISH, len(message.payload)):
+                await self._endpoint.call(contact, message, type(None), self._timeout_s, Priority.AVERAGING)
 
     @contextlib.asynccontextmanager
     async def _reserve_window(self, phase: Phase, byte_count: int) -> AsyncIterator[None]:

@@ -3,8 +3,8 @@ from collections import Counter
 import msgspec
 import pytest
 
-from swarmpipe.coordinator.leader import decisions
-from swarmpipe.coordinator.leader.decisions import DRAIN_STEPS, MAX_DRAIN_STEPS
+from swarmpipe.coordinator.leader import rebalancing
+from swarmpipe.coordinator.leader.rebalancing import DRAIN_STEPS, MAX_DRAIN_STEPS
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.session_messages import StatesHeld
 from swarmpipe.runlog import entries
@@ -66,11 +66,10 @@ def test_move_waits_for_a_backup_but_not_forever(monkeypatch, has_backups, expec
         member.send_backup = lambda *_: None
     stage.save_steps(2)
     stage.state.training_s = 1e9
-    monkeypatch.setattr(decisions, "plan_moves", lambda loads: {100: 0})
-    monkeypatch.setattr(decisions, "confirm_moves", lambda loads, moves: moves)
-    leader = decisions.Leader(stage.state, dict.fromkeys([0, 1], stage.statuses[1]), 0.0)
+    monkeypatch.setattr(rebalancing, "plan_moves", lambda *_: {100: 0})
+    leader = rebalancing.Rebalancer(stage.state, dict.fromkeys([0, 1], stage.statuses[1]), 0.0)
     start_step = stage.state.step
-    while not isinstance(entry := leader._propose_moves(stage.context.now), entries.NodesMoved):
+    while not isinstance(entry := leader.propose_entry(stage.context.now), entries.NodesMoved):
         if entry:
             stage.apply_entry(entry)
         stage.save_steps()
@@ -82,17 +81,34 @@ def test_new_leader_completes_the_drain_of_its_predecessor(monkeypatch):
     stage = ScriptedStage()
     stage.save_steps(2)
     stage.state.training_s = 1e9
-    monkeypatch.setattr(decisions, "plan_moves", lambda loads: {100: 0})
-    monkeypatch.setattr(decisions, "confirm_moves", lambda loads, moves: moves)
+    monkeypatch.setattr(rebalancing, "plan_moves", lambda *_: {100: 0})
     statuses, now = dict.fromkeys([0, 1], stage.statuses[1]), stage.context.now
-    stage.apply_entry(decisions.Leader(stage.state, statuses, 0.0)._propose_moves(now))
-    successor = decisions.Leader(stage.state, statuses, now)
-    assert successor._propose_moves(now) is None
+    stage.apply_entry(rebalancing.Rebalancer(stage.state, statuses, 0.0).propose_entry(now))
+    successor = rebalancing.Rebalancer(stage.state, statuses, now)
+    assert successor.propose_entry(now) is None
     stage.save_steps(DRAIN_STEPS)
-    entry = successor._propose_moves(now)
+    entry = successor.propose_entry(now)
     assert entry == entries.NodesMoved({100: 0})
     stage.apply_entry(entry)
-    assert decisions.Leader(stage.state, statuses, now)._propose_moves(now) is None
+    assert stage.state.drain_end_steps == {}
+
+
+def test_drains_overlap_and_an_obsolete_one_is_cancelled(monkeypatch):
+    stage, moves = ScriptedStage(), {100: 0}
+    stage.save_steps(2)
+    stage.state.training_s = 1e9
+    monkeypatch.setattr(rebalancing, "plan_moves", lambda *_: moves)
+    rebalancer = rebalancing.Rebalancer(stage.state, dict.fromkeys([0, 1], stage.statuses[1]), 0.0)
+    end_step = stage.state.step + MAX_DRAIN_STEPS
+    stage.apply_entry(rebalancer.propose_entry(stage.context.now))
+    stage.save_steps()
+    moves[101] = 0
+    stage.apply_entry(rebalancer.propose_entry(stage.context.now))
+    assert stage.state.drain_end_steps == {100: end_step, 101: end_step + 1}
+    del moves[100]
+    stage.apply_entry(rebalancer.propose_entry(stage.context.now))
+    conditions = {replica.contact.node_id: replica.condition for replica in stage.supervisor._create_status().replicas}
+    assert (conditions[100], conditions[101]) == ("working", "idle")
 
 
 def test_loss_of_the_latest_state_is_counted_as_a_rollback_and_of_all_copies_as_a_reset(stage):

@@ -2,27 +2,22 @@ from collections import Counter
 
 import msgspec
 
-from swarmpipe.coordinator.leader.placement import (
-    CapacityFilter,
-    confirm_moves,
-    discount_idle_replicas,
-    measure_stages,
-    place_joiner,
-    plan_moves,
-)
+from swarmpipe.coordinator.leader.placement import CapacityFilter, measure_stages, place_joiner, plan_moves
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
 
-def create_loads(replica_counts, arrivals=None):
+def create_loads(replica_counts, arrivals=None, idle_ids=(), draining_ids=()):
+    conditions = dict.fromkeys([*idle_ids, *draining_ids], "idle")
     statuses = {}
     for stage_index, count in enumerate(replica_counts):
         node_ids = range(1000 * (stage_index + 1), 1000 * (stage_index + 1) + count)
         replicas = [
-            ReplicaStatus(Contact(node_id, "", 0), f"host-{node_id}", 5, 10.0, "working") for node_id in node_ids
+            ReplicaStatus(Contact(node_id, "", 0), f"host-{node_id}", 5, 10.0, conditions.get(node_id, "working"))
+            for node_id in node_ids
         ]
         statuses[stage_index] = StageStatus(stage_index, replicas, "", 0.0, 0.0)
-    return measure_stages(len(replica_counts), statuses, arrivals or {})
+    return measure_stages(len(replica_counts), statuses, arrivals or {}, draining_ids)
 
 
 def test_joiners_fill_the_slowest_stage_without_overshooting():
@@ -57,15 +52,21 @@ def test_nobody_moves_to_a_stage_without_a_source():
 
 
 def test_planned_move_is_dropped_when_its_node_has_become_a_needed_copy():
-    assert confirm_moves(create_loads([4, 3]), {1000: 1}) == {1000: 1}
-    assert confirm_moves(create_loads([3, 3]), {1000: 1}) == {}
+    assert plan_moves(create_loads([7, 3], draining_ids=[1003]), [1003])[1003] == 1
+    loads = create_loads([7, 3], draining_ids=[1003])
+    loads[0].replicas = [msgspec.structs.replace(replica, host_id="shared") for replica in loads[0].replicas]
+    assert plan_moves(loads, [1003]) == {}
 
 
-def test_joiner_replaces_a_leaving_replica_and_avoids_the_target_of_a_planned_move():
-    loads = create_loads([6, 6, 5])
-    loads[0].replicas[:2] = [msgspec.structs.replace(replica, condition="idle") for replica in loads[0].replicas[:2]]
-    discount_idle_replicas(loads, {1000: 2})
-    assert [load.capacity for load in loads] == [40, 60, 60]
+def test_joiner_replaces_a_leaving_replica_but_not_a_draining_one():
+    loads = create_loads([6, 6, 5], idle_ids=[1000, 1001], draining_ids=[2000, 2001])
+    assert [load.capacity for load in loads] == [40, 60, 50]
+
+
+def test_draining_replica_goes_to_the_stage_that_is_weakest_now():
+    assert plan_moves(create_loads([9, 9, 7, 8], draining_ids=[2004]), [2004]) == {2004: 2}
+    assert plan_moves(create_loads([9, 9, 8, 7], draining_ids=[2004]), [2004]) == {2004: 3}
+    assert plan_moves(create_loads([9, 9, 8, 8], draining_ids=[2004]), [2004]) == {}
 
 
 def test_cheap_stage_keeps_spare_replicas():
@@ -81,9 +82,8 @@ def test_stage_without_three_hosts_gets_a_replica_whose_drain_cannot_end():
 
 
 def test_planned_moves_do_not_hide_that_a_stage_cannot_save():
-    loads = create_loads([7, 1])
-    discount_idle_replicas(loads, {1000: 1, 1001: 1})
-    assert (loads[1].host_count, loads[1].capacity) == (1, 30.0)
+    loads = create_loads([7, 1], draining_ids=[1000, 1001])
+    assert (loads[1].host_count, loads[1].capacity) == (1, 10.0)
 
 
 def test_stage_whose_last_replica_is_draining_gets_replicas():
@@ -113,5 +113,5 @@ def test_only_a_lasting_slowdown_moves_replicas():
             capacity = 7.0 if index and now >= 100 else 10.0
             replicas = [msgspec.structs.replace(replica, capacity=capacity) for replica in load.replicas]
             statuses[index] = StageStatus(index, replicas, "", 0.0, 0.0)
-        move_counts.append(len(plan_moves(measure_stages(2, capacities.smooth_statuses(statuses, now, 1.0), {}))))
+        move_counts.append(len(plan_moves(measure_stages(2, capacities.smooth_statuses(statuses, now, 1.0), {}, ()))))
     assert (sum(move_counts[:28]), move_counts[-1]) == (0, 1)

@@ -84,7 +84,7 @@ KEY_DESCRIPTIONS = {
         "snapshot_steps": "Steps between full snapshots on each replica's disk.",
         "state_backup_steps": "Most steps between backups of a tile's optimizer state. Unset, it follows the replicas.",
         "heartbeat_timeout_s": "Seconds of silence that end a session. After half of them, the worker is unwired.",
-        "rebalance_after_s": "Seconds that an imbalance lasts before replicas move between stages.",
+        "rebalance_after_s": "Seconds of training before replicas may move between stages.",
         "min_wire_version": "Refuse releases with an older wire version; `swarmpipe --version` shows it.",
         "start_worker_count": "Step 0 waits for this many workers.",
     },

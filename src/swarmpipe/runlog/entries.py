@@ -205,12 +205,10 @@ class NodesAdmitted(BaseEntry, frozen=True):
 
 
 class NodesDraining(BaseEntry, frozen=True):
-    """These nodes are about to move. They get no new microbatch until after until_step, so that they lose no work."""
+    """All nodes that are about to move. They get no new microbatch, so that they lose no work. Other drains end."""
 
     node_ids: list[int]
-    until_step: int
-    stage_indices: list[int] = []  # the next stage of each node, for a later leader
-    move_step: int = 0
+    until_step: int  # the last step of the drains that this entry starts
 
 
 class NodesMoved(BaseEntry, frozen=True):

@@ -50,7 +50,7 @@ class RunState(msgspec.Struct):
     leader_index: int = -1
     supervisor_indices: list[int] = []
     supervisor_hosts: list[Contact] = []
-    drain: entries.NodesDraining | None = None  # until its nodes move
+    drain_end_steps: dict[int, int] = {}  # by the id of each draining node, oldest first
     is_started: bool = False
     is_paused: bool = False
     training_s: float = 0.0  # since step 0, without pauses
@@ -299,15 +299,17 @@ class RunState(msgspec.Struct):
                     self.nodes[node.node_id], self.node_ids[node.public_key] = node, node.node_id
                     self.accounts.open_account(node.account).node_ids.append(node.node_id)
             case entries.NodesDraining():
-                self.drain = entry
+                continued = {n: step for n, step in self.drain_end_steps.items() if n in entry.node_ids}
+                self.drain_end_steps = continued | {n: continued.get(n, entry.until_step) for n in entry.node_ids}
             case entries.NodesMoved():
-                self.drain = None
                 for node_id, stage_index in entry.stage_indices.items():
+                    self.drain_end_steps.pop(node_id, None)
                     self.nodes[node_id] = msgspec.structs.replace(self.nodes[node_id], stage_index=stage_index)
             case entries.BatchesLeased():
                 self.batches.open_lease(self.step, entry.batch_ids)
             case entries.StepSaved():
                 self._apply_step(entry, records)
+                self.drain_end_steps = {n: step for n, step in self.drain_end_steps.items() if step >= entry.step}
             case entries.NodesFlagged():
                 unix_time = entry.unix_time or (self.last_saved.unix_time if self.last_saved else 0.0)
                 for flag in entry.flags:

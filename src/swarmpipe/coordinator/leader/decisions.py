@@ -1,20 +1,11 @@
 """The leader's decisions. Each is a proposed entry, valid only as the successor of the state that it was built from."""
 
-import math
 from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.coordinator.leader.placement import (
-    CapacityFilter,
-    StageLoad,
-    confirm_moves,
-    count_hosts,
-    discount_idle_replicas,
-    measure_stages,
-    place_joiner,
-    plan_moves,
-)
+from swarmpipe.coordinator.leader.placement import count_hosts, place_joiner
+from swarmpipe.coordinator.leader.rebalancing import Rebalancer
 from swarmpipe.optimization.schedule import get_rate_factor, get_warmup_factor
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
@@ -32,10 +23,6 @@ MAX_STEP_UPLOAD_SHARE = 0.5  # Steps lengthen until their own uploads leave the 
 INTERVAL_SMOOTHING = 0.3
 STARTUP_STEPS = 3
 PLACEMENT_INTERVAL_S = 2.5
-DRAIN_STEPS = 3
-MAX_DRAIN_STEPS = 8  # while the movers hold every copy of an optimizer state
-ARRIVAL_TIMEOUT_S = 15.0
-MIN_IMBALANCE_S = 10.0
 MAX_VERDICT_DELAY_STEPS = 3  # with the next one, bounds how long a verdict waits for a commit
 MAX_VERDICT_DELAY_HEARTBEATS = 8  # in units of heartbeat_timeout_s, which the timeouts of a round's phases include
 LAST_STEP_TIMEOUT_STEPS = 5
@@ -55,20 +42,13 @@ class Leader:
         self.pending_audits: dict[int, RecordAudits] = {}  # by stage index, oldest first
         self._statuses = statuses
         self._prepared: dict[int, tuple[StageRecord, float]] = {}  # with the time of arrival
-        self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
         self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
-        self._start_time = self._cutoff_time = now
+        self._cutoff_time = now
         self._commit_times: deque[float] = deque(maxlen=state.config.pipeline.max_staleness)
         self._verdict_time = now
         self._finish_time = now
-        self._balanced_time = now
-        self._capacities = CapacityFilter()
+        self._rebalancer = Rebalancer(state, statuses, now)
         self._placement_time = now
-        self._planned_moves: dict[int, int] = {}  # of draining nodes
-        self._move_step = self._max_move_step = 0
-        if (drain := state.drain) and state.step <= drain.until_step:  # an earlier leader's, whose nodes are still idle
-            self._planned_moves = dict(zip(drain.node_ids, drain.stage_indices, strict=False))
-            self._move_step, self._max_move_step = drain.move_step, drain.move_step - DRAIN_STEPS + MAX_DRAIN_STEPS
 
     def handle_prepared(self, message: StagePrepared, now: float) -> None:
         if message.record is None:
@@ -85,17 +65,12 @@ class Leader:
         if isinstance(entry, entries.StepSaved):
             self._prepared = {}
             self._commit_times.append(now)
-            self._cutoff_time = now + entry.cutoff_delay_s
+            self._cutoff_time, self._placement_time = now + entry.cutoff_delay_s, now
         elif isinstance(entry, entries.NodesFlagged):
             self._verdict_time = now
         elif isinstance(entry, entries.FinishRequested):
             self._finish_time = now
-        elif isinstance(entry, entries.NodesAdmitted):
-            for node in entry.nodes:
-                self._arrivals[node.node_id] = node.stage_index, now
-        elif isinstance(entry, entries.NodesMoved):
-            self._arrivals.update({node_id: (index, now) for node_id, index in entry.stage_indices.items()})
-            self._balanced_time = now
+        self._rebalancer.handle_entry(entry, now)
 
     def propose_entry(self, now: float, unix_time: float) -> Proposal | None:
         if self.state.needs_upgrade:
@@ -112,7 +87,7 @@ class Leader:
         if now < self._placement_time or self.state.has_training_ended:
             return None
         self._placement_time = now + (PLACEMENT_INTERVAL_S if self.state.is_started else 0.1)
-        entry = self._propose_moves(now) if self.state.is_started else self._propose_start()
+        entry = self._rebalancer.propose_entry(now) if self.state.is_started else self._propose_start()
         return (entry, []) if entry else None
 
     def find_node(self, public_key: bytes) -> NodeRecord | None:
@@ -134,7 +109,7 @@ class Leader:
         return self.state.get_account_rejection(account)
 
     def propose_admissions(self, requests: Sequence[JoinRequest], now: float) -> entries.NodesAdmitted | None:
-        loads = self._measure_stages(now)
+        loads = self._rebalancer.measure_stages(now)
         nodes: dict[bytes, NodeRecord] = {}
         pending_counts: Counter[str] = Counter()
         for request in requests:
@@ -256,46 +231,3 @@ class Leader:
             if is_ready and sum(map(len, rosters)) >= config.membership.start_worker_count
             else None
         )
-
-    def _propose_moves(self, now: float) -> entries.NodesDraining | entries.NodesMoved | None:
-        """Movers first drain, since each holds open microbatches of many paths, unless a stage cannot save."""
-        state = self.state
-        loads = self._measure_stages(now)
-        is_urgent = any(load.host_count < MIN_HOLDER_COUNT for load in loads)
-        is_stopped = state.stop_reason and not (is_urgent and state.rollback)
-        is_early = state.step < 0 or (state.step == 0 and not is_urgent)
-        elapsed_s = state.training_s + now - max([self._start_time, *self._commit_times])
-        if is_stopped or is_early or elapsed_s < state.config.membership.rebalance_after_s:
-            self._balanced_time = now
-            return None
-        if self._planned_moves and not is_urgent:
-            if state.step < self._move_step:
-                return None
-            is_needed = any(stage.optimizer.is_held_only_by(self._planned_moves.keys()) for stage in state.stages)
-            if is_needed and state.step < self._max_move_step:
-                return self._propose_drain(state.step + 1)
-            moves, self._planned_moves = confirm_moves(loads, self._planned_moves), {}
-            return entries.NodesMoved(moves) if moves else None
-        if not (moves := plan_moves(loads)):
-            self._balanced_time = now
-        if now - self._balanced_time < max(MIN_IMBALANCE_S, 2 * state.step_interval_s):
-            return None
-        if is_urgent:
-            self._planned_moves = {}
-            return entries.NodesMoved(moves)
-        self._planned_moves, self._max_move_step = moves, state.step + MAX_DRAIN_STEPS
-        return self._propose_drain(state.step + DRAIN_STEPS)
-
-    def _propose_drain(self, move_step: int) -> entries.NodesDraining:
-        self._move_step = move_step
-        until_step = move_step + 1 + math.ceil(PLACEMENT_INTERVAL_S / self.state.step_interval_s)
-        moves = self._planned_moves
-        return entries.NodesDraining(list(moves), until_step, list(moves.values()), move_step)
-
-    def _measure_stages(self, now: float) -> list[StageLoad]:
-        self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}
-        arrivals = {node_id: stage_index for node_id, (stage_index, _) in self._arrivals.items()}
-        statuses = self._capacities.smooth_statuses(self._statuses, now, self.state.step_interval_s)
-        loads = measure_stages(self.state.config.model.stage_count, statuses, arrivals)
-        discount_idle_replicas(loads, self._planned_moves)
-        return loads

@@ -1,7 +1,8 @@
 """Which stage a joiner gets, and which replicas move toward the slowest stage."""
 
+import itertools
 import statistics
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -43,9 +44,9 @@ class StageLoad:
         """Stages that lack the hosts for a save come first, then those with the least capacity."""
         return min(self.host_count, MIN_HOLDER_COUNT), self.capacity
 
-    def add_arrivals(self, count: int) -> None:
+    def add_arrivals(self, count: int, relative_capacity: float = 1.0) -> None:
         self._arriving_count += count
-        self.capacity += count * self.replica_capacity
+        self.capacity += count * relative_capacity * self.replica_capacity
 
     def remove_replica(self, replica: ReplicaStatus) -> None:
         self.replicas.remove(replica)
@@ -82,9 +83,9 @@ class CapacityFilter:
 
 
 def measure_stages(
-    stage_count: int, statuses: Mapping[int, StageStatus], arrivals: Mapping[int, int]
+    stage_count: int, statuses: Mapping[int, StageStatus], arrivals: Mapping[int, int], draining_ids: Collection[int]
 ) -> list[StageLoad]:
-    """arrivals maps recently assigned node ids to their stages."""
+    """arrivals maps recently assigned node ids to their stages. A draining replica counts until it has moved."""
     rosters = [statuses[index].replicas if index in statuses else [] for index in range(stage_count)]
     overall = [replica.capacity for roster in rosters for replica in roster if replica.capacity] or [1.0]
     loads = []
@@ -94,20 +95,12 @@ def measure_stages(
         arriving_count = sum(stage == index and node_id not in registered_ids for node_id, stage in arrivals.items())
         replicas = [replica for replica in replicas if replica.condition != "suspended"]
         capacities = [replica.capacity for replica in replicas if replica.capacity] or overall
-        loads.append(StageLoad(index, replicas, statistics.fmean(capacities)))
-        loads[-1].add_arrivals(arriving_count)
+        loads.append(load := StageLoad(index, replicas, statistics.fmean(capacities)))
+        load.add_arrivals(arriving_count)
+        if any(replica.condition == "working" for replica in replicas):  # otherwise the whole run may be paused
+            leaving = (r for r in replicas if r.condition == "idle" and r.contact.node_id not in draining_ids)
+            load.capacity -= sum(replica.capacity or load.replica_capacity for replica in leaving)
     return loads
-
-
-def discount_idle_replicas(loads: list[StageLoad], moves: Mapping[int, int]) -> None:
-    """Count the capacity that each stage is about to have: an idle replica is leaving, moving, silent or paused."""
-    for load in loads:
-        if any(replica.condition == "working" for replica in load.replicas):  # otherwise the whole run may be paused
-            for replica in load.replicas:
-                if replica.condition == "idle" or replica.contact.node_id in moves:
-                    load.capacity -= replica.capacity or load.replica_capacity
-    for stage_index in moves.values():  # not a host yet: its drain cannot end while this stage lacks hosts
-        loads[stage_index].capacity += loads[stage_index].replica_capacity
 
 
 def place_joiner(loads: list[StageLoad]) -> int:
@@ -116,53 +109,50 @@ def place_joiner(loads: list[StageLoad]) -> int:
     return load.stage_index
 
 
-def plan_moves(loads: list[StageLoad]) -> dict[int, int]:
-    """Return {node id: new stage}. A donor keeps enough copies, and stays faster than the receiver was."""
+def plan_moves(loads: list[StageLoad], draining_ids: Sequence[int] = ()) -> dict[int, int]:
+    """Return {node id: new stage}. The replicas in draining_ids are considered first, in that order."""
     moves: dict[int, int] = {}
     max_count = max(MAX_MOVE_COUNT, MAX_MOVE_FRACTION * sum(len(load.replicas) for load in loads))
+    members = {replica.contact.node_id: (load, replica) for load in loads for replica in load.replicas}
+    draining = (members[node_id] for node_id in draining_ids if node_id in members)
     while len(moves) < max_count:
         receiver = min(loads, key=lambda load: load.rank)
         conditions = ("working", "idle") if receiver.host_count < MIN_HOLDER_COUNT else ("working",)
         if not any(replica.condition in conditions for replica in receiver.replicas):
             break  # a mover would have nobody to download from
-        min_count = min(SAFE_REPLICA_COUNT, len(receiver.replicas) + 1) * (receiver.host_count >= MIN_HOLDER_COUNT)
-        donors = [load for load in loads if load is not receiver and len(load.replicas) > min_count]
-        donors.sort(key=lambda load: -load.capacity)
-        if (pair := next(((load, mover) for load in donors if (mover := _select_mover(load, receiver))), None)) is None:
+        candidates = itertools.chain(draining, _iterate_movers(loads, receiver, conditions))
+        if (pair := next((pair for pair in candidates if _is_move_allowed(*pair, receiver)), None)) is None:
             break
         donor, mover = pair
         donor.remove_replica(mover)
-        receiver.add_arrivals(1)
+        receiver.add_arrivals(1, mover.capacity / donor.replica_capacity or 1.0)
         moves[mover.contact.node_id] = receiver.stage_index
     return moves
 
 
-def confirm_moves(loads: list[StageLoad], moves: Mapping[int, int]) -> dict[int, int]:
-    """Return the planned moves whose node is still present, and whose donor still has enough other copies."""
-    confirmed: dict[int, int] = {}
-    for load in loads:
-        staying = [r for r in load.replicas if r.contact.node_id not in moves and r.condition == "working"]
-        if count_hosts(staying) >= MIN_HOLDER_COUNT:
-            confirmed |= {
-                r.contact.node_id: moves[r.contact.node_id] for r in load.replicas if r.contact.node_id in moves
-            }
-    return confirmed
-
-
-def _select_mover(donor: StageLoad, receiver: StageLoad) -> ReplicaStatus | None:
-    """Prefer a host and an account that the receiver lacks, and then the capacity that best equalizes the stages."""
-    working = [replica for replica in donor.replicas if replica.condition == "working"]
+def _iterate_movers(
+    loads: list[StageLoad], receiver: StageLoad, conditions: Collection[str]
+) -> Iterator[tuple[StageLoad, ReplicaStatus]]:
+    """Prefer the fastest donor, a host and an account that receiver lacks, and a capacity that equalizes the two."""
     host_ids = {replica.host_id for replica in receiver.replicas}
     accounts = {replica.holder_account for replica in receiver.replicas} - {""}
 
-    def get_rank(replica: ReplicaStatus) -> tuple[bool, float]:
+    def get_rank(pair: tuple[StageLoad, ReplicaStatus]) -> tuple[bool, bool, float]:
+        donor, replica = pair
         is_redundant = replica.host_id in host_ids or replica.holder_account in accounts or not replica.may_hold
-        return is_redundant, abs(replica.capacity - (donor.capacity - receiver.capacity) / 2)
+        capacity_error = abs(replica.capacity - (donor.capacity - receiver.capacity) / 2)
+        return replica.condition != "working", is_redundant, capacity_error
 
-    movers = sorted(working, key=get_rank)
-    if receiver.host_count < MIN_HOLDER_COUNT:  # A drain lasts until a later step, so its replicas stay idle meanwhile.
-        movers += [replica for replica in donor.replicas if replica.condition == "idle"]
-    else:
+    for donor in sorted(loads, key=lambda load: -load.capacity):
+        yield from sorted(((donor, r) for r in donor.replicas if r.condition in conditions), key=get_rank)
+
+
+def _is_move_allowed(donor: StageLoad, mover: ReplicaStatus, receiver: StageLoad) -> bool:
+    """donor keeps enough copies and, unless receiver cannot save, stays faster than receiver was."""
+    if receiver.host_count >= MIN_HOLDER_COUNT:
         spare_capacity = (donor.capacity - IMBALANCE_TOLERANCE * receiver.capacity) / MIN_SPARE_MOVERS
-        movers = [replica for replica in movers if (replica.capacity or donor.replica_capacity) < spare_capacity]
-    return next((r for r in movers if count_hosts(o for o in working if o is not r) >= MIN_HOLDER_COUNT), None)
+        min_count = min(SAFE_REPLICA_COUNT, len(receiver.replicas) + 1)
+        if (mover.capacity or donor.replica_capacity) >= spare_capacity or len(donor.replicas) <= min_count:
+            return False
+    staying = (replica for replica in donor.replicas if replica.condition == "working" and replica is not mover)
+    return donor is not receiver and count_hosts(staying) >= MIN_HOLDER_COUNT

@@ -79,7 +79,7 @@ def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent
     for requirement in (
         lambda member: member.contact.reachability != "relayed",
         lambda member: not 0 < member.max_connection_count < len(stage.members) + OTHER_CONNECTION_COUNT,
-        lambda member: member.is_accepting and member.draining_until_step < stage.state.step,
+        lambda member: member.is_accepting and member.node_id not in stage.state.drain_end_steps,
         has_spare_upload,
         is_fast,
     ):

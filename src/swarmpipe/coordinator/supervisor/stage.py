@@ -167,10 +167,7 @@ class Supervisor:
             self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
             self.claims.handle_step_saved()
             stage.offenses.handle_step_saved()
-        if isinstance(entry, entries.NodesDraining):
-            for node_id in stage.members.keys() & entry.node_ids:
-                stage.members[node_id].draining_until_step = entry.until_step
-                self._is_roster_changed = True
+        self._is_roster_changed |= isinstance(entry, entries.NodesDraining)
         if isinstance(entry, entries.NodesFlagged | entries.NodesMoved | entries.InviteRevoked):
             for node_id in list(stage.members):
                 if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
@@ -298,7 +295,7 @@ class Supervisor:
     def _get_condition(self, member: Member) -> str:
         if member.node_id in self.audits.excluded_ids:
             return "suspended"
-        if member.is_silent or self.stage.state.step <= member.draining_until_step:
+        if member.is_silent or member.node_id in self.stage.state.drain_end_steps:
             return "idle"
         if self.stage.state.step <= 0:
             return "working"  # wired in advance, so that training starts on open connections

@@ -106,7 +106,7 @@ class StageWiring:
         barred_ids = list_unwired_ids(stage, [n for n, member in stage.members.items() if member.is_accepting])
         self._successors |= {node_id: [] for node_id in (excluded_ids | barred_ids) & self._successors.keys()}
         if stage.layout.is_first:  # it has no predecessors to unwire it
-            self._successors |= {n: [] for n, m in stage.members.items() if stage.state.step <= m.draining_until_step}
+            self._successors |= {node_id: [] for node_id in stage.state.drain_end_steps if node_id in stage.members}
         self._permit_steps = {node_id: self._permit_steps.get(node_id, 0) for node_id in self._successors}
         for node_id, contacts in self._successors.items():
             is_expiring = stage.state.step >= self._permit_steps[node_id] + PERMIT_LIFETIME_STEPS // 2

@@ -1,0 +1,71 @@
+"""When the moves that placement.py plans are drained, carried out or cancelled; journal/placement.md."""
+
+from collections.abc import Mapping
+
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.leader.placement import CapacityFilter, StageLoad, measure_stages, plan_moves
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.messages import StageStatus
+from swarmpipe.runlog.state import RunState
+
+DRAIN_STEPS = 3
+MAX_DRAIN_STEPS = 8  # while the movers hold every copy of an optimizer state
+ARRIVAL_TIMEOUT_S = 15.0
+MIN_OUTAGE_S = 10.0  # A stage that lacks hosts for this long, and for two steps, gets replicas without a drain.
+
+
+class Rebalancer:
+    """No plan is stored. Each is derived from the current rosters and the log's drains, so it outlasts a failover."""
+
+    def __init__(self, state: RunState, statuses: Mapping[int, StageStatus], now: float) -> None:
+        self._state = state
+        self._statuses = statuses
+        self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
+        self._capacities = CapacityFilter()
+        self._commit_time = self._outage_time = now
+
+    def handle_entry(self, entry: entries.Entry, now: float) -> None:
+        if isinstance(entry, entries.StepSaved):
+            self._commit_time = now
+        elif isinstance(entry, entries.NodesAdmitted):
+            self._arrivals |= {node.node_id: (node.stage_index, now) for node in entry.nodes}
+        elif isinstance(entry, entries.NodesMoved):
+            self._arrivals |= {node_id: (index, now) for node_id, index in entry.stage_indices.items()}
+            self._outage_time = now
+
+    def measure_stages(self, now: float) -> list[StageLoad]:
+        state = self._state
+        self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}
+        arrivals = {node_id: stage_index for node_id, (stage_index, _) in self._arrivals.items()}
+        statuses = self._capacities.smooth_statuses(self._statuses, now, state.step_interval_s)
+        return measure_stages(state.config.model.stage_count, statuses, arrivals, state.drain_end_steps)
+
+    def propose_entry(self, now: float) -> entries.NodesDraining | entries.NodesMoved | None:
+        state, loads = self._state, self.measure_stages(now)
+        is_urgent = any(load.host_count < MIN_HOLDER_COUNT for load in loads)
+        is_stopped = state.stop_reason and not (is_urgent and state.rollback)
+        is_early = state.step < 0 or (state.step == 0 and not is_urgent)
+        elapsed_s = state.training_s + now - self._commit_time
+        if is_stopped or is_early or elapsed_s < state.config.membership.rebalance_after_s:
+            self._outage_time = now
+            return None
+        moves = plan_moves(loads, list(state.drain_end_steps))
+        if not is_urgent:
+            self._outage_time = now
+            return self._advance_drains(moves)
+        is_due = now - self._outage_time >= max(MIN_OUTAGE_S, 2 * state.step_interval_s)
+        return entries.NodesMoved(moves) if moves and is_due else None
+
+    def _advance_drains(self, moves: dict[int, int]) -> entries.NodesDraining | entries.NodesMoved | None:
+        """A mover first drains, since it holds open microbatches of many paths. It moves only if still in the plan."""
+        state, end_steps = self._state, self._state.drain_end_steps
+
+        def is_drained(node_id: int) -> bool:
+            is_needed = state.stages[state.nodes[node_id].stage_index].optimizer.is_held_only_by(end_steps.keys())
+            return end_steps[node_id] - state.step <= (0 if is_needed else MAX_DRAIN_STEPS - DRAIN_STEPS)
+
+        if drained := {n: index for n, index in moves.items() if n in end_steps and is_drained(n)}:
+            return entries.NodesMoved(drained)
+        if moves.keys() == end_steps.keys():
+            return None
+        return entries.NodesDraining(list(moves), state.step + MAX_DRAIN_STEPS)

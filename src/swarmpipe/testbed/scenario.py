@@ -1,6 +1,10 @@
 """The scenario file: its schema, defaults and validation."""
 
+import itertools
+import random
 import tomllib
+from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -142,7 +146,7 @@ class CheaterGroup(Table, frozen=True, kw_only=True):
     probability: Fraction = 1.0
 
     def __post_init__(self) -> None:
-        if self.strategy not in STRATEGIES:
+        if self.strategy not in ("all", *STRATEGIES):
             raise ValueError(f"strategy={self.strategy!r} is unknown; expected one of {', '.join(STRATEGIES)}")
 
 
@@ -220,6 +224,7 @@ def read_scenario(path: Path) -> Scenario:
     try:
         scenario = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), Scenario)
         scenario = msgspec.structs.replace(scenario, run=resolve_initial_weights(scenario.run, path.parent))
+        scenario = msgspec.structs.replace(scenario, cheaters=list(_expand_cheaters(scenario)))
         _validate_relations(scenario)
     except OSError as error:
         raise UserError(f"cannot read scenario {path}: {error.strerror}") from error
@@ -228,6 +233,17 @@ def read_scenario(path: Path) -> Scenario:
     if scenario.dataset is None or "://" in scenario.dataset:
         return scenario
     return msgspec.structs.replace(scenario, dataset=str((path.parent / scenario.dataset).resolve()))
+
+
+def _expand_cheaters(scenario: Scenario) -> Iterator[CheaterGroup]:
+    """Replace each group with strategy="all" by groups that take the strategies in turn, in a seeded order."""
+    strategies = itertools.cycle(random.Random(scenario.seed).sample(STRATEGIES, len(STRATEGIES)))
+    for group in scenario.cheaters:
+        if group.strategy == "all":
+            for strategy, count in Counter(itertools.islice(strategies, group.count)).items():
+                yield msgspec.structs.replace(group, strategy=strategy, count=count)
+        else:
+            yield group
 
 
 def _validate_relations(scenario: Scenario) -> None:

@@ -77,7 +77,7 @@ class Launcher:
             try:
                 async with asyncio.TaskGroup() as tasks:
                     follower = tasks.create_task(machine.follow_processes())
-                    observer = RunObserver(endpoint, self._admin.description.coordinators)
+                    observer = RunObserver(endpoint, self._admin.description.coordinators, self._machine_count)
                     try:
                         await self._run_machine(machine, observer)
                     finally:
@@ -106,7 +106,7 @@ class Launcher:
             return RunView()
         machine.stop_workers()
         await asyncio.sleep(FINAL_COMMIT_DELAY_S)
-        view = await observer.fetch_view(with_details=True)
+        view = await observer.fetch_view(with_details=True, names=())
         if any(node.role == "coordinator" for node in machine.nodes.values()):
             await asyncio.sleep(COORDINATOR_LINGER_S + self._machine_count / 50)
         return view
@@ -130,7 +130,7 @@ class Launcher:
         append_history(self._directory, "clock_started", origin_time=origin_time, seconds=start_s)
         machine.conditions.origin_time = origin_time
         if partner_names := {partner for node in machine.nodes.values() for partner in node.partner_names}:
-            node_ids = (await observer.fetch_view(with_details=True)).node_ids
+            node_ids = (await observer.fetch_view(with_details=True, names=partner_names)).node_ids
             machine.conditions.coalition_ids = {name: node_ids[name] for name in partner_names & node_ids.keys()}
         machine.publish_conditions(name for name, node in machine.nodes.items() if node.cheat)
 

@@ -13,7 +13,7 @@ from swarmpipe.testbed.launch.targets import needs_view, select_peers, select_ta
 from swarmpipe.testbed.node.conditions import Fault
 from swarmpipe.testbed.node.run_view import RunObserver, RunView
 from swarmpipe.testbed.plan import Plan, PlannedEvent, get_coordinator_name
-from swarmpipe.testbed.scenario import LINK_ACTIONS, OPERATOR_ACTIONS
+from swarmpipe.testbed.scenario import LINK_ACTIONS, OPERATOR_ACTIONS, Event
 
 STEP_POLL_INTERVAL_S = 0.1
 MEMBERSHIP_ACTIONS = ("join", "leave", "kill")
@@ -69,7 +69,7 @@ class Timeline:
             self._tasks.create_task(self._operate_run(planned))
             return
         if view is None:
-            view = await self._observer.fetch_view(with_details=True) if needs_view(event) else RunView()
+            view = await self._fetch_event_view(event) if needs_view(event) else RunView()
         groups = select_targets(self._plan, planned, self._present_names, view)
         names = [name for group in groups for name in group]
         if event.action in ("kill", "leave"):
@@ -92,6 +92,13 @@ class Timeline:
         await inject_batch(batches[0], 0)
         for index, batch in enumerate(batches[1:], 1):
             self._tasks.create_task(inject_batch(batch, event.over_s * index / len(batches)))
+
+    async def _fetch_event_view(self, event: Event) -> RunView:
+        has_holders = "checkpoint_holders" in (event.target, event.peer_target)
+        if has_holders or event.stage is None:
+            return await self._observer.fetch_view(with_details=has_holders)
+        planned_names = [name for name, node in self._plan.nodes.items() if node.stage_index == event.stage]
+        return await self._observer.fetch_view(with_details=True, names=planned_names, stage_index=event.stage)
 
     async def _operate_run(self, planned: PlannedEvent) -> None:
         """The machine of the first coordinator acts as the operator."""

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -18,9 +19,11 @@ STRAGGLER_TIMEOUT_S = 0.25
 
 
 class GetRunView(msgspec.Struct, frozen=True):
-    """Reply: RunView."""
+    """Reply: RunView. The details of 10,000 workers take 300 KB, and 1,000 launchers may ask at once."""
 
-    with_details: bool
+    with_details: bool = False
+    names: tuple[str, ...] | None = None  # restricts the details to these workers, and to those of stage_index
+    stage_index: int | None = None
 
 
 class RunView(msgspec.Struct, frozen=True):
@@ -44,22 +47,26 @@ class RunView(msgspec.Struct, frozen=True):
 
 
 class RunObserver:
-    def __init__(self, endpoint: Endpoint, coordinators: Sequence[Contact]) -> None:
+    def __init__(self, endpoint: Endpoint, coordinators: Sequence[Contact], machine_count: int) -> None:
         self.endpoint = endpoint
         self.coordinators = coordinators
-        self._views = {False: RunView(), True: RunView()}
+        self._timeout_s = REQUEST_TIMEOUT_S + machine_count / 100
+        self._views: defaultdict[GetRunView, RunView] = defaultdict(RunView)
 
-    async def fetch_view(self, with_details: bool = False) -> RunView:
+    async def fetch_view(
+        self, with_details: bool = False, names: Iterable[str] | None = None, stage_index: int | None = None
+    ) -> RunView:
         """Return the view with the longest log, which is an earlier one while no coordinator answers."""
+        request = GetRunView(with_details, None if names is None else tuple(names), stage_index)
 
         async def request_view(contact: Contact) -> None:
             with contextlib.suppress(UnavailableError):
-                view = await self.endpoint.call(contact, GetRunView(with_details), RunView, REQUEST_TIMEOUT_S)
-                if view.entry_count >= self._views[with_details].entry_count:
-                    self._views[with_details] = view
+                view = await self.endpoint.call(contact, request, RunView, self._timeout_s)
+                if view.entry_count >= self._views[request].entry_count:
+                    self._views[request] = view
                 timeout.reschedule(asyncio.get_running_loop().time() + STRAGGLER_TIMEOUT_S)
 
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(None) as timeout:
                 await asyncio.gather(*map(request_view, self.coordinators))
-        return self._views[with_details]
+        return self._views[request]

@@ -32,7 +32,7 @@ class RunViewService:
             self._searched_count += 1
         last_status = statuses.get(state.config.model.stage_count - 1)
         return msgspec.structs.replace(
-            self._get_details(state.entry_count) if request.with_details else RunView(state.entry_count),
+            self._get_details(state.entry_count, request) if request.with_details else RunView(state.entry_count),
             has_invite=any(invite.account == INVITE_ACCOUNT for invite in state.invites.values()),
             leader_index=state.leader_index,
             step=state.step,
@@ -53,12 +53,17 @@ class RunViewService:
             self._working_counts[status.stage_index] = status, count
         return count
 
-    def _create_details(self, entry_count: int) -> RunView:
+    def _create_details(self, entry_count: int, request: GetRunView) -> RunView:
         state = self._coordinator.state
+        node_ids = [n for name in request.names or () for n in state.accounts.get_account(name).node_ids]
+        if request.names is None or request.stage_index is not None:
+            node_ids += [n.node_id for n in state.nodes.values() if request.stage_index in (None, n.stage_index)]
+        nodes = {node_id: state.nodes[node_id] for node_id in sorted(node_ids)}
+        holder_ids = {holder.node_id for stage in state.stages for holder in stage.holders}
         return RunView(
             entry_count,
-            node_ids={node.account: node.node_id for node in state.nodes.values()},
-            stage_indices={node.account: node.stage_index for node in state.nodes.values()},
-            holder_names={state.nodes[holder.node_id].account for stage in state.stages for holder in stage.holders},
+            node_ids={node.account: node.node_id for node in nodes.values()},
+            stage_indices={node.account: node.stage_index for node in nodes.values()},
+            holder_names={nodes[node_id].account for node_id in holder_ids & nodes.keys()},
             histories=[stage.history for stage in state.stages],
         )

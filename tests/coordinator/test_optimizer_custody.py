@@ -6,7 +6,7 @@ import pytest
 from swarmpipe.coordinator.leader import rebalancing
 from swarmpipe.coordinator.leader.rebalancing import DRAIN_STEPS, MAX_DRAIN_STEPS
 from swarmpipe.optimization.state import get_state_size
-from swarmpipe.protocol.session_messages import StatesHeld
+from swarmpipe.protocol.session_messages import Heartbeat, StatesHeld
 from swarmpipe.runlog import entries
 from tests.coordinator.scripted_stage import LAYOUT, UPSTREAM_ID, ScriptedStage
 
@@ -91,6 +91,19 @@ def test_new_leader_completes_the_drain_of_its_predecessor(monkeypatch):
     assert entry == entries.NodesMoved({100: 0})
     stage.apply_entry(entry)
     assert stage.state.drain_end_steps == {}
+
+
+def test_mover_without_unsaved_work_moves_a_step_sooner(monkeypatch):
+    stage = ScriptedStage()
+    stage.save_steps(2)
+    stage.state.training_s = 1e9
+    monkeypatch.setattr(rebalancing, "plan_moves", lambda *_: {100: 0})
+    stage.apply_entry(entries.NodesDraining([100], stage.state.step + MAX_DRAIN_STEPS))
+    stage.save_steps(DRAIN_STEPS - 1)
+    for has_unsaved_work, expected in ((True, None), (False, entries.NodesMoved({100: 0}))):
+        stage.supervisor.handle(100, Heartbeat(stage.state.step, 0.1, 0.0, True, has_unsaved_work=has_unsaved_work))
+        statuses = dict.fromkeys([0, 1], stage.supervisor._create_status())
+        assert rebalancing.Rebalancer(stage.state, statuses, 0.0).propose_entry(stage.context.now) == expected
 
 
 def test_drains_overlap_and_an_obsolete_one_is_cancelled(monkeypatch):

@@ -69,6 +69,10 @@ def test_draining_replica_goes_to_the_stage_that_is_weakest_now():
     assert plan_moves(create_loads([9, 9, 8, 8], draining_ids=[2004]), [2004]) == {}
 
 
+def test_stage_donates_only_capacity_that_already_works():
+    assert plan_moves(create_loads([10, 7])) and not plan_moves(create_loads([7, 7], arrivals={1: 0, 2: 0, 3: 0}))
+
+
 def test_cheap_stage_keeps_spare_replicas():
     loads = create_loads([8, 8])
     loads[0].capacity *= 10

@@ -4,6 +4,7 @@ from pathlib import Path
 import pytest
 
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.testbed.cheaters.names import STRATEGIES
 from swarmpipe.testbed.scenario import DEMO_PATH, read_scenario
 
 MINIMAL = 'duration_s = 30\n[run]\nmodel = "tiny"\nstage_count = 2\n[swarm]\nreplicas_per_stage = 3\n'
@@ -20,6 +21,13 @@ def read_text(tmp_path, text):
 def test_example_is_valid(path):
     scenario = read_scenario(path)
     assert scenario.create_run_config().membership.start_worker_count == sum(scenario.get_replica_counts())
+
+
+def test_groups_with_strategy_all_take_the_strategies_in_turn(tmp_path):
+    group = f'[[cheaters]]\nstrategy = "all"\ncount = {len(STRATEGIES) - 1}\n'
+    cheaters = read_text(tmp_path, MINIMAL + 2 * group).cheaters
+    assert sum(item.count for item in cheaters) == 2 * len(STRATEGIES) - 2
+    assert {item.strategy for item in cheaters} == set(STRATEGIES)
 
 
 def test_run_table_overrides_derived_values(tmp_path):

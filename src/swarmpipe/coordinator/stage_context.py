@@ -46,6 +46,7 @@ class Member:
     heard_time: float
     step: int = -1  # the saved step that it holds
     is_accepting: bool = False
+    is_drained: bool = False  # it is about to move, and reports no unsaved work
     is_confirmed: bool = False  # it has sent a heartbeat since it registered
     is_silent: bool = False  # its heartbeat is overdue: no traffic and no new round, but the session continues
     has_lost_evidence: bool = False  # It was suspended for a check that its previous session left unserved.

@@ -123,6 +123,7 @@ class Heartbeat(Message, frozen=True):
     max_connection_count: Count = 0  # 0 is no limit
     # The share of each category in the core time since the previous report. Most heartbeats have none.
     core_shares: Annotated[dict[Label, Fraction], msgspec.Meta(max_length=32)] = {}
+    has_unsaved_work: bool = True
 
 
 class Leave(Message, frozen=True):

@@ -71,6 +71,7 @@ class ReplicaStatus(Message, frozen=True):
     holder_account: str = ""  # empty if the operator vouches for the host
     may_hold: bool = True  # False while a penalty bars it from being a holder
     is_confirmed: bool = True  # False until it shows that the supervisor's replies reach it
+    is_drained: bool = False
 
 
 class StageTraffic(Message, frozen=True):

@@ -307,9 +307,8 @@ class Worker:
             if (current := replica.averager.round) and current.machine.own_indices:
                 handover_step = min(last_step, current.plan.step + 1)
             is_aggregator = context.saved_step < handover_step and time.monotonic() < handover_deadline
-            # While the compute thread closes an update, neither the accumulator nor the updates hold its hops.
-            is_busy = replica.has_unsaved_work or self._compute.queued_count
-            if replica is not self.replica or not (is_aggregator or is_busy or replica.auditor.open_audit_count):
+            is_busy = is_aggregator or replica.has_unsaved_work or replica.auditor.open_audit_count
+            if replica is not self.replica or not is_busy:
                 return
             await asyncio.sleep(0.1)
 

@@ -69,8 +69,9 @@ class Replica:
 
     @property
     def has_unsaved_work(self) -> bool:
-        trainer = self.trainer
-        return bool(self.pipeline.state.open_hops or trainer.hops or trainer.updates or trainer.salvaged_hops)
+        """While the compute thread closes an update, neither the accumulator nor the updates hold its hops."""
+        trainer, is_busy = self.trainer, self.pipeline.state.open_hops or self.compute.queued_count
+        return bool(is_busy or trainer.hops or trainer.updates or trainer.salvaged_hops)
 
     async def run(self) -> None:
         tasks = self.context.tasks
@@ -156,6 +157,7 @@ class Replica:
             losses,
             report,
             self.context.endpoint.max_connections,
+            has_unsaved_work=self.has_unsaved_work,
         )
 
     def refresh_acceptance(self) -> None:

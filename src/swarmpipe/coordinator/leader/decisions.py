@@ -22,7 +22,7 @@ MIN_CUTOFF_DELAY = 0.1  # of the interval, so that replicas rebase before the ne
 MAX_STEP_UPLOAD_SHARE = 0.5  # Steps lengthen until their own uploads leave the rest of an uplink to hops.
 INTERVAL_SMOOTHING = 0.3
 STARTUP_STEPS = 3
-PLACEMENT_INTERVAL_S = 2.5
+PLACEMENT_INTERVAL_STEPS = 0.2
 MAX_VERDICT_DELAY_STEPS = 3  # with the next one, bounds how long a verdict waits for a commit
 MAX_VERDICT_DELAY_HEARTBEATS = 8  # in units of heartbeat_timeout_s, which the timeouts of a round's phases include
 LAST_STEP_TIMEOUT_STEPS = 5
@@ -86,7 +86,8 @@ class Leader:
             return end, []
         if now < self._placement_time or self.state.has_training_ended:
             return None
-        self._placement_time = now + (PLACEMENT_INTERVAL_S if self.state.is_started else 0.1)
+        interval_s = PLACEMENT_INTERVAL_STEPS * self.state.step_interval_s if self.state.is_started else 0.1
+        self._placement_time = now + interval_s
         entry = self._rebalancer.propose_entry(now) if self.state.is_started else self._propose_start()
         return (entry, []) if entry else None
 

@@ -32,6 +32,7 @@ class StageLoad:
         self.replicas = replicas
         self.replica_capacity = replica_capacity  # of a typical replica
         self.capacity = sum(replica.capacity or replica_capacity for replica in replicas)
+        self.syncing_capacity = sum(r.capacity or replica_capacity for r in replicas if r.condition == "syncing")
         self._host_count = count_hosts(replicas)
         self._arriving_count = 0
 
@@ -46,7 +47,8 @@ class StageLoad:
 
     def add_arrivals(self, count: int, relative_capacity: float = 1.0) -> None:
         self._arriving_count += count
-        self.capacity += count * relative_capacity * self.replica_capacity
+        self.capacity += (capacity := count * relative_capacity * self.replica_capacity)
+        self.syncing_capacity += capacity
 
     def remove_replica(self, replica: ReplicaStatus) -> None:
         self.replicas.remove(replica)
@@ -150,7 +152,8 @@ def _iterate_movers(
 def _is_move_allowed(donor: StageLoad, mover: ReplicaStatus, receiver: StageLoad) -> bool:
     """donor keeps enough copies and, unless receiver cannot save, stays faster than receiver was."""
     if receiver.host_count >= MIN_HOLDER_COUNT:
-        spare_capacity = (donor.capacity - IMBALANCE_TOLERANCE * receiver.capacity) / MIN_SPARE_MOVERS
+        working_capacity = donor.capacity - donor.syncing_capacity
+        spare_capacity = (working_capacity - IMBALANCE_TOLERANCE * receiver.capacity) / MIN_SPARE_MOVERS
         min_count = min(SAFE_REPLICA_COUNT, len(receiver.replicas) + 1)
         if (mover.capacity or donor.replica_capacity) >= spare_capacity or len(donor.replicas) <= min_count:
             return False

@@ -8,7 +8,8 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 
-DRAIN_STEPS = 3
+MIN_DRAIN_STEPS = 2  # so that a whole round runs in which other replicas take over the mover's tiles
+DRAIN_STEPS = 3  # while the mover reports unsaved work
 MAX_DRAIN_STEPS = 8  # while the movers hold every copy of an optimizer state
 ARRIVAL_TIMEOUT_S = 15.0
 MIN_OUTAGE_S = 10.0  # A stage that lacks hosts for this long, and for two steps, gets replicas without a drain.
@@ -59,10 +60,12 @@ class Rebalancer:
     def _advance_drains(self, moves: dict[int, int]) -> entries.NodesDraining | entries.NodesMoved | None:
         """A mover first drains, since it holds open microbatches of many paths. It moves only if still in the plan."""
         state, end_steps = self._state, self._state.drain_end_steps
+        drained_ids = {r.contact.node_id for status in self._statuses.values() for r in status.replicas if r.is_drained}
 
         def is_drained(node_id: int) -> bool:
             is_needed = state.stages[state.nodes[node_id].stage_index].optimizer.is_held_only_by(end_steps.keys())
-            return end_steps[node_id] - state.step <= (0 if is_needed else MAX_DRAIN_STEPS - DRAIN_STEPS)
+            step_count = MAX_DRAIN_STEPS if is_needed else MIN_DRAIN_STEPS if node_id in drained_ids else DRAIN_STEPS
+            return state.step >= end_steps[node_id] - MAX_DRAIN_STEPS + step_count
 
         if drained := {n: index for n, index in moves.items() if n in end_steps and is_drained(n)}:
             return entries.NodesMoved(drained)

@@ -49,6 +49,7 @@ def describe_replicas(
             member.holder_account,
             stage.offenses.is_allowed(member.node_id, "hold"),
             member.is_confirmed,
+            member.is_drained,
         )
         for member in members
     ]

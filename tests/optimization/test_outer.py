@@ -98,6 +98,22 @@ def test_inflated_contribution_is_clipped_to_the_bound_of_its_hop_counts(scale):
     assert contribution_count == 0 or measure_rms(total) == pytest.approx(1.5, rel=1e-3)
 
 
+@pytest.mark.parametrize(("honest_scale", "expected_rms"), [(0.5, 1.5), (2.0, 4.5)])
+def test_median_contribution_to_a_vocabulary_tile_bounds_the_others(honest_scale, expected_rms):
+    config, tile = create_tile("head", tile_rows=8)
+    honest = [create_contribution(config, tile, seed, honest_scale) for seed in range(4)]
+    total, _ = sum_contributions(config, tile, [*honest, create_contribution(config, tile, 4, 1e3)])
+    assert measure_rms(total - sum_contributions(config, tile, honest)[0]) == pytest.approx(expected_rms, rel=0.1)
+
+
+def test_published_tile_with_its_whole_norm_in_one_row_is_rejected():
+    config, tile = create_tile("head")
+    values = create_values(tile, 0)
+    values[0] *= 8
+    with pytest.raises(ProtocolError, match="exceeding the bound"):
+        validate_published_tile(config, tile, encode_tile(values, config.optimizer.published_bits))
+
+
 def test_malformed_contributions_are_ignored():
     config, tile = create_tile()
     valid = create_contribution(config, tile, 0)

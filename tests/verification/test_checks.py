@@ -157,10 +157,20 @@ def open_contribution_check(harness, round_id=b"round"):
     harness.save_step()
     assert list(harness.get_retention().checked_tiles.values()) == [0]
     signed = harness.signers[SUBJECT_ID].sign(ContributionStatement(round_id, 0, [update.update_id], b"payload"))
-    harness.report("passed", contributions=[signed])
+    for _ in range(2):  # The attestation is sampled too.
+        harness.report("passed", contributions=[signed])
 
 
 UNPAID_OPENERS = [open_receipt_check, open_tile_check, open_contribution_check]
+
+
+@pytest.mark.parametrize("open_check", UNPAID_OPENERS)
+def test_lazy_pass_of_an_unpaid_statement_reaches_the_referee_after_a_second_replay(harness, open_check):
+    harness.sample_updates(2)
+    open_check(harness)
+    auditor_ids = [harness.report(outcome)[0] for outcome in ("passed", "failed")]
+    verifier_id, assignment = harness.pop_task()
+    assert (verifier_id, [item.signer_id for item in assignment.attestations]) == (REFEREE_ID, auditor_ids)
 
 
 @pytest.mark.parametrize("open_check", [open_update_check, *UNPAID_OPENERS])

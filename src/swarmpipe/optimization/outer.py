@@ -1,7 +1,9 @@
 """The outer optimizer: turns the contributions to one tile into its published update."""
 
+import contextlib
 import math
-from collections.abc import Sequence
+import statistics
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -73,20 +75,31 @@ def compute_direction(config: RunConfig, tile: Tile, gradient: Floats, state: Ti
 
 
 def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Contribution]) -> tuple[Floats, int]:
-    """Return the sum and the number of well-formed contributions, each clipped to the bound of its hop counts."""
-    # Updates have unit RMS per matrix, and the frequent tokens of a vocabulary may all lie in one tile.
-    concentration = 1.0 if tile.kind in ("block", "gain") else math.sqrt(config.model.vocabulary_size / tile.row_count)
+    """Return the sum and the number of well-formed contributions, each clipped to the bound of its hop counts.
+
+    Updates have unit RMS per matrix, but the frequent tokens of a vocabulary may all lie in one tile. The median
+    contribution shows by how much, and a minority cannot raise it.
+    """
+    concentration = 1.0
+    if tile.kind not in ("block", "gain"):
+        ratios = [measure_rms(values) / weight for values, weight in _decode_contributions(config, tile, contributions)]
+        concentration = max(1.0, CONTRIBUTION_RMS_MARGIN * statistics.median_low(ratios or [0.0]))
+        concentration = min(concentration, math.sqrt(config.model.vocabulary_size / tile.row_count))
     total = np.zeros((tile.row_count, tile.column_count), np.float32)
     contribution_count = 0
-    for payload, hop_counts in contributions:
-        try:
-            values = decode_contribution(config, tile, payload)
-        except ProtocolError:
-            continue
-        weight = math.fsum(map(get_update_weight, hop_counts))
+    for values, weight in _decode_contributions(config, tile, contributions):
         total += clip_rms(values, CONTRIBUTION_RMS_MARGIN * concentration * weight)
         contribution_count += 1
     return total, contribution_count
+
+
+def _decode_contributions(
+    config: RunConfig, tile: Tile, contributions: Sequence[Contribution]
+) -> Iterator[tuple[Floats, float]]:
+    """Yield each well-formed contribution, and the sum of the weights of its updates."""
+    for payload, hop_counts in contributions:
+        with contextlib.suppress(ProtocolError):
+            yield decode_contribution(config, tile, payload), math.fsum(map(get_update_weight, hop_counts))
 
 
 def _bound_state(

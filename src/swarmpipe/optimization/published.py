@@ -14,14 +14,19 @@ from swarmpipe.runtime.errors import ProtocolError
 
 # The public bound on a published tile, before the learning rate. An orthogonalized update has an RMS of 1.
 MAX_PUBLISHED_RMS = 3.0
+MAX_ROW_RATIO = 2  # One row may exceed that bound by this factor, so a forger cannot spend all of it on one token.
 FIXED_POINT_SCALE = 16
 
 
 def measure_published_rms(config: RunConfig, tile: Tile, payload: Payload) -> float:
-    """Return the RMS of `payload` in fixed point. Sums of integers below 2**53 are exact in any order."""
-    values = decode_magnitudes(payload, tile.row_count, tile.column_count, config.optimizer.published_bits).ravel()
+    """Return the RMS of `payload`, or that of its largest row over MAX_ROW_RATIO if that is more.
+
+    It is computed in fixed point, because sums of integers below 2**53 are exact in any order.
+    """
+    values = decode_magnitudes(payload, tile.row_count, tile.column_count, config.optimizer.published_bits)
     integers = np.rint(np.multiply(values, FIXED_POINT_SCALE, dtype=np.float64))
-    return math.sqrt(float(np.einsum("i,i->", integers, integers)) / values.size) / FIXED_POINT_SCALE
+    row_sums = np.einsum("ij,ij->i", integers, integers)
+    return math.sqrt(max(row_sums.mean(), row_sums.max() / MAX_ROW_RATIO**2) / values.shape[1]) / FIXED_POINT_SCALE
 
 
 def validate_published_tile(config: RunConfig, tile: Tile, payload: Payload) -> None:

@@ -17,6 +17,12 @@ def find_best_loss(state: RunState) -> tuple[int, float] | None:
     return min(losses, key=lambda item: item[1], default=None)
 
 
+def measure_loss_rise(state: RunState) -> float:
+    """Return by how many nats the latest loss exceeds the best recent one."""
+    best = find_best_loss(state)
+    return min(math.inf, state.progress.losses[-1].loss) - best[1] if best else 0.0  # min replaces a NaN.
+
+
 def is_loss_elevated(state: RunState, loss: float) -> bool:
     best = find_best_loss(state)
     return best is not None and not loss <= best[1] + max(MIN_MARGIN, RELATIVE_MARGIN * best[1])

@@ -243,7 +243,7 @@ class CheckTable:
         return signed
 
     def _apply_peer_verdict(self, check: Check, verdict: Verdict, attestation: Signed | None) -> None:
-        """An attestation is paid work too, so it is sampled for a second replay, whose witness must be equal."""
+        """Every attestation is sampled for a second replay, whose witness must be equal."""
         auditor_id = self._end_attempt(check, verdict)
         if attestation is None:
             check.failures.append((auditor_id, verdict.outcome))
@@ -252,7 +252,7 @@ class CheckTable:
         hop_count = _count_paid_hops(check)
         if verdict.outcome == "failed":
             self._open_dispute(check)
-        elif len(check.attestations) == 1 and hop_count and self._sampler.sample_attestation(attestation, hop_count):
+        elif len(check.attestations) == 1 and self._sampler.sample_attestation(attestation, hop_count):
             return
         elif set(check.read_witnesses().values()) == {verdict.witness}:
             self._pass_check(check, verdict)

@@ -5,14 +5,17 @@ from collections.abc import Collection
 
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.ledger.prices import compute_hop_price
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.schedule import get_outer_rate_ratio
 from swarmpipe.protocol.audit_messages import MAX_SAMPLED_CONTRIBUTIONS
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog.credit.escrow import get_deterrent_rate, get_stake
+from swarmpipe.runlog.divergence import measure_loss_rise
 from swarmpipe.runlog.entries import PRICE_SCALE
 
 ALARM_RATE = 0.5
 CONTRIBUTORS_PER_SAMPLE = 4
-MAX_TILE_RATE = 0.25  # A newcomer's tiles are checked at most this often.
+CERTAIN_CHECK_LOSS_RISE = 0.25  # In nats. This is half of the rise at which a run pauses itself.
 
 
 class Sampler:
@@ -28,18 +31,27 @@ class Sampler:
         min_rate = self._stage.config.verification.audit_rate
         return self._bound_rate(node_id, self._get_deterrent_rate(node_id, hop_count, min_rate))
 
-    def sample_attestation(self, attestation: Signed, hop_count: int) -> bool:
-        """Only the auditor's escrow counts. A high audit_rate would otherwise double the replays."""
-        return self._draw_number(attestation) < self._get_deterrent_rate(attestation.signer_id, hop_count, 0.0)
+    def sample_attestation(self, attestation: Signed, paid_hop_count: int) -> bool:
+        """For a paid one, only the auditor's escrow counts. A high audit_rate would otherwise double the replays."""
+        if not paid_hop_count:
+            return self.sample_work(attestation, 1)
+        return self._draw_number(attestation) < self._get_deterrent_rate(attestation.signer_id, paid_hop_count, 0.0)
 
     def sample_work(self, statement: Signed, hop_count: int) -> bool:
         return self._draw_number(statement) < self.get_rate(statement.signer_id, hop_count)
 
-    def sample_tile(self, statement: Signed) -> bool:
-        """Aggregation is unpaid, so a newcomer's rate follows the number of its updates instead of a price."""
-        update_count = self._stage.state.ledger.get_balance(statement.signer_id).update_count
-        rate = self._bound_rate(statement.signer_id, min(MAX_TILE_RATE, get_deterrent_rate(update_count, 1)))
-        return self._draw_number(statement) < rate
+    def sample_tile(self, statement: Signed, tile: Tile) -> bool:
+        """No honest gradient corrects a forged tile, so its rate grows with the possible and the observed damage.
+
+        Weights have an RMS of about width ** -0.5, or 1 in an embedding. A forger moves a tile by a bounded multiple
+        of that before its first check, on average, whatever the learning rate.
+        """
+        config, state = self._stage.config, self._stage.state
+        weights_rms = 1.0 if tile.kind in ("embedding", "gain") else 1 / math.sqrt(config.model.width)
+        step_share = state.next_learning_rate * get_outer_rate_ratio(config, tile) / weights_rms
+        rate = self._bound_rate(statement.signer_id, 0.0)
+        damage_rate = step_share + measure_loss_rise(state) / CERTAIN_CHECK_LOSS_RISE
+        return rate > 0 and self._draw_number(statement) < rate + damage_rate
 
     def sample_contributors(self, node_ids: Collection[int]) -> list[int]:
         """Draw contributors of a checked tile, in proportion to their rates."""

@@ -143,8 +143,10 @@ class AuditScheduler:
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
         stage = self._stage
-        for signed in filter(self.sampler.sample_tile, statements if round_id == self._round_id else []):
+        for signed in statements if round_id == self._round_id else []:
             statement = signed.read(AggregateStatement)
+            if not self.sampler.sample_tile(signed, stage.layout.tiles[statement.tile_index]):
+                continue
             admitted = {
                 node_id: [(update.update_id, len(update.header.batch_ids)) for update in self._admitted[node_id]]
                 for node_id in unpack_ids(statement.contributor_ids)

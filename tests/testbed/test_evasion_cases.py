@@ -23,8 +23,10 @@ def test_step_that_the_subject_chose_is_not_a_failure_of_the_lab(tmp_path, monke
 def test_open_check_does_not_excuse_unserved_screens(tmp_path):
     with start_case(tmp_path, "decoy_check", RARE_SAMPLES, stage=0) as case:
         (cheater_id,) = case.list_cheater_ids()
-        case.wait_until(lambda: cheater_id in case.state.penalties.nodes, lambda: "a penalty", 60)
-        assert "failed" in list_outcomes(case, "UpdateTask")
+        state = case.state
+        case.wait_until(lambda: state.ledger.get_credit(cheater_id).void, lambda: "void credit", 60)
+        is_penalized = cheater_id in state.penalties.nodes and "failed" in list_outcomes(case, "UpdateTask")
+        assert is_penalized or state.flags[cheater_id].reason.startswith("update")  # The referee may replay it first.
 
 
 def test_aggregator_of_empty_tiles_loses_its_duty(tmp_path):

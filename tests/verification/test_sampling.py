@@ -7,6 +7,7 @@ import pytest
 from swarmpipe.coordinator.audit import sampling
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.referee_messages import RiskScores
+from swarmpipe.runlog.entries import StepSaved
 from swarmpipe.runlog.progress import LossPoint
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
@@ -89,7 +90,8 @@ def test_only_its_admission_exempts_a_resubmitted_update_from_a_second_sample(ha
     [(1e-6, 3.0, 0.02), (0.05, 3.0, 0.42), (1e-6, 3.1, 0.42), (1e-6, 3.3, 1.0), (1e-6, math.nan, 1.0)],
 )
 def test_rate_of_a_tile_grows_with_its_step_and_with_a_rise_of_the_loss(learning_rate, loss, expected_rate):
-    harness = Harness(learning_rate=learning_rate, warmup_steps=0, query_key_rate_ratio=1, depth_rate_ratio=1)
+    harness = Harness(query_key_rate_ratio=1, depth_rate_ratio=1)
+    harness.stage.state.last_saved = StepSaved(1, [], 0.0, 1.0, 1.0, learning_rate)
     harness.stage.state.progress.losses = [LossPoint(0, 3.0), LossPoint(1, loss)]
     tile = harness.stage.layout.tiles[0]
     samples = [harness.audits.sampler.sample_tile(harness.sign_receipt(index), tile) for index in range(2000)]

@@ -52,8 +52,8 @@ def test_open_node_is_recognized_and_reaches_a_hidden_one_in_reverse(network):
         assert await client.discover_contact(5, [], "example") == Contact(100, "example", 5)
         dead_relay = Contact(31, "127.0.0.1", 0)
         assert await client.discover_contact(client.contact.port, [dead_relay, relay.contact], "") == client.contact
-        with pytest.raises(UnavailableError, match="no relay is reachable"):
-            await client.discover_contact(client.contact.port, [dead_relay], "")
+        fallback = await client.discover_contact(client.contact.port, [dead_relay], "")
+        assert fallback == Contact(100, "", client.contact.port, "open", dead_relay)
         server = await start_hidden_node(network, 101, relay)
         assert await client.call(server.contact, Echo(b"x"), Echo, 30) == Echo(b"x")
         assert await server.call(server.contact, Echo(b"x"), Echo, 30) == Echo(b"x")

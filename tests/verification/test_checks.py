@@ -274,11 +274,10 @@ def test_deadline_counts_only_the_time_that_the_subject_costs(is_absent):
     harness.advance(11)
     if is_absent:
         del harness.stage.members[SUBJECT_ID]
-    else:
+    for seconds in (0, 11, 2) if is_absent else (0, 11, 4):
+        assert harness.list_outcomes() == []
+        harness.advance(seconds)
         harness.report_all("unanswered")
-    harness.advance(11)
-    assert harness.list_outcomes() == []
-    harness.advance(2)
     assert harness.list_outcomes() == ["expired"]
 
 
@@ -416,19 +415,19 @@ def test_settlement_waits_for_the_referee_but_not_long_for_an_absent_node(small_
     assert [astuple(harness.get_credit(node_id))[:3] for node_id in (SUBJECT_ID, 101)] == [(1, 0, 0), (0, 0, 1)]
 
 
-def run_settlement(harness, update_count, get_report):
-    """Settle for 80 s. get_report returns the delay and the outcome for an assignment."""
+def run_settlement(harness, update_count, get_report, duration_s=80, **fields):
+    """get_report returns the delay and the outcome for an assignment."""
     for _ in range(update_count):
         harness.submit()
     harness.save_step()
     harness.stage.state.apply_entry(TrainingEnded())
     reports = []
-    for second in range(80):
+    for second in range(duration_s):
         while harness.count_tasks():
             delay_s, outcome = get_report((item := harness.pop_task())[1])
             reports.append((second + delay_s, outcome, item))
         for _, outcome, item in (report for report in reports if report[0] == second):
-            harness.report(outcome, item)
+            harness.report(outcome, item, **fields)
         harness.advance(1)
     return set(harness.list_outcomes()) - {"cancelled"}
 
@@ -446,7 +445,7 @@ def test_node_that_serves_slowly_gets_no_more_work_than_it_can_settle_in_time(sm
     assert small_harness.audits.is_settled()
 
 
-@pytest.mark.parametrize(("update_count", "expected"), [(6, {"passed"}), (20, {"passed", "unverified"})])
+@pytest.mark.parametrize(("update_count", "expected"), [(6, {"passed"}), (32, {"passed", "unverified"})])
 def test_checks_of_one_node_share_the_settlement_deadline(small_harness, update_count, expected):
     attempted_ids = set()
 
@@ -455,7 +454,64 @@ def test_checks_of_one_node_share_the_settlement_deadline(small_harness, update_
         attempted_ids.add(assignment.task_id)
         return (0, "passed") if is_retry else (assignment.timeout_s, "unanswered")
 
-    assert run_settlement(small_harness, update_count, time_out_once) == expected
+    assert run_settlement(small_harness, update_count, time_out_once, duration_s=95) == expected
+
+
+def test_absence_during_training_does_not_count_toward_the_settlement(harness):
+    harness.submit()
+    harness.save_step()
+    del harness.stage.members[SUBJECT_ID]
+    harness.advance(500)
+    harness.stage.state.apply_entry(TrainingEnded())
+    for seconds, expected in ((59, []), (2, ["unverified"])):
+        harness.advance(seconds)
+        assert harness.list_outcomes() == expected
+
+
+def test_silence_counts_only_once_the_referee_has_confirmed_it(small_harness):
+    small_harness.submit()
+    small_harness.save_step()
+    small_harness.report("unanswered")
+    small_harness.stage.state.apply_entry(TrainingEnded())
+    for _ in range(30):
+        small_harness.advance(70)
+    assert small_harness.list_outcomes() == []
+
+
+@pytest.mark.parametrize(("duration_s", "expected"), [(900, set()), (1200, {"expired"})])
+def test_upload_in_progress_outlasts_the_settlement_but_not_the_audit_deadline(harness, duration_s, expected):
+    def get_report(assignment):
+        return assignment.timeout_s, "unanswered"
+
+    assert run_settlement(harness, 1, get_report, duration_s, has_progress=True) == expected
+
+
+def test_auditor_keeps_a_check_whose_download_progresses_for_a_bounded_time(harness):
+    harness.submit()
+    assignment = harness.pop_task()
+    for expected_count in (0, 0, 0, 1):
+        harness.advance(assignment[1].timeout_s)
+        harness.report("unanswered", assignment, has_progress=True)
+        assert harness.count_tasks() == expected_count
+
+
+def test_settlement_without_most_workers_ends_at_the_audit_deadline():
+    harness = Harness(node_count=12, audit_rate=1.0, audit_deadline_s=1000.0)
+    for node_id in harness.signers:
+        harness.submit(node_id)
+    harness.save_step()
+    harness.stage.state.apply_entry(TrainingEnded())
+    harness.stage.members, harness.stage.swarm_member_count = {}, 3
+    for seconds, expected_count in ((999, 0), (2, 12)):
+        harness.advance(seconds)
+        assert harness.list_outcomes() == ["unverified"] * expected_count
+
+
+def test_connected_suspect_that_stays_silent_cannot_be_compensated(harness):
+    def get_report(assignment):
+        return (assignment.timeout_s, "unanswered") if assignment.attestations else (0, "failed")
+
+    assert run_settlement(harness, 1, get_report) == {"expired"}
 
 
 def test_check_of_a_moved_node_is_kept_until_the_log_has_it():

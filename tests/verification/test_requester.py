@@ -8,7 +8,9 @@ import pytest
 from swarmpipe.config.defaults import create_config
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Chunks
 from swarmpipe.replication.download import select_chunks
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.errors import FULL_QUEUE_REASON, RefusedError
 from swarmpipe.verification.materials import ChunkFetcher, UnansweredError, WithheldError, create_requester
 
@@ -57,3 +59,22 @@ def test_download_of_oversized_chunks_ends_early(tmp_path):
     with pytest.raises(WithheldError, match="exceeds max_bytes"):
         asyncio.run(download_blob())
     assert len(requests) == 1
+
+
+def test_download_continues_after_the_chunks_that_arrived_before_a_failure(tmp_path):
+    blob, starts = Blob([bytes([index]) * 10 for index in range(4)]), []
+
+    async def request_chunks(request):
+        starts.append(request.start)
+        if len(starts) == 3:
+            raise UnavailableError("timeout")
+        return Chunks([blob.chunks[request.start]], blob.digests)
+
+    async def fetch_twice():
+        fetcher = ChunkFetcher(request_chunks, CONFIG, tmp_path)
+        with pytest.raises(UnansweredError):
+            await fetcher.fetch_range(blob.root, 4)
+        fetcher.cancel_downloads()
+        return await fetcher.fetch_range(blob.root, 4)
+
+    assert asyncio.run(fetch_twice()) == blob.chunks and starts == [0, 1, 2, 2, 3]

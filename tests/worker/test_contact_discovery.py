@@ -24,3 +24,17 @@ def test_frozen_relay_delays_no_registration_and_a_new_address_is_registered_lat
 
     monkeypatch.setattr(contact_discovery, "MIN_INTERVAL_S", 0.0)
     asyncio.run(asyncio.wait_for(run_case(), 30))
+
+
+def test_worker_registers_without_a_relay_and_again_once_one_answers(monkeypatch):
+    async def run_case():
+        session, is_registered = mock.create_autospec(Session), asyncio.Event()
+        session.register_again, fallback = is_registered.set, Contact(100, "", 7000, "open", Contact(30, "relay", 1))
+        discovery = contact_discovery.ContactDiscovery(session, mock.AsyncMock(side_effect=[fallback, NEW_CONTACT]))
+        task = asyncio.create_task(discovery.run())
+        assert await discovery.get_contact() == fallback
+        await is_registered.wait()
+        task.cancel()
+
+    monkeypatch.setattr(contact_discovery, "MIN_INTERVAL_S", 0.0)
+    asyncio.run(asyncio.wait_for(run_case(), 30))

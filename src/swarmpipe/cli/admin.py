@@ -46,6 +46,9 @@ def add_commands(subparsers: Subparsers) -> None:
     target = parsers["rollback"].add_mutually_exclusive_group(required=True)
     target.add_argument("--step", metavar="N", type=parse_index, help="`admin steps` lists the choices")
     target.add_argument("--cancel", action="store_true", help="abandon a rollback that is not saved yet")
+    parsers["finish"].add_argument(
+        "--force", action="store_true", help="stop waiting for the last audits; their nodes' credit becomes unverified"
+    )
     parsers["evidence"].add_argument("node_id", metavar="NODE", type=parse_index)
     parsers["evidence"].add_argument("--output", metavar="FILE", type=Path, help="(default: evidence-NODE.bin)")
     parsers["overturn"].add_argument("node_id", metavar="NODE", type=parse_index)
@@ -176,7 +179,8 @@ def run_rollback(arguments: argparse.Namespace) -> None:
 def run_finish(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.lifecycle import finish_run
 
-    progress = get_run_location(arguments).require_live().execute(lambda client: finish_run(client, print_progress))
+    live = get_run_location(arguments).require_live()
+    progress = live.execute(lambda client: finish_run(client, print_progress, arguments.force))
     print(f"The run finished at step {progress.step}. All credit is final or void, and the workers exit.")
 
 

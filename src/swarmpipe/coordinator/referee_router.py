@@ -23,6 +23,7 @@ MAX_ROUTE_COUNT = 1 << 16
 class Route:
     referee_id: int
     deadline: float  # of the report; 0 once the attempt has ended
+    has_progress: bool = False  # The referee holds a part of the evidence.
 
 
 class RefereeRouter:
@@ -63,6 +64,7 @@ class RefereeRouter:
         if route.referee_id != referee_id:
             return False
         self._end_attempt(route)
+        route.has_progress = report.verdict.has_progress
         if report.verdict.outcome in ("passed", "failed"):
             del self._routes[report.task_id]
         return True
@@ -82,7 +84,7 @@ class RefereeRouter:
         """A retry goes to the other owner, since the first may lack a step or a route to the holder."""
         monitor, now, stage_index = self.monitor, time.monotonic(), assignment.task.stage_index
         owners, previous = monitor.list_owners(stage_index), self._routes.pop(assignment.task_id, Route(0, 0.0))
-        is_running = now < previous.deadline
+        is_running = now < previous.deadline or previous.has_progress
         self._end_attempt(previous)
 
         def rank_referee(contact: Contact) -> tuple[int, bool, bool, bool, int]:

@@ -25,9 +25,9 @@ async def roll_back_run(client: AdminClient, step: int, report: Reporter) -> Run
     return progress
 
 
-async def finish_run(client: AdminClient, report: Reporter) -> RunProgress:
-    """Return once all credit is settled."""
-    await client.commit_entry(FinishRequested())
+async def finish_run(client: AdminClient, report: Reporter, is_forced: bool = False) -> RunProgress:
+    """Return once all credit is settled. is_forced ends a settlement, and leaves its open audits unverified."""
+    await client.commit_entry(FinishRequested(is_forced))
     return await wait_for_progress(client, lambda progress: progress.phase == "finished", report)
 
 

@@ -12,6 +12,7 @@ from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Count, Digest
 
 MAX_SAMPLED_CONTRIBUTIONS = 8  # of one checked tile
+MAX_EXTENSION_COUNT = 3  # An auditor continues a download after this many timeouts, each of which it reports.
 
 # "unanswered": the subject was unreachable or too slow. "withheld": it replied without the data that it committed to.
 # "deferred": the verifier lacks the time, the disk space or, so far, the weights.
@@ -91,6 +92,7 @@ class Verdict(Message, frozen=True):
     errors: Annotated[dict[str, float], msgspec.Meta(max_length=32)] = {}  # of a screen or of inexact work, by kind
     witness: Digest = b""  # After a pass, this hashes the unquantized results, which no evidence reveals.
     contributions: Annotated[list[Signed], msgspec.Meta(max_length=MAX_SAMPLED_CONTRIBUTIONS)] = []  # of a TileTask
+    has_progress: bool = False  # With "unanswered": evidence is arriving, and the verifier resumes its download.
 
 
 class AuditAssignment(Message, frozen=True):
@@ -106,6 +108,7 @@ class AuditAssignment(Message, frozen=True):
     is_urgent: bool
     entry_count: int  # The referee reads the log at least this far.
     attestations: list[Signed] = []  # The referee compares these with its own witness.
+    max_step: int | None = None  # A true statement that was signed before its check opened names no later step.
 
 
 class AuditReport(Message, frozen=True):

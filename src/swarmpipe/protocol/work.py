@@ -181,6 +181,12 @@ def get_step_span(config: RunConfig) -> int:
     return config.pipeline.max_staleness + 1
 
 
+def get_checked_steps(config: RunConfig, opened_step: int) -> range:
+    """Return the saved steps that a check can need. The referee keeps all of them, and opens no later one."""
+    span = get_step_span(config)
+    return range(opened_step - config.revertible_step_count - span, opened_step + span + 2)
+
+
 def get_token_dtype(config: RunConfig) -> str:
     return (
         "u1" if config.model.vocabulary_size <= 1 << 8 else "<u2" if config.model.vocabulary_size <= 1 << 16 else "<u4"

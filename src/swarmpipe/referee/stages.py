@@ -13,7 +13,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
-from swarmpipe.protocol.work import get_step_span
+from swarmpipe.protocol.work import get_checked_steps
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.download import Source, create_sources
@@ -89,12 +89,8 @@ class StageCopy:
     async def catch_up(
         self, audited_steps: Iterable[int], return_steps: Iterable[int] = (), referees: Sequence[Contact] = ()
     ) -> None:
-        """audited_steps are those at which an update with an open audit was submitted or saved.
-
-        Later steps are pinned too, since a cheater can name one in a receipt and stay offline until it is pruned.
-        """
-        span = get_step_span(self.layout.config)
-        pinned_steps = {step + offset for step in audited_steps for offset in range(-span, span + 2)}
+        """audited_steps are those at which the open checks were opened."""
+        pinned_steps = {step for opened in audited_steps for step in get_checked_steps(self.layout.config, opened)}
         self.checkpoints.pinned_steps = pinned_steps.union(return_steps)
         stage_index = self.layout.stage_index
         async with self._follow_lock:

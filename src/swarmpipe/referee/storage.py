@@ -177,15 +177,15 @@ class StageStorage:
     async def _maintain_evidence(self) -> None:
         """The owners of a flagged node's stage each keep its evidence while the flag is contestable."""
         while True:
-            await self._changes.wait_until(lambda: self._monitor.statuses)
             flags, previous_times = list_contestable_flags(self._state), self._evidence_times
             self._evidence_times = {flag.evidence_id: previous_times.get(flag.evidence_id, 0.0) for flag in flags}
             if self._evidence_times.keys() != previous_times.keys():
+                kept_flags = [*flags, *self._verdicts.pending_flags.values()]
                 with contextlib.suppress(OSError):
-                    await asyncio.to_thread(prune_evidence, self._directory, flags, MAX_OLD_EVIDENCE_BYTES)
+                    await asyncio.to_thread(prune_evidence, self._directory, kept_flags, MAX_OLD_EVIDENCE_BYTES)
             for flag in flags:
                 is_due = self._evidence_times.get(flag.evidence_id, 0.0) <= time.monotonic()
-                if is_due and self._is_owner(self._state.nodes[flag.node_id].stage_index):
+                if is_due and self._monitor.statuses and self._is_owner(self._state.nodes[flag.node_id].stage_index):
                     self._evidence_times[flag.evidence_id] = time.monotonic() + EVIDENCE_RETRY_INTERVAL_S
                     with contextlib.suppress(UnavailableError, OSError):
                         await fetch_evidence(self._endpoint, self._monitor.list_available(), self._directory, flag)

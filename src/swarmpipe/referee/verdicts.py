@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -23,6 +23,7 @@ from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.referee.stages import AccountedThread, StageCopy
+from swarmpipe.referee.subjects import SubjectClient
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.messages import FlagNode
@@ -40,27 +41,22 @@ from swarmpipe.verification.evidence_directory import (
     retain_evidence,
 )
 from swarmpipe.verification.materials import (
-    ChunkFetcher,
     ExecutorCache,
     Materials,
     MissingWeightsError,
     ReplayWeights,
     TileReader,
     UnsavedStepError,
-    create_requester,
 )
 from swarmpipe.verification.verifier import list_convictions, verify_task
 
 T = TypeVar("T")
 
-URGENT_SLOT_COUNT = 16
-ROUTINE_SLOT_COUNT = 16  # A check of a small stage mostly waits for its subject's uplink.
-MAX_OPEN_PARAMETERS = 1 << 30  # of the stages of all open tasks of one urgency; each holds downloads and gradients
+TASK_SLOT_COUNT = 16  # for each kind of task, which mostly waits for its subject's uplink
+MAX_REPLAYED_PARAMETERS = 1 << 30  # of the stages of all replays of one urgency, each of which holds gradients
 MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
-MAX_STEP_LAG = 2  # A referee that is further behind may be cut off, so it blames no silent subject.
-MAX_REQUEST_TIMEOUT_S = 180.0  # for a few megabytes; a silent subject occupies a slot no longer
 EVIDENCE_PART_BYTES = 4 << 20
 
 
@@ -87,7 +83,13 @@ class TaskReplayer:
     """Serves one task. It holds the steps that it opened, which become part of the evidence."""
 
     def __init__(
-        self, service: "VerdictService", stage: StageCopy, cache: ExecutorCache, holders: Sequence[Contact]
+        self,
+        service: "VerdictService",
+        stage: StageCopy,
+        cache: ExecutorCache,
+        holders: Sequence[Contact],
+        max_step: int | None,
+        acquire_slot: Callable[[], Awaitable[None]],
     ) -> None:
         self.steps: dict[int, TileReader] = {}
         self.layout = stage.layout
@@ -95,10 +97,15 @@ class TaskReplayer:
         self._stage = stage
         self._cache = cache
         self._holders = holders
+        self._max_step = max_step
+        self._acquire_slot = acquire_slot
+        self._has_slot = False
         self._lock = asyncio.Lock()
 
     async def open_step(self, step: int) -> TileReader:
         service, stage = self._service, self._stage
+        if self._max_step is not None and step > self._max_step:
+            raise UnsavedStepError(f"step={step} was not saved when the statement was signed")
         async with self._lock:
             if step not in self.steps:
                 if not await service.changes.wait_until(lambda: service.state.step >= step, LOG_WAIT_S):
@@ -118,8 +125,13 @@ class TaskReplayer:
     async def compute(self, function: Callable[[], T]) -> T:
         return await self._service.thread.run("audit", function)
 
-    def reserve_memory(self, byte_count: int) -> contextlib.AbstractAsyncContextManager[None]:
-        return contextlib.nullcontext()
+    @contextlib.asynccontextmanager
+    async def reserve_memory(self, byte_count: int) -> AsyncIterator[None]:
+        """A task takes a replay slot only after its downloads, so that a slow subject delays no other."""
+        if not self._has_slot:
+            await self._acquire_slot()
+            self._has_slot = True
+        yield
 
     async def execute(self, weights: ReplayWeights, precision: Precision, function: Callable[[StageExecutor], T]) -> T:
         return await self.compute(lambda: function(self._cache.load_executor(self.layout, weights, precision)))
@@ -156,22 +168,23 @@ class VerdictService:
         self._client = client
         self._grant_public_key = grant_public_key
         self._events = events
-        slot_count = max(1, MAX_OPEN_PARAMETERS // max(stage.layout.parameter_count for stage in stages))
+        slot_count = max(1, MAX_REPLAYED_PARAMETERS // max(stage.layout.parameter_count for stage in stages))
         self._cache = ExecutorCache(device)
-        self._urgent_slots = asyncio.Semaphore(min(slot_count, URGENT_SLOT_COUNT))
-        self._routine_slots = asyncio.Semaphore(min(slot_count, ROUTINE_SLOT_COUNT))
-        self._tile_slots = asyncio.Semaphore(URGENT_SLOT_COUNT)
+        self._subjects = SubjectClient(client, directory / "spill")
+        self._task_slots = {is_urgent: asyncio.Semaphore(TASK_SLOT_COUNT) for is_urgent in (True, False)}
+        self._replay_slots = {is_urgent: asyncio.Semaphore(slot_count) for is_urgent in (True, False)}
+        self._tile_slots = asyncio.Semaphore(TASK_SLOT_COUNT)
         self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine tasks never displace disputes
         self._flag_lock = asyncio.Lock()
         create_directory(evidence_directory := get_evidence_path(directory, 0).parent)
         # These flags may not be in the log yet. Each has a file until it is, so that no crash loses a conviction.
         flags = map(_read_flag, sorted(evidence_directory.glob("node-*.flag")))
-        self._flags = {flag.node_id: flag for flag in flags}
+        self.pending_flags = {flag.node_id: flag for flag in flags}
 
     async def resend_flags(self) -> None:
         """Send each flag until the log has it or refuses it, even if its supervisor has forgotten the check."""
         while self.state.phase != "finished":
-            for flag in list(self._flags.values()):
+            for flag in list(self.pending_flags.values()):
                 with contextlib.suppress(UnavailableError, OSError):
                     await self._commit_flag(flag)
             await asyncio.sleep(LOG_WAIT_S)
@@ -194,7 +207,7 @@ class VerdictService:
                 return Verdict("deferred", reason="the referee is busy, or its log is behind")
             finally:
                 self._waiting_counts[assignment.is_urgent] -= 1
-            verdict, flags = await self._replay_task(assignment, deadline)
+            verdict, flags = await self._replay_task(assignment, deadline, stack)
         for flag in flags:
             await self._commit_flag(flag)
         return verdict
@@ -215,20 +228,27 @@ class VerdictService:
         """A check of a tile opens no step, so it need not wait for the minutes that a large stage's audit takes."""
         if isinstance(assignment.task, TileTask | ContributionTask):
             return self._tile_slots
-        return self._urgent_slots if assignment.is_urgent else self._routine_slots
+        return self._task_slots[assignment.is_urgent]
 
-    async def _replay_task(self, assignment: AuditAssignment, deadline: float) -> tuple[Verdict, list[Flag]]:
+    async def _replay_task(
+        self, assignment: AuditAssignment, deadline: float, slots: contextlib.AsyncExitStack
+    ) -> tuple[Verdict, list[Flag]]:
         """deadline includes the wait for a slot, since the supervisor attributes a late report to the referee."""
-        spill_directory = self._directory / "spill"
-        timeout_s = min(MAX_REQUEST_TIMEOUT_S, deadline - time.monotonic())
-        requester = create_requester(self._client.endpoint, assignment.contact, timeout_s)
-        fetcher = ChunkFetcher(requester, self.state.config, spill_directory, is_bulk=not assignment.is_urgent)
+
+        async def acquire_slot() -> None:
+            try:
+                async with asyncio.timeout(deadline - (1 - MAX_QUEUE_SHARE) * assignment.timeout_s - time.monotonic()):
+                    await slots.enter_async_context(self._replay_slots[assignment.is_urgent])
+            except TimeoutError:
+                raise UnavailableError("the referee is busy with other replays") from None
+
         stage = self._stages[assignment.task.stage_index]
         owners = self._monitor.list_owners(stage_index := stage.layout.stage_index)
         if stage.step < 0 and self._client.endpoint.credentials.peer.node_id not in [item.node_id for item in owners]:
             return Verdict("deferred", reason=f"this referee does not hold stage {stage_index}"), []
         holders = [assignment.contact, *self._monitor.list_holders(stage_index)]
-        replayer = TaskReplayer(self, stage, self._cache, holders)
+        replayer = TaskReplayer(self, stage, self._cache, holders, assignment.max_step, acquire_slot)
+        fetcher = self._subjects.take_fetcher(assignment, self.state.config)
         materials = Materials(
             stage.layout,
             fetcher,
@@ -239,17 +259,15 @@ class VerdictService:
             is_referee=True,
             select_layout=replayer.select_layout,
         )
-        verdict = await verify_task(assignment.task, assignment.seed, materials, deadline - time.monotonic())
-        max_lag = 0 if self.state.has_training_ended else MAX_STEP_LAG
-        if verdict.outcome == "unanswered" and stage.step < self.state.step - max_lag:
-            verdict = Verdict("deferred", reason=f"no worker has served this referee since step {stage.step}")
+        attempt = verify_task(assignment.task, assignment.seed, materials, deadline - time.monotonic())
+        verdict = await self._subjects.observe_attempt(assignment, fetcher, attempt)
         materials, flags = dataclasses.replace(materials, layout=replayer.layout), []
         task, attestations = assignment.task, assignment.attestations
         for node_id, reason in list_convictions(task, attestations, verdict).items():
             async with self._flag_lock:
                 if node_id in self.state.flags:
                     continue
-                if node_id not in self._flags or not self.state.accepts_flag(self._flags[node_id]):
+                if node_id not in self.pending_flags or not self.state.accepts_flag(self.pending_flags[node_id]):
                     path = get_evidence_path(self._directory, node_id)
                     evidence_id = await asyncio.to_thread(
                         write_evidence, path, task, attestations, node_id, reason, materials, replayer.steps
@@ -257,9 +275,9 @@ class VerdictService:
                     flag = Flag(node_id, reason, evidence_id, assignment.entry_count)
                     await asyncio.to_thread(retain_evidence, self._directory, flag)
                     await asyncio.to_thread(write_durably, path.with_suffix(".flag"), [encode(flag)])
-                    self._flags[node_id] = flag
+                    self.pending_flags[node_id] = flag
                     self._events.emit("convicted", flagged_id=node_id, reason=reason, evidence_id=evidence_id)
-                flags.append(self._flags[node_id])
+                flags.append(self.pending_flags[node_id])
         return verdict, flags
 
     async def _commit_flag(self, flag: Flag) -> None:
@@ -267,6 +285,6 @@ class VerdictService:
             await self._client.call(FlagNode(flag), type(None))
         if await self.changes.wait_until(lambda: not self.state.accepts_flag(flag), LOG_WAIT_S):
             async with self._flag_lock:
-                if self._flags.get(flag.node_id) is flag:
+                if self.pending_flags.get(flag.node_id) is flag:
                     delete_file(get_evidence_path(self._directory, flag.node_id).with_suffix(".flag"))
-                    del self._flags[flag.node_id]
+                    del self.pending_flags[flag.node_id]

@@ -69,6 +69,7 @@ class RunState(msgspec.Struct):
     phase: RunPhase = "training"
     last_step: int | None = None  # after FinishRequested
     settled_stages: set[int] = set()
+    is_finish_forced: bool = False
     added_referees: list[Contact] = []
     baseline_step: int = 0  # only losses from this step on count towards a divergence
     divergence: str = ""  # why the run paused itself
@@ -144,12 +145,19 @@ class RunState(msgspec.Struct):
         return self.evaluated_step == self.step
 
     @property
+    def awaits_referees(self) -> bool:
+        """Whether only a verdict that some referee has not delivered could still change any credit."""
+        return self.phase == "settling" and len(self.settled_stages) == len(self.stages) and self.is_step_evaluated
+
+    @property
     def stop_reason(self) -> str:
         """Why no batch is leased and no training step is saved, or ""."""
         if self.phase == "finished":
             return f"the run finished at step {self.step}, and all credit is settled"
         if self.rollback:
             return f"rolling back to the weights of step {self.rollback.step}"
+        if self.awaits_referees:
+            return f"training ended at step {self.step}; every referee must confirm that it has no further verdict"
         if self.has_training_ended or (self.has_last_step and not self.is_paused):
             task = "the last audits are in progress" if self.is_step_evaluated else "the referee must copy that step"
             return f"training ended at step {self.step}; {task}"
@@ -361,6 +369,8 @@ class RunState(msgspec.Struct):
                 self.restored_step, self.key_generations, self.added_referees = entry.next_step, {}, []
                 self.ledger.apply_restore(self.step, entry.covers_payouts)
                 self.revoked_invite_ids.update(self.invites if entry.revokes_invites else ())
+            case entries.FinishRequested(is_forced=True):
+                self.is_finish_forced = True
             case entries.FinishRequested() if self.phase == "training":
                 self.phase, self.last_step = "finishing", self.next_step
             case entries.TrainingEnded():

@@ -48,7 +48,10 @@ class RelayAttachment:
         return self._attachment is not None
 
     async def discover_contact(self, listen_port: int, relays: Sequence[Contact], advertised_host: str) -> Contact:
-        """A repeated discovery takes one round trip if the address is unchanged, and survives the relays' outage."""
+        """A repeated discovery takes one round trip if the address is unchanged.
+
+        If no relay answers, the result has no host, and the coordinator fills in the one that it observes.
+        """
         if not relays:
             self._set_contact(Contact(self._node_id, advertised_host, listen_port), None)
             return self.contact
@@ -57,19 +60,18 @@ class RelayAttachment:
             previous = None
         if previous is not None and await self._check_connection(previous.connection):
             return previous.contact
-        errors = []
         for index in range(len(relays)):
             try:
                 self._discovery = await self._probe_address(relays[(self._node_id + index) % len(relays)], listen_port)
             except UnavailableError as error:
-                errors.append(str(error))
+                logger.debug("a relay did not answer: %s", error)
                 continue
             contact, relay, _ = self._discovery
             self._set_contact(contact, relay if self._forwards_traffic else contact.relay)
             return contact
         if previous is None:
-            raise UnavailableError(f"no relay is reachable: {'; '.join(errors)}")
-        return msgspec.structs.replace(previous.contact, host="")  # the coordinator fills in the host that it observes
+            return Contact(self._node_id, "", listen_port, "open", relays[self._node_id % len(relays)])
+        return msgspec.structs.replace(previous.contact, host="")
 
     def handle_close(self, connection: Connection) -> None:
         if connection is self._relay_connection:

@@ -19,6 +19,7 @@ from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MAX_RESIDENT_BYTES
 from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.errors import FULL_QUEUE_REASON, RefusedError
@@ -85,6 +86,8 @@ class ChunkFetcher:
         self._budget = budget
         self.digests: dict[bytes, bytes] = {}
         self.ranges: dict[ChunkKey, Sequence[Chunk]] = {}
+        self.byte_count = 0  # of all verified chunks
+        self._partial_ranges: dict[ChunkKey, list[Chunk]] = {}
         self._request_chunks = request_chunks
         self._spill_directory = spill_directory
         self._is_bulk = is_bulk
@@ -95,7 +98,7 @@ class ChunkFetcher:
 
     def fetch_range(
         self, root: bytes, chunk_count: int, indices: range | None = None, chunk_bytes: int = 0
-    ) -> asyncio.Task[Sequence[Chunk]]:
+    ) -> asyncio.Future[Sequence[Chunk]]:
         """Start downloading indices (default: all) of a blob of chunk_count chunks. Awaiting is optional.
 
         chunk_bytes bounds the mean size of a chunk, so that a subject cannot exhaust the verifier's memory. The
@@ -106,7 +109,9 @@ class ChunkFetcher:
         if key not in self._downloads:
             max_bytes = len(indices) * ((chunk_bytes or self._default_chunk_bytes) + CHUNK_OVERHEAD_BYTES)
             self._downloads[key] = asyncio.create_task(self._download_range(key, chunk_count, max_bytes))
-        return self._downloads[key]
+        result = asyncio.shield(self._downloads[key])  # Only cancel_downloads ends a download.
+        result.add_done_callback(lambda future: future.cancelled() or future.exception())
+        return result
 
     async def fetch_chunk(self, root: bytes, chunk_bytes: int = 0) -> Chunk:
         return (await self.fetch_range(root, 1, chunk_bytes=chunk_bytes))[0]
@@ -116,8 +121,9 @@ class ChunkFetcher:
         return self._wait_s + (time.monotonic() - self._wait_start_time if self._open_request_count else 0.0)
 
     def cancel_downloads(self) -> None:
-        for task in self._downloads.values():
-            if not task.cancel() and not task.cancelled():
+        """A later fetch_range continues after the chunks that have arrived."""
+        for key in [key for key in self._downloads if key not in self.ranges]:
+            if not (task := self._downloads.pop(key)).cancel() and not task.cancelled():
                 task.exception()  # marks the failure of an unused prefetch as retrieved
 
     async def _request_timed(self, request: FetchChunks) -> Chunks:
@@ -133,7 +139,7 @@ class ChunkFetcher:
 
     async def _download_range(self, key: ChunkKey, chunk_count: int, max_bytes: int) -> Sequence[Chunk]:
         root, start, stop = key
-        chunks: list[bytes] = []
+        chunks = self._partial_ranges.setdefault(key, [])
         async with self._slots:
             while (position := start + len(chunks)) < stop:
                 needs_digests = root not in self.digests
@@ -151,13 +157,22 @@ class ChunkFetcher:
                     raise WithheldError(f"blob {root.hex()[:16]} of {chunk_count} chunks was not served")
                 if not expected.startswith(hash_chunks(reply.chunks)):
                     raise WithheldError(f"chunks of blob {root.hex()[:16]} do not match their digests")
-                chunks += reply.chunks
-                if sum(map(len, chunks)) > max_bytes:
+                if sum(map(len, chunks)) + (byte_count := sum(map(len, reply.chunks))) > max_bytes:
                     raise WithheldError(f"blob {root.hex()[:16]} exceeds {max_bytes=}")
-        self.ranges[key] = (
-            collect_blob(chunks, self._spill_directory, self._budget).chunks if len(chunks) > 1 else chunks
-        )
+                chunks += reply.chunks
+                self.byte_count += byte_count
+                self._spill_chunks(chunks, MAX_RESIDENT_BYTES if start + len(chunks) < stop else MAX_HEAP_BYTES)
+        is_budgeted = self._budget is not None and len(chunks) > 1
+        self.ranges[key] = collect_blob(chunks, self._spill_directory, self._budget).chunks if is_budgeted else chunks
+        del self._partial_ranges[key]
         return self.ranges[key]
+
+    def _spill_chunks(self, chunks: list[Chunk], max_heap_bytes: int) -> None:
+        """Without a budget, move the chunks that are on the heap to a file once they exceed max_heap_bytes."""
+        heap_chunks = [chunk for chunk in chunks if type(chunk) is bytes]
+        if self._budget is None and sum(map(len, heap_chunks)) > max_heap_bytes:
+            views = iter(collect_blob(heap_chunks, self._spill_directory).chunks)
+            chunks[:] = [next(views) if type(chunk) is bytes else chunk for chunk in chunks]
 
 
 @dataclass(frozen=True)

@@ -44,7 +44,7 @@ class TaskContext:
             raise error_type(f"{statement_type.__name__} has the unknown signer {signed.signer_id}")
         return signed.verify(statement_type, self.materials.public_keys[signed.signer_id])
 
-    def fetch_tiles(self, root: bytes, bits: float, indices: range | None = None) -> asyncio.Task[Sequence[Chunk]]:
+    def fetch_tiles(self, root: bytes, bits: float, indices: range | None = None) -> asyncio.Future[Sequence[Chunk]]:
         tiles = self.layout.tiles
         sizes = (get_tile_size(tiles[i].row_count, tiles[i].column_count, bits) for i in indices or range(len(tiles)))
         return self.fetcher.fetch_range(root, len(tiles), indices, max(sizes))

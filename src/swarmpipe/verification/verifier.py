@@ -29,9 +29,13 @@ SLOW_SUBJECT_SHARE = 0.5  # If downloads took less than this share of the timeou
 
 
 async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: float | None = None) -> Verdict:
-    """Return "failed" only for a signed statement that is provably false, or for the alarm of a screen."""
+    """Return "failed" only for a signed statement that is provably false, or for the alarm of a screen.
+
+    After a verdict with has_progress, downloads may continue until the caller cancels them or repeats this call.
+    """
     context = TaskContext(materials, task.node_id, seed)
     outcome: Outcome
+    fetcher, initial_byte_count, keeps_downloads = materials.fetcher, materials.fetcher.byte_count, False
     try:
         async with asyncio.timeout(timeout_s):
             await _dispatch_task(context, task)
@@ -43,15 +47,18 @@ async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: 
     except UnansweredError as error:
         outcome, reason = "unanswered", str(error)
     except TimeoutError:
-        is_subject_slow = materials.fetcher.measure_wait_s() >= SLOW_SUBJECT_SHARE * (timeout_s or 0.0)
+        is_subject_slow = fetcher.measure_wait_s() >= SLOW_SUBJECT_SHARE * (timeout_s or 0.0)
         outcome, reason = "unanswered" if is_subject_slow else "deferred", f"the task exceeded {timeout_s=:.3g}"
+        keeps_downloads = is_subject_slow and fetcher.byte_count > initial_byte_count
     except MissingWeightsError as error:
         outcome, reason = "missing_step", str(error)
     except (UnavailableError, OSError) as error:
         outcome, reason = "deferred", str(error)
     finally:
-        materials.fetcher.cancel_downloads()
-    return Verdict(outcome, reason[:MAX_REASON_LENGTH], context.errors)
+        if not keeps_downloads:
+            fetcher.cancel_downloads()
+    has_progress = outcome == "unanswered" and fetcher.byte_count > initial_byte_count
+    return Verdict(outcome, reason[:MAX_REASON_LENGTH], context.errors, has_progress=has_progress)
 
 
 def list_convictions(task: Task, attestations: Iterable[Signed], verdict: Verdict) -> dict[int, str]:

@@ -9,6 +9,7 @@ from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import (
+    MAX_EXTENSION_COUNT,
     Attestation,
     AuditAssignment,
     AuditReport,
@@ -175,19 +176,28 @@ class Auditor:
         self.context.tasks.spawn(self._run_task(assignment))
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
-        context = self.context
-        requester = create_requester(context.endpoint, assignment.contact, assignment.timeout_s)
+        context, is_screen = self.context, isinstance(assignment.task, ScreenTask)
+        extension_count = 0 if is_screen else MAX_EXTENSION_COUNT
+        requester = create_requester(context.endpoint, assignment.contact, (extension_count + 1) * assignment.timeout_s)
         budget = context.evidence.heap_budget
         materials = Materials(
             context.layout,
             ChunkFetcher(requester, context.config, context.spill_directory, not assignment.is_urgent, budget),
-            WorkerReplayer(context, self._trainer, isinstance(assignment.task, ScreenTask)),
+            WorkerReplayer(context, self._trainer, is_screen),
             assignment.public_keys,
             context.grant_public_key,
             context.precision,
             select_layout=self._select_layout,
         )
-        return await verify_task(assignment.task, assignment.seed, materials, assignment.timeout_s)
+        try:
+            while True:
+                verdict = await verify_task(assignment.task, assignment.seed, materials, assignment.timeout_s)
+                if not (verdict.has_progress and extension_count):
+                    return verdict
+                extension_count -= 1
+                context.session.send(AuditReport(assignment.task_id, assignment.stage_index, verdict))
+        finally:
+            materials.fetcher.cancel_downloads()
 
     def _select_layout(self, version: int) -> StageLayout:
         """Only the referee has the settings of earlier steps. Those of a later one may not have arrived here."""

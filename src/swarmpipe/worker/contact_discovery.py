@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.worker.session import Session
 
@@ -29,14 +28,11 @@ class ContactDiscovery:
     async def run(self) -> None:
         while True:
             await self._request.wait()
-            try:
-                previous, self._contact = self._contact, await self._discover_contact()
-            except UnavailableError as error:
-                self._session.last_error = str(error)
-            else:
+            previous, self._contact = self._contact, await self._discover_contact()
+            if self._contact.host or not self._contact.relay:  # Otherwise no relay has answered, so it is repeated.
                 self._request.clear()
-                self._changes.notify()
-                if previous not in (None, self._contact):
-                    await self._session.wait_until_registered()
-                    self._session.register_again()
+            self._changes.notify()
+            if previous not in (None, self._contact):
+                await self._session.wait_until_registered()
+                self._session.register_again()
             await asyncio.sleep(MIN_INTERVAL_S)

@@ -26,6 +26,7 @@ class WithPeer(NamedTuple):
 
     due_s: float
     auditor_id: int
+    timeout_s: float
 
 
 class WithReferee(NamedTuple):
@@ -44,6 +45,7 @@ class Progress(msgspec.Struct, array_like=True):
     is_disputed: bool = False  # An alarm or an attestation contradicts the statement, so its subject is a suspect.
     was_delayed: bool = False  # The referee failed to judge it while the subject was connected.
     unanswered_s: float = 0.0  # The subject was absent or silent for this long while the lab was reachable.
+    settlement_s: float = 0.0  # The part of unanswered_s since training ended, without that of uploads in progress.
 
 
 class Origin(msgspec.Struct, frozen=True, array_like=True):

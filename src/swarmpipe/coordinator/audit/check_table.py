@@ -3,18 +3,21 @@
     Queued -> WithPeer     a pass closes the check, unless a second auditor is sampled; all else returns to Queued
     Queued -> WithReferee  a pass or withheld evidence closes it, and a flag does so in the log; all else returns
 
-A check also closes in any phase once its subject has been absent or silent until the deadline.
+A check also closes in any phase at its deadline. Time counts toward it only once the observer that missed the subject
+is known to have reached other workers meanwhile: the supervisor for an absence, and the referee for silence.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator
 
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit.check import Check, Origin, Queued, WithPeer, WithReferee, read_progress
 from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.audit_messages import (
+    MAX_EXTENSION_COUNT,
     Attestation,
     AuditReport,
     ContributionTask,
@@ -25,7 +28,7 @@ from swarmpipe.protocol.audit_messages import (
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.protocol.work import UpdateHeader, get_checked_steps
 from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckOutcome, CheckProgress
 from swarmpipe.runlog.penalties import FORGIVENESS_STEPS
 from swarmpipe.runtime.errors import ProtocolError
@@ -65,7 +68,7 @@ class CheckTable:
         self._on_passed = on_passed
         self._checks_by_node: defaultdict[int, list[Check]] = defaultdict(list)
         self._results: defaultdict[int, dict[bytes, tuple[Check, CheckClosed]]] = defaultdict(dict)  # until logged
-        self._overdue_ids: set[int] = set()
+        self._waiting_s: dict[int, float] = {}  # The referee's next verdict on a node attributes this time.
         self._suspicion_steps: dict[int, int] = {}  # After an unserved dispute, its values are stale beyond this step.
         self._lost_steps: dict[int, int] = {}  # At this step, the check of an absent node was cancelled.
         self._tick_time = stage.now
@@ -112,12 +115,19 @@ class CheckTable:
         if isinstance(check.phase, WithReferee) and sender_id == REFEREE_ID:
             self._apply_referee_verdict(check, check.phase, report.verdict)
         elif isinstance(check.phase, WithPeer) and sender_id == check.phase.auditor_id:
-            self._apply_peer_verdict(check, report.verdict, self._verify_attestation(sender_id, report))
+            failure = sender_id, report.verdict.outcome
+            is_downloading = report.verdict.outcome == "unanswered" and report.verdict.has_progress
+            if is_downloading and check.failures.count(failure) < MAX_EXTENSION_COUNT:
+                check.failures.append(failure)
+                check.phase = check.phase._replace(due_s=self._stage.now + check.phase.timeout_s)
+            else:
+                self._apply_peer_verdict(check, report.verdict, self._verify_attestation(sender_id, report))
 
     def retry_referee_tasks(self, running_ids: Collection[bytes]) -> None:
         """A referee has started or stopped, so only running_ids are still being replayed."""
         for check in self.checks.values():
             if isinstance(check.phase, WithReferee) and check.check_id not in running_ids:
+                self._waiting_s.pop(check.node_id, None)
                 check.progress.was_delayed |= check.node_id in self._stage.members
                 self._end_attempt(check, None)
             elif isinstance(check.phase, Queued):
@@ -126,12 +136,10 @@ class CheckTable:
     def tick(self) -> None:
         stage = self._stage
         elapsed_s, self._tick_time = stage.now - self._tick_time, stage.now
-        is_lab_reachable = bool(self.checks) and self._is_lab_reachable()
+        self._count_elapsed_time(elapsed_s)
         for check in list(self.checks.values()):
             if check.check_id in self.checks:  # An expired check closes the others of its subject.
                 self._expire_attempt(check)
-                if is_lab_reachable and (check.node_id not in stage.members or check.node_id in self._overdue_ids):
-                    self._advance_deadline(check, elapsed_s)
         for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
             self.assign_checks(node_id)
         self._suspend_returned_nodes()
@@ -194,10 +202,12 @@ class CheckTable:
             check.check_id,
             check.task,
             is_urgent=check.progress.is_disputed and "unanswered" not in check.referee_outcomes,
-            failure_count=len(check.referee_outcomes),
+            failure_count=sum(outcome != "unanswered" for outcome in check.referee_outcomes),  # Downloads resume.
             attestations=check.attestations,
+            max_step=get_checked_steps(self._stage.config, check.opened.step)[-1],
         )
-        check.phase = WithReferee(due_s, self._stage.now) if verifier_id == REFEREE_ID else WithPeer(due_s, verifier_id)
+        now, is_referee = self._stage.now, verifier_id == REFEREE_ID
+        check.phase = WithReferee(due_s, now) if is_referee else WithPeer(due_s, verifier_id, due_s - now)
 
     def _needs_referee(self, check: Check) -> bool:
         """An alarm goes to the referee, which saves a replay before the flag, but to a peer if the referee fails."""
@@ -258,7 +268,7 @@ class CheckTable:
             self._pass_check(check, verdict)
 
     def _apply_referee_verdict(self, check: Check, phase: WithReferee, verdict: Verdict) -> None:
-        was_overdue = check.node_id in self._overdue_ids
+        waiting_s = self._waiting_s.pop(check.node_id, 0.0)
         self._end_attempt(check, verdict)
         check.failures.append((REFEREE_ID, verdict.outcome))
         if verdict.outcome == "passed":
@@ -270,15 +280,15 @@ class CheckTable:
         else:
             max_count = SETTLEMENT_RETRY_DOUBLINGS if self._stage.state.has_training_ended else MAX_RETRY_DOUBLINGS
             doubling_count = min(len(check.referee_outcomes) - 1, max_count)
-            check.phase, check.is_durable = Queued(self._stage.now + RETRY_DELAY_S * (1 << doubling_count)), True
+            start_s = phase.start_s if verdict.outcome == "unanswered" else self._stage.now
+            check.phase, check.is_durable = Queued(start_s + RETRY_DELAY_S * (1 << doubling_count)), True
             if verdict.outcome == "failed":  # The check stays open until the flag is in the log.
                 check.progress.is_disputed = True
             elif verdict.outcome != "unanswered":
                 check.progress.was_delayed |= check.node_id in self._stage.members
+            else:
+                self._advance_deadlines(check.node_id, waiting_s, can_end_settlement=not verdict.has_progress)
         self._update_exclusions()
-        if check.node_id in self._overdue_ids and not was_overdue:
-            for other in self._checks_by_node[check.node_id]:
-                other.progress.unanswered_s += self._stage.now - phase.start_s
 
     def _open_dispute(self, check: Check) -> None:
         check.progress.is_disputed = check.is_durable = True
@@ -286,30 +296,53 @@ class CheckTable:
 
     # Deadlines
 
-    def _is_lab_reachable(self) -> bool:
-        """Return whether a referee and most of the stage are connected, so that an absence is the node's own.
+    def _count_elapsed_time(self, elapsed_s: float) -> None:
+        """The loss of most workers may be a partial outage, so then a settlement waits for all of audit_deadline_s."""
+        stage, previous_waiting_s, self._waiting_s = self._stage, self._waiting_s, {}
+        if not (self.checks and stage.is_referee_available):
+            return
+        has_majority = self._reaches_majority()
+        if not (has_majority or (stage.state.has_training_ended and stage.swarm_member_count >= MIN_HOLDER_COUNT)):
+            return
+        for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
+            checks = self._checks_by_node[node_id]
+            if node_id not in stage.members:
+                for check in checks:
+                    check.progress.was_delayed |= not has_majority
+                self._advance_deadlines(node_id, elapsed_s, can_end_settlement=has_majority)
+            elif any(check.is_overdue or isinstance(check.phase, WithReferee) for check in checks):
+                self._waiting_s[node_id] = previous_waiting_s.get(node_id, 0.0) + elapsed_s
+
+    def _reaches_majority(self) -> bool:
+        """Return whether most workers of the latest step answer the lab.
 
         After the last save, a stage can shrink for good, so most of the swarm suffices.
         """
-        stage = self._stage
-        connected_count = sum(not member.is_silent for member in stage.members.values())
+        stage, overdue_ids = self._stage, {check.node_id for check in self.checks.values() if check.is_overdue}
+        connected_count = sum(not (member.is_silent or key in overdue_ids) for key, member in stage.members.items())
         connected_count += len(stage.departed_ids - stage.members.keys())  # No further save would subtract them.
         saved_counts = [max(saved.worker_count, len(saved.holders)) for saved in stage.state.stages]
-        has_majority = 2 * connected_count > saved_counts[stage.stage_index]
-        if stage.state.has_training_ended and connected_count:
-            has_majority |= 2 * stage.swarm_member_count > sum(saved_counts)
-        return stage.is_referee_available and has_majority
+        if stage.state.has_training_ended and connected_count and 2 * stage.swarm_member_count > sum(saved_counts):
+            return True
+        return 2 * connected_count > saved_counts[stage.stage_index]
 
-    def _advance_deadline(self, check: Check, elapsed_s: float) -> None:
-        state, progress = self._stage.state, check.progress
-        progress.unanswered_s += elapsed_s
-        settlement_s = get_settlement_deadline_s(state.step_interval_s)
-        if progress.unanswered_s > state.config.verification.audit_deadline_s:
-            self._close_unserved(check, "unverified" if progress.was_delayed else "expired", "the deadline passed")
-        elif state.has_training_ended and progress.unanswered_s > settlement_s:
-            self._close_unserved(check, "unverified", "the run ended before the node answered")
-        elif not check.is_durable and state.step - check.opened.step > state.config.revertible_step_count:
-            self._cancel_check(check, is_lost=True)
+    def _advance_deadlines(self, node_id: int, elapsed_s: float, can_end_settlement: bool) -> None:
+        state = self._stage.state
+        for check in list(self._checks_by_node[node_id]):
+            if check.check_id not in self.checks:  # An expired check closes the others of its subject.
+                continue
+            progress = check.progress
+            progress.unanswered_s += elapsed_s
+            progress.settlement_s += elapsed_s if can_end_settlement and state.has_training_ended else 0.0
+            if progress.unanswered_s > state.config.verification.audit_deadline_s:
+                self._close_unserved(check, "unverified" if progress.was_delayed else "expired", "the deadline passed")
+            elif progress.settlement_s > get_settlement_deadline_s(state.step_interval_s):
+                outcome: CheckOutcome = (
+                    "expired" if progress.is_disputed and node_id in self._stage.members else "unverified"
+                )
+                self._close_unserved(check, outcome, "the run ended before the node answered")
+            elif not check.is_durable and state.step - check.opened.step > state.config.revertible_step_count:
+                self._cancel_check(check, is_lost=True)
 
     def _update_exclusions(self) -> None:
         """Overdue nodes and those on probation are excluded only while they are few, or the stage would stall."""
@@ -322,7 +355,7 @@ class CheckTable:
         disputes = [check for check in checks if check.progress.is_disputed]
         self.suspect_ids = {check.node_id for check in disputes} | self._suspicion_steps.keys()
         self.party_ids = self.suspect_ids.union(*((check.screener_id, *check.read_witnesses()) for check in disputes))
-        self._overdue_ids = limit_ids({check.node_id for check in checks if check.is_overdue})
+        overdue_ids = limit_ids({check.node_id for check in checks if check.is_overdue})
         counts = Counter(check.node_id for check in checks if isinstance(check.task, UpdateTask | ReceiptTask))
         probation_ids = limit_ids({c.node_id for c in checks if c.opened.sequence >= 0 and self._needs_pass(c.node_id)})
         backlog_ids = [key for key, count in counts.most_common() if count > MAX_BACKLOG_COUNT and key in stage.members]
@@ -332,7 +365,7 @@ class CheckTable:
         probation_ids |= limit_ids({c.node_id for c in checks if c.count_unserved_attempts() >= PEER_ATTEMPT_COUNT})
         closures = (closed for results in self._results.values() for _, closed in results.values())
         expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}
-        self.excluded_ids = self.suspect_ids | self._overdue_ids | probation_ids | expired_ids
+        self.excluded_ids = self.suspect_ids | overdue_ids | probation_ids | expired_ids
 
     # Results
 

@@ -78,6 +78,7 @@ class Verifiers:
         is_urgent: bool,
         failure_count: int = 0,
         attestations: Sequence[Signed] = (),
+        max_step: int | None = None,
     ) -> float:
         """Send the assignment, and return the time at which its report is overdue."""
         stage, nodes, is_referee = self._stage, self._stage.state.nodes, verifier_id == REFEREE_ID
@@ -95,6 +96,7 @@ class Verifiers:
             is_urgent=is_urgent,
             entry_count=stage.state.entry_count,
             attestations=list(attestations) if is_referee else [],
+            max_step=max_step,
         )
         stage.send(verifier_id, assignment)
         self._task_counts[verifier_id] += 1

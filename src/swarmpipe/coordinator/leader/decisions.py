@@ -129,10 +129,10 @@ class Leader:
 
     def _propose_end(self, now: float) -> entries.TrainingEnded | entries.RunFinished | None:
         """A requested finish forgoes its last step if that step has no work or cannot be saved."""
-        state, stage_count = self.state, self.state.config.model.stage_count
+        state = self.state
         if state.has_training_ended:
-            is_settled = len(state.settled_stages) == stage_count and state.is_step_evaluated and not self.pending_flags
-            return entries.RunFinished() if is_settled and state.phase == "settling" else None
+            is_settled = state.awaits_referees or (state.is_finish_forced and state.phase == "settling")
+            return entries.RunFinished() if is_settled and not self.pending_flags else None
         if state.rollback:
             return None
         timeout_s = max(MIN_LAST_STEP_TIMEOUT_S, LAST_STEP_TIMEOUT_STEPS * state.step_interval_s)

@@ -14,6 +14,7 @@ from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
+from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeStatus
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
@@ -74,6 +75,7 @@ class LeaderService:
         self._get_unix_time = get_unix_time
         self._pending_joins: dict[bytes, JoinRequest] = {}
         self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.pipeline.max_staleness)
+        self._idle_entry_count = 0  # At this length of the log, no referee had a verdict left to deliver.
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
         endpoint.register(StagePrepared, lambda _, message: self.handle_prepared(message), ["coordinator"])
@@ -95,6 +97,16 @@ class LeaderService:
             with contextlib.suppress(UnavailableError, OSError):
                 while self.leader and await self._append(self._propose_next):
                     pass
+                if self.leader and self._state.awaits_referees:
+                    await self._poll_referees()
+
+    async def _poll_referees(self) -> None:
+        """A referee that is down may have stored a conviction, so the run finishes only once all have answered."""
+        entry_count = self._state.entry_count
+        for contact in list_referees(self._lab.description, self._state):
+            if (await self._endpoint.call(contact, GetRefereeStatus(), RefereeStatus, REFEREE_TIMEOUT_S)).task_count:
+                return
+        self._idle_entry_count = entry_count
 
     def handle_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved):
@@ -161,6 +173,8 @@ class LeaderService:
 
     def _propose_next(self, leader: Leader) -> Proposal | None:
         if proposal := leader.propose_entry(time.monotonic(), self._get_unix_time()):
+            if isinstance(proposal[0], entries.RunFinished) and not self._state.is_finish_forced:
+                return proposal if self._idle_entry_count == self._state.entry_count else None
             if isinstance(proposal[0], entries.StepSaved):
                 self._events.emit("step_proposed", step=proposal[0].step)
             if isinstance(proposal[0], entries.NodesFlagged):

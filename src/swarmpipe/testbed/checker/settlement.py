@@ -22,6 +22,7 @@ def examine_settlement(location: RunLocation, referee_directories: Sequence[Path
         statements = Statements(archive)
         if len(statements.saves) > 1:
             _check_periods(statements, findings)
+    _check_unverified_credit(statements.state, findings)
     if referee_directories:
         _check_evidence(referee_directories, statements.state, findings)
     return findings
@@ -44,6 +45,18 @@ def _check_periods(statements: Statements, findings: Findings) -> None:
                 Promise.CREDIT_AND_EXCLUSION,
                 f"two periods pay node {row.node_id} {paid[row.node_id]} credits, but it has final={row.final}",
             )
+
+
+def _check_unverified_credit(state: RunState, findings: Findings) -> None:
+    """The log does not show whether the lab or the node was unreachable, so the operator must decide."""
+    totals = ((node_id, state.ledger.read_balance(node_id).totals) for node_id in state.ledger.balances)
+    if credits := {
+        key: item.unverified - item.compensation for key, item in totals if item.unverified > item.compensation
+    }:
+        findings.add_warning(
+            f"{sum(credits.values())} credits of {len(credits)} nodes, such as node {min(credits)}, are unpaid because "
+            "the lab could not verify them; if it caused that, use `swarmpipe admin compensate`"
+        )
 
 
 def _check_evidence(referee_directories: Sequence[Path], state: RunState, findings: Findings) -> None:

@@ -1,0 +1,101 @@
+"""Downloads a subject's evidence across attempts, and decides whether a timeout is the subject's fault."""
+
+import asyncio
+import contextlib
+import time
+import weakref
+from collections.abc import Awaitable
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.protocol.audit_messages import AuditAssignment, Verdict
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.session_messages import GetSources, Sources
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.transport.hedging import call_first_available
+from swarmpipe.transport.relay_messages import KeepAttached
+from swarmpipe.verification.materials import ChunkFetcher, create_requester
+
+REQUEST_TIMEOUT_S = 180.0  # for a few megabytes; a silent subject occupies a slot no longer
+PROBE_TIMEOUT_S = 2.5  # It is below the supervisor's REPORT_DELAY_S, and is also the interval between probes.
+MIN_UPLOAD_BYTES_PER_S = 20_000  # A slower subject counts as silent, or it could prolong a settlement for days.
+MAX_FETCHER_COUNT = 32  # of undecided checks, between their attempts
+
+
+@dataclass
+class Upload:
+    """What one subject has sent for all of its checks, which share its uplink."""
+
+    byte_count: int = 0
+
+
+class SubjectClient:
+    def __init__(self, client: CoordinatorClient, spill_directory: Path) -> None:
+        self._client = client
+        self._spill_directory = spill_directory
+        self._fetchers: dict[tuple[bytes, Contact], ChunkFetcher] = {}  # by task id and subject, oldest first
+        self._uploads = weakref.WeakValueDictionary[int, Upload]()
+
+    def take_fetcher(self, assignment: AuditAssignment, config: RunConfig) -> ChunkFetcher:
+        """Return the fetcher of the previous attempt, or a new one."""
+        upload = self._uploads.setdefault(assignment.task.node_id, Upload())
+        requester = create_requester(self._client.endpoint, assignment.contact, REQUEST_TIMEOUT_S)
+
+        async def request_chunks(request: FetchChunks) -> Chunks:
+            reply = await requester(request)
+            upload.byte_count += sum(map(len, reply.chunks))
+            return reply
+
+        fetcher = self._fetchers.pop((assignment.task_id, assignment.contact), None)
+        return fetcher or ChunkFetcher(request_chunks, config, self._spill_directory, not assignment.is_urgent)
+
+    async def observe_attempt(
+        self, assignment: AuditAssignment, fetcher: ChunkFetcher, attempt: Awaitable[Verdict]
+    ) -> Verdict:
+        """Return the verdict of attempt. It stays "unanswered" only if this referee's routes worked throughout."""
+        upload = self._uploads[assignment.task.node_id]
+        start_time, initial_byte_count = time.monotonic(), upload.byte_count
+        outage = asyncio.create_task(self._wait_for_outage(assignment))
+        try:
+            if (verdict := await attempt).outcome == "unanswered":
+                min_byte_count = initial_byte_count + MIN_UPLOAD_BYTES_PER_S * (time.monotonic() - start_time)
+                verdict = replace(verdict, has_progress=upload.byte_count > min_byte_count)
+                if not verdict.has_progress and (outage.done() or not await self._probe_routes(assignment)):
+                    verdict = Verdict("deferred", "the referee reached no other worker, or not the subject's relay")
+        finally:
+            outage.cancel()
+        if verdict.outcome in ("unanswered", "deferred") and fetcher.byte_count:
+            self._fetchers[assignment.task_id, assignment.contact] = fetcher
+            if len(self._fetchers) > MAX_FETCHER_COUNT:
+                self._fetchers.pop(next(iter(self._fetchers))).cancel_downloads()
+        return verdict
+
+    async def _wait_for_outage(self, assignment: AuditAssignment) -> None:
+        upload = self._uploads[assignment.task.node_id]
+        while True:
+            byte_count = upload.byte_count
+            await asyncio.sleep(PROBE_TIMEOUT_S)
+            if upload.byte_count == byte_count and not await self._probe_routes(assignment):
+                return
+
+    async def _probe_routes(self, assignment: AuditAssignment) -> bool:
+        """Return whether another worker of the subject's stage answers, and its relay if it has one."""
+        endpoint, subject, index = self._client.endpoint, assignment.contact, assignment.stage_index
+
+        def probe_worker(contact: Contact) -> Awaitable[Chunks]:
+            return create_requester(endpoint, contact, PROBE_TIMEOUT_S)(FetchChunks(b"", 0, 0, False))
+
+        with contextlib.suppress(UnavailableError, UserError, TimeoutError):
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                if subject.relay:
+                    await endpoint.call(subject.relay, KeepAttached(), type(None), PROBE_TIMEOUT_S)
+                sources = await self._client.call(GetSources(index), Sources, affinity=index)
+                others = [contact for contact in sources.contacts if contact.node_id != subject.node_id]
+                await call_first_available(others, probe_worker)
+                return True
+        return False

@@ -151,7 +151,9 @@ def test_finish_waits_for_a_referee_that_is_down_with_a_stored_flag(tmp_path, mo
         world, (referee,), (node_id,) = case.world, case.world.referees, case.list_cheater_ids()
         with monkeypatch.context() as patch:
             end_training_with_open_checks(case, patch)
-        world.kill_machine(referee, is_silent=False)
+        for machine in (referee, *world.coordinators):
+            world.kill_machine(machine, is_silent=False)
+        world.start_machine(*world.coordinators)
         flag = Flag(node_id, "its update differs from the replay", b"evidence", case.state.entry_count)
         get_evidence_path(referee.directory, node_id).with_suffix(".flag").write_bytes(encode(flag))
         case.wait_until(lambda: len(case.state.settled_stages) == 2, lambda: "the audits of peers")

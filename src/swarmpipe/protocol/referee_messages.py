@@ -62,7 +62,7 @@ class GetRefereeStatus(Message, frozen=True):
 
 class RefereeStatus(Message, frozen=True):
     steps: dict[int, int]  # the latest of each stage that it follows
-    task_count: int  # waiting, running, or with a flag that the log lacks
+    task_count: int  # waiting or running
     retained_steps: int
 
 

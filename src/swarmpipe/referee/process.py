@@ -222,8 +222,7 @@ class Referee:
         if time.monotonic() > self._log_read_time + MAX_LOG_AGE_S:
             raise UnavailableError("this referee cannot follow the log")
         steps = {index: stage.step for index, stage in enumerate(self._stages) if stage.step >= 0}
-        task_count = self._service.task_counts.total() + len(self._service.pending_flags)
-        return RefereeStatus(steps, task_count, self._stages[0].retained_steps)
+        return RefereeStatus(steps, self._service.task_counts.total(), self._stages[0].retained_steps)
 
     def _is_lead(self) -> bool:
         """Return whether this is the first available referee, which drives the evaluation and computes the scores."""

@@ -26,7 +26,7 @@ from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.subjects import SubjectClient
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
-from swarmpipe.runlog.messages import FlagNode
+from swarmpipe.runlog.messages import ConfirmVerdicts, FlagNode
 from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
@@ -57,6 +57,7 @@ MAX_REPLAYED_PARAMETERS = 1 << 30  # of the stages of all replays of one urgency
 MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
+RESEND_INTERVAL_S = 1.0
 EVIDENCE_PART_BYTES = 4 << 20
 
 
@@ -187,7 +188,10 @@ class VerdictService:
             for flag in list(self.pending_flags.values()):
                 with contextlib.suppress(UnavailableError, OSError):
                     await self._commit_flag(flag)
-            await asyncio.sleep(LOG_WAIT_S)
+            if self.state.awaits_referees and not (self.pending_flags or self.task_counts.total()):
+                with contextlib.suppress(UnavailableError):
+                    await self._client.call(ConfirmVerdicts(self._client.endpoint.credentials.peer.node_id), type(None))
+            await asyncio.sleep(RESEND_INTERVAL_S)
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         """Return once the leader has the flag of each node that the verdict convicts. Raises UnavailableError."""

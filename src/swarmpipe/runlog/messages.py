@@ -119,6 +119,12 @@ class BatchLease(Message, frozen=True):
     batch_ids: list[int]
 
 
+class ConfirmVerdicts(Message, frozen=True):
+    """From a referee to the leader, once every stage is settled: it has no task and no unlogged flag. Reply: None."""
+
+    referee_id: int
+
+
 class FlagNode(Message, frozen=True):
     """From the referee to the leader. Reply: None, once the flag is in the log."""
 

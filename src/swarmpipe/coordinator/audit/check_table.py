@@ -337,10 +337,8 @@ class CheckTable:
             if progress.unanswered_s > state.config.verification.audit_deadline_s:
                 self._close_unserved(check, "unverified" if progress.was_delayed else "expired", "the deadline passed")
             elif progress.settlement_s > get_settlement_deadline_s(state.step_interval_s):
-                outcome: CheckOutcome = (
-                    "expired" if progress.is_disputed and node_id in self._stage.members else "unverified"
-                )
-                self._close_unserved(check, outcome, "the run ended before the node answered")
+                is_evasion = progress.is_disputed and node_id in self._stage.members
+                self._close_unserved(check, "expired" if is_evasion else "unverified", "the settlement has ended")
             elif not check.is_durable and state.step - check.opened.step > state.config.revertible_step_count:
                 self._cancel_check(check, is_lost=True)
 

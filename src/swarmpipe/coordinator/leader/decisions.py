@@ -40,6 +40,7 @@ class Leader:
         self.state = state
         self.pending_flags: dict[int, Flag] = {}
         self.pending_audits: dict[int, RecordAudits] = {}  # by stage index, oldest first
+        self.awaited_ids: set[int] = set()  # These referees must send ConfirmVerdicts before the run finishes.
         self._statuses = statuses
         self._prepared: dict[int, tuple[StageRecord, float]] = {}  # with the time of arrival
         self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
@@ -131,8 +132,8 @@ class Leader:
         """A requested finish forgoes its last step if that step has no work or cannot be saved."""
         state = self.state
         if state.has_training_ended:
-            is_settled = state.awaits_referees or (state.is_finish_forced and state.phase == "settling")
-            return entries.RunFinished() if is_settled and not self.pending_flags else None
+            is_due = state.is_finish_forced or (state.awaits_referees and not self.awaited_ids)
+            return entries.RunFinished() if is_due and state.phase == "settling" and not self.pending_flags else None
         if state.rollback:
             return None
         timeout_s = max(MIN_LAST_STEP_TIMEOUT_S, LAST_STEP_TIMEOUT_STEPS * state.step_interval_s)

@@ -14,7 +14,6 @@ from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
-from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeStatus
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
@@ -23,6 +22,7 @@ from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import (
     AddReferee,
     BatchLease,
+    ConfirmVerdicts,
     FlagNode,
     LeaseBatches,
     ListSteps,
@@ -75,7 +75,6 @@ class LeaderService:
         self._get_unix_time = get_unix_time
         self._pending_joins: dict[bytes, JoinRequest] = {}
         self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.pipeline.max_staleness)
-        self._idle_entry_count = 0  # At this length of the log, no referee had a verdict left to deliver.
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
         endpoint.register(StagePrepared, lambda _, message: self.handle_prepared(message), ["coordinator"])
@@ -83,6 +82,7 @@ class LeaderService:
         endpoint.register(RecordAudits, lambda _, message: self.handle_audits(message), ["coordinator"])
         self._register_forwarded(JoinRequest, self._handle_join, "anonymous", JoinReply)
         self._register_forwarded(FlagNode, self._handle_flag_request, "referee", type(None))
+        self._register_forwarded(ConfirmVerdicts, self._handle_confirmation, "referee", type(None))
         self._register_forwarded(AddReferee, self._handle_new_referee, "referee", OperateReply)
         self._register_forwarded(ReportLoss, self._handle_loss, "referee", type(None))
         self._register_forwarded(Operate, self._handle_operation, "admin", OperateReply)
@@ -97,16 +97,6 @@ class LeaderService:
             with contextlib.suppress(UnavailableError, OSError):
                 while self.leader and await self._append(self._propose_next):
                     pass
-                if self.leader and self._state.awaits_referees:
-                    await self._poll_referees()
-
-    async def _poll_referees(self) -> None:
-        """A referee that is down may have stored a conviction, so the run finishes only once all have answered."""
-        entry_count = self._state.entry_count
-        for contact in list_referees(self._lab.description, self._state):
-            if (await self._endpoint.call(contact, GetRefereeStatus(), RefereeStatus, REFEREE_TIMEOUT_S)).task_count:
-                return
-        self._idle_entry_count = entry_count
 
     def handle_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved):
@@ -114,6 +104,8 @@ class LeaderService:
         if self.leader:
             self.leader.handle_entry(entry, time.monotonic())
         self._refresh_role()
+        if isinstance(entry, entries.RolesAssigned):
+            self._await_referees()
         self._changes.notify()
 
     def handle_prepared(self, message: StagePrepared) -> None:
@@ -160,6 +152,15 @@ class LeaderService:
             for entry, save_time in self._recent_saves:  # without them, its first cutoff would wait for K steps
                 self.leader.handle_entry(entry, save_time)
             self._events.emit("leader_elected")
+            self._await_referees()
+
+    def _await_referees(self) -> None:
+        """A failover loses the checks that the log lacks, and a referee that is down may store a flag from one."""
+        if self.leader and self._state.step >= 0:
+            self.leader.awaited_ids = {contact.node_id for contact in list_referees(self._lab.description, self._state)}
+
+    async def _handle_confirmation(self, message: ConfirmVerdicts) -> None:
+        self._get_leader().awaited_ids.discard(message.referee_id)
 
     def _get_leader(self) -> Leader:
         if self.leader is None:
@@ -173,8 +174,6 @@ class LeaderService:
 
     def _propose_next(self, leader: Leader) -> Proposal | None:
         if proposal := leader.propose_entry(time.monotonic(), self._get_unix_time()):
-            if isinstance(proposal[0], entries.RunFinished) and not self._state.is_finish_forced:
-                return proposal if self._idle_entry_count == self._state.entry_count else None
             if isinstance(proposal[0], entries.StepSaved):
                 self._events.emit("step_proposed", step=proposal[0].step)
             if isinstance(proposal[0], entries.NodesFlagged):

@@ -37,7 +37,7 @@ def test_silence_counts_only_if_the_relay_and_another_worker_answer(tmp_path, si
 
     sources = Sources([], [assignment.contact, Contact(OTHER_ID, "", 0)])
     subjects = SubjectClient(
-        mock.Mock(call=mock.AsyncMock(return_value=sources), endpoint=mock.Mock(call=call_node)), tmp_path
+        mock.Mock(call=mock.AsyncMock(return_value=sources), endpoint=mock.Mock(call=call_node)), 3, tmp_path
     )
     fetcher, attempt = subjects.take_fetcher(assignment, config), asyncio.sleep(0, Verdict("unanswered"))
     assert asyncio.run(subjects.observe_attempt(assignment, fetcher, attempt)).outcome == expected

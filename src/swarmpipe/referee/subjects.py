@@ -35,7 +35,8 @@ class Upload:
 
 
 class SubjectClient:
-    def __init__(self, client: CoordinatorClient, spill_directory: Path) -> None:
+    def __init__(self, client: CoordinatorClient, stage_count: int, spill_directory: Path) -> None:
+        self._stage_count = stage_count
         self._client = client
         self._spill_directory = spill_directory
         self._fetchers: dict[tuple[bytes, Contact], ChunkFetcher] = {}  # by task id and subject, oldest first
@@ -84,8 +85,8 @@ class SubjectClient:
                 return
 
     async def _probe_routes(self, assignment: AuditAssignment) -> bool:
-        """Return whether another worker of the subject's stage answers, and its relay if it has one."""
-        endpoint, subject, index = self._client.endpoint, assignment.contact, assignment.stage_index
+        """Return whether another worker answers, and the subject's relay if it has one."""
+        endpoint, subject = self._client.endpoint, assignment.contact
 
         def probe_worker(contact: Contact) -> Awaitable[Chunks]:
             return create_requester(endpoint, contact, PROBE_TIMEOUT_S)(FetchChunks(b"", 0, 0, False))
@@ -94,8 +95,9 @@ class SubjectClient:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 if subject.relay:
                     await endpoint.call(subject.relay, KeepAttached(), type(None), PROBE_TIMEOUT_S)
-                sources = await self._client.call(GetSources(index), Sources, affinity=index)
-                others = [contact for contact in sources.contacts if contact.node_id != subject.node_id]
-                await call_first_available(others, probe_worker)
-                return True
+                for index in dict.fromkeys([assignment.stage_index, *range(self._stage_count)]):
+                    sources = await self._client.call(GetSources(index), Sources, affinity=index)
+                    if others := [contact for contact in sources.contacts if contact.node_id != subject.node_id]:
+                        await call_first_available(others, probe_worker)
+                        return True
         return False

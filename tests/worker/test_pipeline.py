@@ -14,6 +14,7 @@ from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.worker.pipeline.open_hop import Phase
 from swarmpipe.worker.pipeline.rejections import REFUSAL_STEPS
+from swarmpipe.worker.pipeline.routing import MAX_REPORT_AGE_S
 from tests.worker.pipeline_network import JOB_S, LINK_DELAY_S, Network, list_grants
 
 BATCH_IDS = list(range(6))
@@ -44,6 +45,16 @@ def test_activation_goes_to_another_successor_when_one_is_dead(tmp_path):
     network.run_until()
     assert network.list_saved_batches() == [BATCH_IDS] * 3
     assert network.message_counts["CheckHop"] and not network.message_counts["Repair"]
+
+
+def test_silent_successor_gets_no_microbatch_before_it_answers_a_query(tmp_path):
+    network = Network(tmp_path, [1, 2, 1], len(BATCH_IDS))
+    network.nodes[200].is_alive = False
+    for successor in network.nodes[100].machine.state.router.successors.values():
+        successor.report_time = -MAX_REPORT_AGE_S
+    network.run_until()
+    assert network.list_saved_batches() == [BATCH_IDS] * 3
+    assert {fields["successor_id"] for _, fields in network.events["routed"]} == {201, 300}
 
 
 @pytest.mark.parametrize("is_session_lost", [True, False])

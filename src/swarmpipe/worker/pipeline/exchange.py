@@ -52,7 +52,7 @@ class Exchange:
         return failures
 
     def request_loads(self, open_hop: OpenHop) -> None:
-        """When passes are long, a successor's last acknowledgement is too old to route by."""
+        """Query the successors whose last acknowledgement is too old to route by, as it is when passes are long."""
         state = self._state
 
         def handle_reply(successor: Successor, reply: ForwardAck | UnavailableError) -> None:
@@ -62,8 +62,10 @@ class Exchange:
             else:
                 self._router.record_load(successor, reply, state.now)
 
-        open_hop.candidates = self._router.sample_successors(state.now, state.replica.flagged_ids)
-        for successor in open_hop.candidates:
+        if state.config.pipeline.has_long_passes:
+            open_hop.candidates = self._router.sample_successors(state.now, state.replica.flagged_ids)
+        outdated = (item for item in self._router.successors.values() if item.is_outdated(state.now))
+        for successor in open_hop.candidates or outdated:
             if not successor.is_queried:
                 successor.is_queried, on_result = True, partial(handle_reply, successor)
                 state.effects.append(Call(successor.contact, GetLoad(), ForwardAck, MIN_TIMEOUT_S, on_result))

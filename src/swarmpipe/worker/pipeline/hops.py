@@ -126,8 +126,7 @@ class HopLifeCycle:
         self._scheduler.reserve_hop()
         if not state.layout.is_last:
             state.set_phase(open_hop, Phase.FORWARD)
-            if state.config.pipeline.has_long_passes:
-                self._exchange.request_loads(open_hop)
+            self._exchange.request_loads(open_hop)
         elif open_hop.is_partial:
             state.set_phase(open_hop, Phase.RECEIVING)
         else:

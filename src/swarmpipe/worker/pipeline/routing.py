@@ -14,6 +14,7 @@ MAX_OUTSTANDING_COUNT = 8
 MIN_TIMEOUT_S = 3.0
 MIN_ROUND_TRIP_S = 1e-3  # a divisor; a gradient can arrive in the clock tick of a repeated send
 CHOICE_COUNT = 3
+MAX_REPORT_AGE_S = 1.5  # A successor that has been silent for longer must answer a GetLoad before its next microbatch.
 MAX_AVOID_S = 60.0
 # Other predecessors act on the same report, so each unacknowledged microbatch stands for several (journal/routing.md).
 UNREPORTED_WEIGHT = 6
@@ -51,9 +52,14 @@ class Successor:
 
     def is_available(self, now: float) -> bool:
         """An overdue acknowledgement stops traffic at once, long before the call's timeout."""
+        if self.is_queried and self.is_outdated(now):
+            return False
         if self.send_times and now - self.send_times[0] > 0.5 + 2.5 * self.latency.value:
             return False
         return now >= self.avoid_until and len(self.send_times) < MAX_OUTSTANDING_COUNT
+
+    def is_outdated(self, now: float) -> bool:
+        return now > self.report_time + MAX_REPORT_AGE_S
 
 
 class Router:

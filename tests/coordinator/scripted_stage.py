@@ -24,9 +24,7 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST
 
-CONFIG = create_config(
-    {"model": "tiny", "stage_count": 2, "screening": False, "audit_rate": 0, "tile_rows": 32, "contribution_bits": 2}
-)
+CONFIG = create_config({"model": "tiny", "stage_count": 2, "screening": False, "audit_rate": 0, "tile_rows": 32})
 LAYOUT = create_layout(CONFIG, 1)
 UPSTREAM_ID = 99  # of the other stage; every update depends on it
 TICK_S = 0.05

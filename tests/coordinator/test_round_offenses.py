@@ -1,3 +1,5 @@
+import dataclasses
+
 import msgspec
 import pytest
 
@@ -271,3 +273,34 @@ def test_deadline_follows_a_slow_majority_and_costs_no_duty(stage):
     delay_reports(stage, {node_id: 7.0 if node_id < 102 else 5.5 for node_id in stage.members})
     assert all(list_aggregator_ids(record) == stage.members.keys() for record in stage.save_steps(4))
     assert not stage.list_offenses()
+
+
+def test_scores_outlast_a_failover(stage):
+    stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: aggregator_id == CHEATER_ID
+    for _ in range(3):
+        stage.save_steps(2)
+        stage.context.offenses = dataclasses.replace(stage.context).offenses
+    assert stage.list_offenses() == {(CHEATER_ID, "contributing")}
+
+
+def test_aggregators_on_the_smaller_side_of_a_partition_are_not_suspended(stage):
+    members = list(stage.members.values())
+    for index, member in enumerate(members):
+        withhold_tiles(stage, member.node_id, members[2:] if index < 2 else members[:2])
+    assert 0 in list_aggregator_ids(stage.save_steps()[0])
+    assert stage.list_offenses() == set()
+
+
+def test_aggregator_that_feigns_a_partition_loses_its_duty_after_three_rounds(stage):
+    withhold_tiles(stage, CHEATER_ID, list(stage.members.values())[1:])
+    withhold_tiles(stage, 101, [stage.members[CHEATER_ID]])
+    assert sum(0 in list_aggregator_ids(record) for record in stage.save_steps(8)) == 3
+    assert stage.list_offenses() == {(CHEATER_ID, "aggregating")}
+
+
+def test_sole_contributor_fails_three_rounds_at_most(stage):
+    submit_update = stage._submit_update
+    stage._submit_update = lambda node_id: node_id == CHEATER_ID and submit_update(node_id)
+    stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: False
+    assert stage.prepare_record(timeout_s=5) is not None
+    assert len(stage.list_events("round_restarted")) == 3

@@ -50,16 +50,25 @@ def test_false_load_report_attracts_a_bounded_share():
     assert counts[0] <= 2 * 100 + 2
 
 
-def test_successor_that_loses_microbatches_is_avoided_until_its_record_decays():
+def test_successor_that_aborts_microbatches_is_avoided_until_its_record_decays():
     router = create_router(2)
     for node_id in (0, 1):
         router.record_load(router.successors[node_id], ForwardAck(True, node_id, 1.0), 300.0)
     for _ in range(8):
-        router.record_loss(router.successors[0])
+        router.record_loss(router.successors[0], elapsed_s=0.01)
     assert router.choose_successor(300.0, ()) is router.successors[1]
     for now in (1.0, 300.0):
         router.recover_successors(now, 1.0)
     assert router.choose_successor(300.0, ()) is router.successors[0]
+
+
+def test_successor_with_late_gradients_keeps_its_share_unless_it_has_a_queue():
+    router = create_router(2)
+    router.record_load(router.successors[1], ForwardAck(True, 5, 1.0), 0.0)
+    router.record_loss(router.successors[0], elapsed_s=3.0)
+    for wait_s, expected_id in ((0.0, 0), (10.0, 1)):
+        router.record_load(router.successors[0], ForwardAck(True, 3 * 4, 1.0, wait_s), 0.0)
+        assert router.choose_successor(0.0, ()) is router.successors[expected_id]
 
 
 def test_round_trip_stays_positive():

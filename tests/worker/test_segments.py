@@ -112,7 +112,7 @@ def test_begun_passes_continue_with_new_weights(tmp_path):
     assert max(weight_counts) > 1 and sorted(batch_ids + node.close_update()) == list(range(12))
 
 
-def test_false_notice_costs_one_recomputation_and_its_sender_s_traffic(tmp_path):
+def test_false_notice_costs_one_recomputation_and_is_reported_as_a_failure(tmp_path):
     network = Network(tmp_path, [1, 1], 2, max_window_size=1, **ALL)
     first, cheater = network.nodes.values()
     network.run_until(lambda: first.trainer.hops)
@@ -126,7 +126,7 @@ def test_false_notice_costs_one_recomputation_and_its_sender_s_traffic(tmp_path)
         first.receive(cheater, ExpectGradient(1, 1))
     network.run_until()
     assert list_jobs(network, 100).count("recompute") == 2 * 4
-    assert first.machine.state.router.successors[200].success_rate < 1
+    assert [(item.batch_id, item.successor_id) for item in first.machine.exchange.take_failures()] == [(1, 200)]
 
 
 def test_predecessor_that_abandons_activations_must_send_whole_ones(tmp_path):

@@ -3,10 +3,10 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, cast
 
 from swarmpipe.coordinator.outcome_table import OutcomeTable, Pair
-from swarmpipe.runlog.entries import Duty, Penalty
+from swarmpipe.runlog.entries import Duty, OutcomeScore, Penalty
 from swarmpipe.runlog.penalties import PenaltyHistory, PenaltyTable
 from swarmpipe.runlog.state import RunState
 
@@ -50,12 +50,15 @@ class OffenseTracker:
     Penalties end at a saved step, so a caller that cannot save without a barred node must use it anyway.
     """
 
-    def __init__(self, state: RunState, emit: Callable[..., None]) -> None:
+    def __init__(self, state: RunState, emit: Callable[..., None], scores: Iterable[OutcomeScore] = ()) -> None:
         self.unsaved: list[Penalty] = []
+        self.scores = list(scores)  # Each stage record includes them, so that they outlast a failover.
         self._state = state
         self._emit = emit
         self._unsaved_table = PenaltyTable()
         self._outcomes: defaultdict[Activity, OutcomeTable] = defaultdict(OutcomeTable)
+        for item in self.scores:
+            self._outcomes[cast(Activity, item.activity)].restore_score(item.node_id, item.percent / 100, state.step)
 
     def is_allowed(self, node_id: int, duty: Duty) -> bool:
         """node_id may belong to any stage."""
@@ -88,12 +91,15 @@ class OffenseTracker:
         return self._outcomes[activity].list_failing_pairs()
 
     def handle_step_saved(self) -> None:
-        state = self._state
+        state, self.scores = self._state, []
         for activity, table in self._outcomes.items():
             table.close_step(state.step)
-            for node_id in table.list_unreliable_ids(lambda partner_id: state.nodes[partner_id].account):
-                table.remove_node(node_id)
-                self.suspend_node(activity, node_id, "it failed more often than the other nodes")
+            for node_id, score in table.compute_scores(lambda partner_id: state.nodes[partner_id].account).items():
+                if score >= 1:
+                    table.remove_node(node_id)
+                    self.suspend_node(activity, node_id, "it failed more often than the other nodes")
+                else:
+                    self.scores.append(OutcomeScore(activity, node_id, int(100 * score)))
 
     def record_offense(self, kind: OffenseKind, node_id: int, reason: str = "") -> None:
         """One kind counts once a step for each node."""

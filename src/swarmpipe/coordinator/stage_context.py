@@ -1,6 +1,7 @@
 """What the parts of one stage's supervisor share. They perform no I/O and read no clock: the driver sets `now`."""
 
 import random
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
@@ -13,7 +14,7 @@ from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.hosts import HostKey
 from swarmpipe.protocol.secret import RunSecret
-from swarmpipe.protocol.session_messages import PipelineReport
+from swarmpipe.protocol.session_messages import MAX_REPORTED_FAILURES, PipelineReport
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.entries import RefusalReason
@@ -84,10 +85,12 @@ class StageContext:
     timeout_count: int = 0  # the rounds since the latest saved step that have failed after their timeout
     swarm_member_count: int = 0  # of all stages, by their latest statuses
     departed_ids: set[int] = field(default_factory=set)  # the members that have sent Leave since training ended
+    # In the last stage, these are the node id and the batch id of the claims that a duplicate on another path has won.
+    lost_claims: deque[tuple[int, int]] = field(default_factory=lambda: deque(maxlen=MAX_REPORTED_FAILURES))
     offenses: OffenseTracker = field(init=False)
 
     def __post_init__(self) -> None:
-        self.offenses = OffenseTracker(self.state, self.emit)
+        self.offenses = OffenseTracker(self.state, self.emit, self.state.stages[self.stage_index].scores)
 
     @property
     def config(self) -> RunConfig:

@@ -122,6 +122,12 @@ class AuditOutcomes(Record, frozen=True, tag=LOG_FORMAT_VERSION):
         return True
 
 
+class OutcomeScore(Record, frozen=True):
+    activity: str
+    node_id: int
+    percent: int  # of the score at which the node is suspended from the activity
+
+
 class StageRecord(Record, frozen=True):
     """One stage's part of a step's manifest. It is stored as a blob under hash_bytes of its encoding."""
 
@@ -135,6 +141,7 @@ class StageRecord(Record, frozen=True):
     dependencies: bytes  # packed ids of every node whose work is in this record, aggregators included
     tiles: list[TileRecord]
     audits: AuditOutcomes
+    scores: list[OutcomeScore] = []
 
     @property
     def has_work(self) -> bool:

@@ -36,6 +36,7 @@ class StageState(msgspec.Struct):
     token_count: float = 0.0  # saved so far, weighted by delivered share
     optimizer: OptimizerLineage = msgspec.field(default_factory=OptimizerLineage)
     worker_count: int = 0  # This many nodes have work in the latest step.
+    scores: list[entries.OutcomeScore] = []
 
 
 class RunState(msgspec.Struct):
@@ -473,7 +474,7 @@ class RunState(msgspec.Struct):
                 StepSummary(entry.step, self.next_learning_rate, record.update_root, record.weights_root)
             )
             del stage.history[: -2 * config.membership.snapshot_steps - config.pipeline.max_staleness]
-            stage.holders, stage.worker_count = record.holders, len(record.work)
+            stage.holders, stage.worker_count, stage.scores = record.holders, len(record.work), record.scores
             stage.optimizer.apply_record(record)
             self._apply_penalties(record.audits)
             for work in record.work:

@@ -18,7 +18,7 @@ from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.compute import ComputeThread, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
-from swarmpipe.worker.fetch_budget import FetchBudget
+from swarmpipe.worker.fetch_budget import MAX_OUTSIDE_BUDGETS, FetchBudget
 from swarmpipe.worker.pipeline.driver import Pipeline
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.pipeline.update_schedule import UpdateSchedule
@@ -58,7 +58,8 @@ class Replica:
         self._close_time = 0.0  # The latest update began to close at this time.
         self._close_duration_s = 0.0  # This is the recent maximum of the time from then until its admission.
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
-        self._fetch_budget = FetchBudget(context.layout.parameter_count)
+        self._replica_budget = FetchBudget(context.layout.parameter_count)
+        self._outside_budget = FetchBudget(context.layout.parameter_count, MAX_OUTSIDE_BUDGETS)
         self._cleanup_step = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
@@ -119,10 +120,12 @@ class Replica:
     async def serve_peer(self, connection: Connection, request: FetchChunks | FetchPublished) -> Chunks:
         """Answer a worker's fetch within its budget."""
         context, peer_id = self.context, connection.peer.node_id
-        self._fetch_budget.check_peer(peer_id, time.monotonic(), context.get_upload_rate(), context.view.replica_count)
+        replicas = self.averager.round.machine.plan.replicas if self.averager.round else []
+        budget = self._replica_budget if any(item.node_id == peer_id for item in replicas) else self._outside_budget
+        budget.check_peer(peer_id, time.monotonic(), context.get_upload_rate(), context.view.replica_count)
         result = self.handlers[type(request)][0](connection, request)
         reply: Chunks = result if isinstance(result, Chunks) else await result
-        self._fetch_budget.charge_peer(peer_id, sum(map(len, reply.chunks)) + len(reply.digests))
+        budget.charge_peer(peer_id, sum(map(len, reply.chunks)) + len(reply.digests))
         return reply
 
     async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:

@@ -57,7 +57,7 @@ class HopFailures:
         A replica could blame all of its own failures on one successor, which the statistical test would ignore. No
         successor therefore accounts for many more failures than the median one.
         """
-        failures = []
+        failures = list(self._stage.lost_claims)
         for node_id, reports in self._reports.items():
             counts = Counter(report.failure.successor_id for report in reports)
             max_count = 2 + 2 * statistics.median_low([counts[key] for key in wiring.get(node_id, ())] or [0])

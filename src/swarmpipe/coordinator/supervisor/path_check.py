@@ -26,9 +26,8 @@ class PathCheck:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
         self._deferred: deque[tuple[int, SignedPath]] = deque(maxlen=MAX_DEFERRED_COUNT)  # with the due step
-        # Both cover the current step: the batch id and the path of each claim, and the (batch id, sender id) of forks.
-        self._paths: set[tuple[int, tuple[int, ...]]] = set()
-        self._forks: Counter[tuple[int, int]] = Counter()
+        self._paths: set[tuple[int, tuple[int, ...]]] = set()  # the batch id and the path of this step's claims
+        self._forks: dict[tuple[int, int], set[int]] = {}  # this step's receiver ids, by batch id and sender id
 
     def check_claim(self, claim: SignedPath, earlier: SignedPath | None) -> bool:
         """Return whether the path may be granted. earlier is the first claim of the same lease."""
@@ -45,7 +44,8 @@ class PathCheck:
         if earlier and is_fork and self._verify_path(earlier, is_deferred=False):
             pairs = list(zip(unpack_ids(earlier.path), node_ids, strict=True))
             index = next(index for index, (first_id, second_id) in enumerate(pairs) if first_id != second_id)
-            self._forks[claim.ticket.batch_id, node_ids[index - 1]] += 1
+            self._forks.setdefault((claim.ticket.batch_id, node_ids[index - 1]), set()).update(pairs[index])
+            stage.lost_claims.append((node_ids[-1], claim.ticket.batch_id))
         return True
 
     def handle_step_saved(self) -> None:
@@ -53,20 +53,28 @@ class PathCheck:
             self._verify_path(self._deferred.popleft()[1], is_deferred=True)
         if self._forks:
             self._record_forks()
-        self._paths, self._forks = set(), Counter()
+        self._paths, self._forks = set(), {}
 
     def _record_forks(self) -> None:
-        """A fork fails both edges, since a successor that refuses a microbatch and forwards it causes one too."""
-        fork_counts = Counter(sender_id for _, sender_id in self._forks.elements())  # One is an ordinary retry.
-        outcomes = [
-            (edge, (batch_id, edge[0]) in self._forks and fork_counts[edge[0]] > 1)
-            for batch_id, node_ids in self._paths
-            for edge in itertools.pairwise(node_ids)
-        ]
-        involved_ids = {node_id for edge, is_fork in outcomes if is_fork for node_id in edge}
-        for edge, is_fork in outcomes:
-            if not involved_ids.isdisjoint(edge):
-                self._stage.offenses.record_edge(*edge, has_failed=is_fork)
+        """A successor that refuses microbatches and still forwards them causes forks too.
+
+        A fork therefore fails every edge but that of the receiver with the lowest rate of forks.
+        """
+        stage, fork_counts = self._stage, Counter(itertools.chain(*self._forks.values()))
+        path_counts = Counter(node_id for _, path in self._paths for node_id in path)
+        ranks = {key: (count / max(1, path_counts[key]), stage.random.random()) for key, count in fork_counts.items()}
+        sender_counts = Counter(key for (_, key), node_ids in self._forks.items() for _ in range(len(node_ids) - 1))
+        failures = {
+            (batch_id, (sender_id, receiver_id))
+            for (batch_id, sender_id), node_ids in self._forks.items()
+            for receiver_id in sorted(node_ids, key=ranks.__getitem__)[1:]
+            if sender_counts[sender_id] > 1  # One is an ordinary retry.
+        }
+        involved_ids = {node_id for _, edge in failures for node_id in edge}
+        for batch_id, path in self._paths:
+            for edge in itertools.pairwise(path):
+                if not involved_ids.isdisjoint(edge):
+                    stage.offenses.record_edge(*edge, has_failed=(batch_id, edge) in failures)
 
     def _verify_path(self, claim: SignedPath, is_deferred: bool) -> bool:
         """Each node verifies its sender's signature and signs it in turn, so the last false one proves an offense."""

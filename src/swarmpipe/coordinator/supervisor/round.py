@@ -227,6 +227,7 @@ class Round:
             self.list_dependencies(),
             create_tile_records(self.stage, self._previous_tiles, self.assignments, self.statements),
             audits,
+            self.stage.offenses.scores,
         )
 
     def _start_phases(self) -> None:
@@ -309,11 +310,17 @@ class Round:
         return {duty.aggregator_id for duty in self.plan.tiles} - set(map(self._get_owner_id, tile_indices))
 
     def _suspend_failed_aggregators(self) -> None:
-        """If most aggregators have failed, and more than cheaters explain, the lab or the network is at fault."""
+        """If most aggregators have failed, and more than cheaters explain, the lab or the network is at fault.
+
+        One that lacks the others' tiles too may be cut off, so only repeated failures suspend it.
+        """
         failed_count, all_count = (len(self._list_aggregators_without(kept)) for kept in (self.statements, ()))
         if 2 * failed_count <= max(all_count, min(len(self.plan.replicas), 2 * MIN_HOLDER_COUNT)):
             for node_id in sorted(self._failed_ids):
-                self.stage.offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")
+                if self._missing_masks.get(node_id, 0) & _create_mask(self.statements or self._reported):
+                    self.stage.offenses.record_outcome("aggregating", node_id, has_failed=True)
+                else:
+                    self.stage.offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")
 
     def _has_supplied_majority(self) -> bool:
         supplied = self._list_supplied_replicas()

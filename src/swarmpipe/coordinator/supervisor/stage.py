@@ -43,6 +43,7 @@ REDO_DELAY_S = 0.2
 SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 FIRST_CUTOFF_WAIT_STEPS = 20
 RECENT_STEP_COUNT = 2
+MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with one or two contributors is repeated without them
 
 ROUND_MESSAGE_TYPES = (
     messages.DocumentMissing,
@@ -90,6 +91,7 @@ class Supervisor:
         self._is_roster_changed = False
         self._wiring = StageWiring(stage)
         self._failure = ""
+        self._failed_contributors: list[set[int]] = []  # by failed round since the latest saved step
         self._stop_reason = stage.state.stop_reason
         self.partitions = PartitionTracker(stage)
         self._custody = TileCustody(stage)
@@ -162,6 +164,7 @@ class Supervisor:
                 self.partitions.handle_step_saved(self.round.unreachable, records)
                 self._custody.record_backups(self.round.assignments, self.round.statements)
             self.round, self._record, self._failure, stage.timeout_count = None, None, "", 0
+            self._failed_contributors.clear()
             record_saved_hops(stage.members, record)
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
             self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
@@ -220,6 +223,7 @@ class Supervisor:
             and self._has_admissible_work(self._list_replicas())
         ):
             self.round, self._is_roster_changed = None, True
+            self._failed_contributors.clear()
             self.partitions.handle_unsaved_round(set())
             self._withdraw_record()
         if self.partitions.is_stalled and self.partitions.try_other_side(
@@ -346,7 +350,9 @@ class Supervisor:
             self.round = RollbackRound(stage, replicas, {}, [])
         else:
             replicas = self.partitions.select_replicas(replicas)
-            admissions = self.admission.select_updates(replicas)
+            failed_groups = self._failed_contributors[MAX_ATTEMPT_COUNT - 1 :]
+            omitted_ids = {node_id for group in failed_groups if len(group) < MIN_HOLDER_COUNT for node_id in group}
+            admissions = self.admission.select_updates(item for item in replicas if item.node_id not in omitted_ids)
             contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
             # A partition may have cut the last round's aggregators off from the replicas that still get microbatches.
             # A sole contributor can cause one timeout by itself.
@@ -361,6 +367,7 @@ class Supervisor:
         current.advance_phase()
         if isinstance(current.phase, Failed):
             self._failure = current.phase.reason
+            self._failed_contributors.append(set(current.admitted))
             self.partitions.handle_unsaved_round(current.unreachable)
             return self._abandon_round(self._failure)
         if not isinstance(current.phase, Prepared):

@@ -30,14 +30,19 @@ def _create_tile_record(
     state_root: bytes,
     holders: Mapping[bytes, list[Member]],
 ) -> TileRecord:
-    """The record names the new state, a backup in transit, and the two newest states that other replicas hold."""
+    """The record names the new state, a backup in transit, and the two newest states that other replicas hold.
+
+    Until one has a copy, it keeps the first backup that was sent, however late that is.
+    """
     owner_id, parent_root = assignment.owner.node_id, assignment.parent_root
     copies = [
         (root, holder_id)
         for root in previous.list_roots(parent_root)
         if (holder_id := next((item.node_id for item in holders.get(root, ()) if item.node_id != owner_id), 0))
     ]
-    backup_root, holder_id = copies[0] if copies else (assignment.pending_root or parent_root, 0)
+    is_awaited = not previous.backup_holder_id and previous.backup_root in previous.list_roots(parent_root)
+    awaited_root = previous.backup_root if is_awaited else assignment.pending_root or parent_root
+    backup_root, holder_id = copies[0] if copies else (awaited_root, 0)
     second_root = next((root for root, node_id in copies if node_id != holder_id), b"")
     is_reset = bool(previous.state_root) and not parent_root
     roots = parent_root, assignment.pending_root, second_root

@@ -11,6 +11,10 @@ class CheckTracker:
         self._open: defaultdict[int, dict[bytes, CheckOpened]] = defaultdict(dict)  # by node id and check id
         self._known_ids: set[bytes] = set()
 
+    def has_open_check(self, node_id: int, max_step: int) -> bool:
+        """Return whether a check that opened by max_step still holds the node's escrow."""
+        return any(opened.step <= max_step for opened in self._open[node_id].values())
+
     def follow_events(self, events: Iterable[CheckEvent]) -> Iterator[tuple[CheckOpened, CheckClosed | None]]:
         """Yield each check once without a result when it opens, and once with its result."""
         for event in events:

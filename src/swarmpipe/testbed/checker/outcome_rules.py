@@ -118,7 +118,9 @@ class OutcomeRules:
         """No audit rate deters a forgery that passes. An equivocator's update is honest, so only its pay counts."""
         node_id, sequence = key
         subject = f"update {sequence} of {self._truth.describe_node(node_id)}"
-        is_verdict_due = self._is_finished or self._pass_steps[key] + MAX_VERDICT_STEPS < self._step
+        due_step = self._pass_steps[key] + MAX_VERDICT_STEPS
+        is_held = self._checks.has_open_check(node_id, due_step)
+        is_verdict_due = self._is_finished or (due_step < self._step and not is_held)
         if not forgery.is_equivocated:
             self._findings.add_violation(Rule.CHEATING_LOSES_MONEY, f"the forged {subject} passed an audit")
         elif (

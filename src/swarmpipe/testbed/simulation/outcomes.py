@@ -18,7 +18,6 @@ from swarmpipe.testbed.simulation.world import NodeMachine, World
 
 MIN_GOODPUT_RATIO = 0.85
 MAX_LOSS_EXCESS = 0.02  # In nats, at equal tokens.
-LOSS_NOISE = 0.02  # Three standard deviations of the difference between two honest runs; journal/outcome-search.md.
 COMPARED_TOKEN_SHARES = np.linspace(0.6, 1.0, 20)
 
 
@@ -86,7 +85,7 @@ def compute_loss_excess(outcome: Outcome, control: Outcome) -> float:
 def check_damage(outcome: Outcome, control: Outcome, findings: Findings) -> None:
     if (ratio := outcome.goodput / control.goodput) < MIN_GOODPUT_RATIO:
         findings.add_violation(Rule.BOUNDED_DAMAGE, f"the goodput is {ratio:.0%} of that without cheaters")
-    if (excess := compute_loss_excess(outcome, control)) > MAX_LOSS_EXCESS + LOSS_NOISE:
+    if (excess := compute_loss_excess(outcome, control)) > MAX_LOSS_EXCESS:
         findings.add_violation(Rule.BOUNDED_DAMAGE, f"the loss at equal tokens is {excess:.3f} above the control's")
 
 

@@ -115,7 +115,9 @@ class Exchange:
                 round_trip_s = self._state.now - open_hop.send_time
                 if is_harmful or self._router.is_late(round_trip_s, self._state.replica.view.step_interval_s):
                     self._report_failure(open_hop, successor)
-                self._router.record_gradient(successor, round_trip_s, is_harmful)
+                    self._router.round_trip.add(max(round_trip_s, self._router.round_trip.value))
+                else:
+                    self._router.record_gradient(successor, round_trip_s)
                 return
 
     def route_hops(self) -> None:
@@ -142,8 +144,8 @@ class Exchange:
             elif open_hop.phase is Phase.ROUTING:
                 state.drop_hop(open_hop, "no_substitute" if open_hop.is_repaired else "no_successor", is_lost=True)
             elif open_hop.phase is Phase.AWAITING:
-                self._router.record_timeout(open_hop.successors[-1], state.now)
                 self._report_failure(open_hop, open_hop.successors[-1])
+                self._router.round_trip.add(1.5 * self._router.round_trip.value)
                 state.drop_hop(open_hop, "gradient_timeout", is_lost=True)
 
     def return_gradient(self, open_hop: OpenHop) -> None:
@@ -287,15 +289,12 @@ class Exchange:
     def _drop_aborted_hop(self, open_hop: OpenHop, abort: Abort) -> None:
         state, successor = self._state, open_hop.successors[-1]
         self._report_failure(open_hop, successor)
-        if open_hop.hop.version <= state.replica.saved_step - state.config.pipeline.max_staleness:
-            self._router.record_late_drop(successor, state.now - open_hop.send_time)
-        elif not open_hop.is_repaired:
-            self._router.record_loss(successor)
         # Otherwise an earlier attempt may still return.
         if abort.is_failure or open_hop.is_repaired or len(open_hop.successors) == 1:
             state.drop_hop(open_hop, "lost_downstream" if abort.is_failure else "dropped_downstream", abort.is_failure)
 
     def _report_failure(self, open_hop: OpenHop, successor: Successor) -> None:
+        self._router.record_loss(successor, self._state.now - open_hop.send_time)
         if len(self._failures) < MAX_REPORTED_FAILURES:
             self._failures.append(HopFailure(open_hop.batch_id, open_hop.ticket.lease_step, successor.contact.node_id))
 
@@ -308,7 +307,6 @@ class Exchange:
             self._state.request_tick(open_hop.deadline)
             self._resolve_hop(open_hop)
         else:
-            self._router.record_loss(open_hop.successors[-1])
             open_hop.is_repaired, open_hop.failure_count = True, 0
             self.send_activation(open_hop)
 

@@ -131,7 +131,7 @@ class PipelineMachine:
         """Only counts that are powers of two are logged, so that a peer cannot fill the disk."""
         if (count := self._rejections.add_rejection(sender_id, self.state.replica.saved_step)).bit_count() == 1:
             self.state.emit("message_rejected", sender_id=sender_id, count=count, reason=reason[:200])
-        self.state.router.record_rejection(sender_id)
+        self.state.router.record_rejection(sender_id, self.state.now)
 
     def _advance(self) -> list[Effect]:
         self.exchange.route_hops()

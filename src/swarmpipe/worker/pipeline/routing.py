@@ -21,12 +21,9 @@ UNREPORTED_WEIGHT = 6
 OWN_WEIGHT = 1.0
 OPEN_WEIGHT = 2.0
 MAX_SHARE_RATIO = 2.0  # of the mean, for a successor whose observed round trip does not confirm its reports
-MIN_SUCCESS_RATE = 0.05
+MAX_HOLDING_RATIO = 8.0
 LATE_FRACTION = 0.5  # A gradient is late by this fraction of a round trip and a step.
-LOSS_FACTOR = 0.9  # of a success rate, for each loss
-# A router sees whole paths, so it forgets with this time constant, in steps or in round trips if those are longer. By
-# then the supervisor has located a lasting fault.
-RECOVERY_STEPS = 4
+RECOVERY_STEPS = 4  # or round trips if those are longer; a successor's delay and holding_ratio decay in this time
 REPORT_LIFETIME_STEPS = 10  # or round trips; one slow pass would otherwise keep a successor idle, and so unmeasured
 
 
@@ -42,13 +39,18 @@ class Successor:
     is_queried: bool = False  # a GetLoad is unanswered
     own_open_count: int = 0  # this replica's microbatches that have not returned from it
     delay: MovingAverage = field(default_factory=lambda: MovingAverage(0.0, 0.2))  # its round trips minus the mean
-    success_rate: float = 1.0  # This share of the gradients returned through it, wherever the others were lost.
+    # How long microbatches stay open there, in mean round trips. A gradient that is neither late nor lost counts as 1.
+    holding_ratio: MovingAverage = field(default_factory=lambda: MovingAverage(1.0, 0.2))
     failure_count: int = 0
     avoid_until: float = 0.0
 
     @property
     def timeout_s(self) -> float:
         return max(MIN_TIMEOUT_S, 5 * self.latency.value)
+
+    def count_open_hops(self, reported_count: float) -> float:
+        """Omit the microbatches that are open only because their gradients are late or lost."""
+        return max(reported_count, self.own_open_count) / max(1.0, self.holding_ratio.value)
 
     def is_available(self, now: float) -> bool:
         """An overdue acknowledgement stops traffic at once, long before the call's timeout."""
@@ -65,7 +67,8 @@ class Successor:
 class Router:
     """Equalizes open microbatches times service time, which is a successor's utilization plus its queue.
 
-    Those two are the successor's own word. Observed losses and round trips bound what a false report can attract.
+    Those two are the successor's own word. Observed round trips bound what a false report can attract. A lost or late
+    gradient does not count against a successor, because any later node can cause it: the supervisor locates it.
     """
 
     def __init__(self, generator: random.Random, initial_latency_s: float, initial_round_trip_s: float) -> None:
@@ -109,9 +112,7 @@ class Router:
         def estimate_delay(successor: Successor) -> float:
             """The wait and the pass now, plus the backward passes that its open microbatches will bring."""
             pass_s = max(successor.service_s or typical_service_s, typical_service_s / 4) / 4
-            pass_count = (
-                OWN_WEIGHT + OPEN_WEIGHT * max(successor.open_count, successor.own_open_count) / mean_open_count
-            )
+            pass_count = OWN_WEIGHT + OPEN_WEIGHT * successor.count_open_hops(successor.open_count) / mean_open_count
             delay_s = successor.wait_s + pass_count * pass_s + successor.is_queried * typical_service_s
             return delay_s * self._get_penalty(successor)
 
@@ -121,8 +122,8 @@ class Router:
         def estimate_load(successor: Successor) -> float:
             service_s = max(successor.service_s or typical_service_s, typical_service_s / 4)
             reported_count = successor.open_count * math.exp((successor.report_time - now) / self.round_trip.value)
-            count = max(reported_count, successor.own_open_count) + UNREPORTED_WEIGHT * len(successor.send_times) + 1
-            return count * service_s * self._get_penalty(successor)
+            count = successor.count_open_hops(reported_count) + UNREPORTED_WEIGHT * len(successor.send_times) + 1
+            return max(count * service_s, successor.wait_s) * self._get_penalty(successor)
 
         return min(self.sample_successors(now, excluded_ids), key=estimate_load)
 
@@ -141,43 +142,32 @@ class Router:
         if ack.is_accepted:
             successor.latency.add(now - send_time)
 
-    def record_gradient(self, successor: Successor, round_trip_s: float, is_harmful: bool = False) -> None:
+    def record_gradient(self, successor: Successor, round_trip_s: float) -> None:
         if self.round_trip.sample_count:
             successor.delay.add(round_trip_s - self.round_trip.value)
         self.round_trip.add(max(round_trip_s, MIN_ROUND_TRIP_S))
+        successor.holding_ratio.add(1.0)
         successor.failure_count = 0
-        if is_harmful:
-            self.record_loss(successor)
-        else:
-            successor.success_rate += 0.1 * (1 - successor.success_rate)
 
-    def record_late_drop(self, successor: Successor, elapsed_s: float) -> None:
-        """Each cutoff makes some microbatches stale, so only the time that this one took counts."""
-        successor.delay.add(max(0.0, elapsed_s - self.round_trip.value))
+    def record_loss(self, successor: Successor, elapsed_s: float) -> None:
+        """A microbatch was dropped or delayed at or beyond successor."""
+        ratio = elapsed_s / self.round_trip.value
+        successor.holding_ratio.add(min(max(ratio, 1 / MAX_HOLDING_RATIO), MAX_HOLDING_RATIO))
 
     def clear_failures(self) -> None:
         """After an outage of this node's own link, its failed sends say nothing about the successors."""
         for successor in self.successors.values():
             successor.failure_count, successor.avoid_until = 0, 0.0
 
-    def record_loss(self, successor: Successor) -> None:
-        """A microbatch was dropped at or beyond successor."""
-        successor.success_rate = max(MIN_SUCCESS_RATE, LOSS_FACTOR * successor.success_rate)
-
-    def record_timeout(self, successor: Successor, now: float) -> None:
-        self.record_failure(successor, now)
-        self.round_trip.add(1.5 * self.round_trip.value)
-
     def record_failure(self, successor: Successor, now: float) -> None:
         """The successor itself failed to answer. Failures of concurrent microbatches count once."""
-        self.record_loss(successor)
         if now >= successor.avoid_until:
             successor.failure_count += 1
             successor.avoid_until = now + min(MAX_AVOID_S, 2.0 ** min(successor.failure_count + 1, 10))
 
-    def record_rejection(self, node_id: int) -> None:
+    def record_rejection(self, node_id: int, now: float) -> None:
         if successor := self.successors.get(node_id):
-            successor.success_rate = MIN_SUCCESS_RATE
+            self.record_failure(successor, now)
 
     def recover_successors(self, now: float, step_interval_s: float) -> None:
         """An avoided successor yields no samples, so its record must also improve with time."""
@@ -187,14 +177,16 @@ class Router:
         for successor in self.successors.values():
             if now - successor.report_time > REPORT_LIFETIME_STEPS * interval_s:
                 successor.service_s = successor.wait_s = 0.0
-            successor.success_rate = 1 - retention * (1 - successor.success_rate)
+            successor.holding_ratio.value = 1 + retention * (successor.holding_ratio.value - 1)
             successor.delay.value *= retention
 
     def _list_candidates(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
         successors = self.successors.values()
         available = [item for item in successors if item.is_available(now) and item.contact.node_id not in excluded_ids]
-        max_count = 1 + MAX_SHARE_RATIO * sum(item.own_open_count for item in successors) / max(1, len(successors))
-        return [item for item in available if item.own_open_count <= max_count or item.delay.value < 0] or available
+        limit = 1 + MAX_SHARE_RATIO * sum(item.own_open_count for item in successors) / max(1, len(successors))
+        return [item for item in available if item.count_open_hops(0) <= limit or item.delay.value < 0] or available
 
     def _get_penalty(self, successor: Successor) -> float:
-        return ((1 + max(0.0, successor.delay.value) / self.round_trip.value) / successor.success_rate) ** 2
+        """A successor that aborts microbatches at once would otherwise seem idle."""
+        delay_ratio = 1 + max(0.0, successor.delay.value) / self.round_trip.value
+        return delay_ratio**2 / min(1.0, successor.holding_ratio.value)

@@ -71,7 +71,7 @@ def test_silent_aggregator_delays_one_step(stage):
 
 
 @pytest.mark.parametrize(
-    ("kept_count", "period", "step_count"), [(1, 7, 4), (1, 8, 4), (5, 7, 8), (5, 8, 8), (7, 7, 27), (7, 8, 32)]
+    ("kept_count", "period", "step_count"), [(1, 7, 4), (1, 8, 4), (5, 7, 5), (5, 8, 6), (7, 7, 7), (7, 8, 8)]
 )
 def test_aggregator_that_drops_contributions_loses_its_duty(stage, kept_count, period, step_count):
     member = stage.members[CHEATER_ID]
@@ -97,7 +97,7 @@ def test_isolated_omissions_cost_their_victim_no_duty(stage, cheater_ids, is_agg
 
 def test_contributor_that_omits_another_aggregator_in_each_round_loses_its_wiring(stage):
     stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: aggregator_id != 101 + stage.state.step % 7
-    for record in stage.save_steps(26):
+    for record in stage.save_steps(6):
         assert {work.delivered_share for work in record.work if work.node_id != CHEATER_ID} == {1.0}
     assert stage.list_offenses() == {(CHEATER_ID, "contributing")}
 

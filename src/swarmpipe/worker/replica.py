@@ -118,11 +118,14 @@ class Replica:
         context.changes.notify()
 
     async def serve_peer(self, connection: Connection, request: FetchChunks | FetchPublished) -> Chunks:
-        """Answer a worker's fetch within its budget."""
+        """Answer a worker's fetch within its budget. A refusal would end an honest auditor's check, so it waits."""
         context, peer_id = self.context, connection.peer.node_id
         replicas = self.averager.round.machine.plan.replicas if self.averager.round else []
         budget = self._replica_budget if any(item.node_id == peer_id for item in replicas) else self._outside_budget
-        budget.check_peer(peer_id, time.monotonic(), context.get_upload_rate(), context.view.replica_count)
+        while wait_s := budget.get_wait_s(
+            peer_id, time.monotonic(), context.get_upload_rate(), context.view.replica_count
+        ):
+            await asyncio.sleep(wait_s)
         result = self.handlers[type(request)][0](connection, request)
         reply: Chunks = result if isinstance(result, Chunks) else await result
         budget.charge_peer(peer_id, sum(map(len, reply.chunks)) + len(reply.digests))

@@ -70,6 +70,7 @@ class StageView(Message, frozen=True):
     settings_step: int = 0  # when it changes, the receiver registers again to get the new configuration
     replica_count: int = 1
     key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
+    round_trip_s: float = 0.0  # the stage's median of PipelineReport.round_trip_s, or 0
 
 
 class Welcome(Message, frozen=True):
@@ -101,7 +102,7 @@ class PipelineReport(Message, frozen=True):
     queue_s: Seconds = 0.0  # a hop's waits at this replica
     busy_s: Seconds = 0.0  # a hop's time on its core or its uplink, whichever is longer
     link_s: Seconds = 0.0  # This is the typical round trip of a tensor to a predecessor, without its upload.
-    round_trip_s: Seconds = 0.0  # first stage only
+    round_trip_s: Seconds = 0.0  # A microbatch's gradient returns to this replica after this long.
     step_upload_s: Seconds = 0.0  # The uploads of one step take this much time from its hops.
     submit_margin_s: Seconds = 0.0  # It needs this long to close and submit an update.
     failures: Annotated[list[HopFailure], msgspec.Meta(max_length=MAX_REPORTED_FAILURES)] = []

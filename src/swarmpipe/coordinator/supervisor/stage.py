@@ -397,7 +397,7 @@ class Supervisor:
         self.stage.send(leader_id, StagePrepared(self.stage.stage_index, self._record))
 
     def _create_view(self, node_id: int, flagged_ids: bytes) -> messages.StageView:
-        stage, state = self.stage, self.stage.state
+        stage, state, status = self.stage, self.stage.state, self._statuses.get(self.stage.stage_index)
         return messages.StageView(
             state.stages[stage.stage_index].history[-RECENT_STEP_COUNT:],
             state.get_resolved_sequence(node_id),
@@ -411,6 +411,7 @@ class Supervisor:
             settings_step=state.settings_step,
             replica_count=len(stage.members),
             key_generations=state.key_generations,
+            round_trip_s=status.traffic.round_trip_s if status else 0.0,
         )
 
     def _create_status(self) -> StageStatus:

@@ -29,6 +29,7 @@ from swarmpipe.worker.pipeline.state import PipelineState
 
 MAX_SEND_ATTEMPTS = 6
 CHECK_TIMEOUT_S = 1.5
+LATE_FRACTION = 0.5  # A gradient is late by this fraction of a round trip and a step.
 ROUTING_POLL_S = 0.2  # a successor also becomes available when its avoidance ends
 
 
@@ -48,6 +49,9 @@ class Exchange:
         self._permit = message.permit
 
     def take_failures(self) -> list[HopFailure]:
+        for open_hop in self._state.open_hops.values():
+            if open_hop.phase is Phase.AWAITING and self._is_late(open_hop):
+                self._report_failure(open_hop, open_hop.successors[-1])
         failures, self._failures = self._failures, []
         return failures
 
@@ -113,8 +117,8 @@ class Exchange:
         for successor in open_hop.successors:
             if successor.contact.node_id == sender_id and not open_hop.is_repaired:
                 round_trip_s = self._state.now - open_hop.send_time
-                if is_harmful or self._router.is_late(round_trip_s, self._state.replica.view.step_interval_s):
-                    self._report_failure(open_hop, successor)
+                if is_harmful or self._is_late(open_hop):
+                    self._record_loss(open_hop, successor)
                     self._router.round_trip.add(max(round_trip_s, self._router.round_trip.value))
                 else:
                     self._router.record_gradient(successor, round_trip_s)
@@ -144,7 +148,7 @@ class Exchange:
             elif open_hop.phase is Phase.ROUTING:
                 state.drop_hop(open_hop, "no_substitute" if open_hop.is_repaired else "no_successor", is_lost=True)
             elif open_hop.phase is Phase.AWAITING:
-                self._report_failure(open_hop, open_hop.successors[-1])
+                self._record_loss(open_hop, open_hop.successors[-1])
                 self._router.round_trip.add(1.5 * self._router.round_trip.value)
                 state.drop_hop(open_hop, "gradient_timeout", is_lost=True)
 
@@ -288,14 +292,28 @@ class Exchange:
 
     def _drop_aborted_hop(self, open_hop: OpenHop, abort: Abort) -> None:
         state, successor = self._state, open_hop.successors[-1]
-        self._report_failure(open_hop, successor)
+        self._record_loss(open_hop, successor)
         # Otherwise an earlier attempt may still return.
         if abort.is_failure or open_hop.is_repaired or len(open_hop.successors) == 1:
             state.drop_hop(open_hop, "lost_downstream" if abort.is_failure else "dropped_downstream", abort.is_failure)
 
-    def _report_failure(self, open_hop: OpenHop, successor: Successor) -> None:
+    def _is_late(self, open_hop: OpenHop) -> bool:
+        """The limit shrinks along a path, so a gradient that is late here was late in each stage since its delay.
+
+        It follows the stage's median, because a coalition could lengthen the round trips of this replica alone.
+        """
+        view = self._state.replica.view
+        round_trip_s = view.round_trip_s or self._router.round_trip.value
+        delay_s = self._state.now - open_hop.send_time - round_trip_s
+        return delay_s > LATE_FRACTION * (round_trip_s + view.step_interval_s)
+
+    def _record_loss(self, open_hop: OpenHop, successor: Successor) -> None:
         self._router.record_loss(successor, self._state.now - open_hop.send_time)
-        if len(self._failures) < MAX_REPORTED_FAILURES:
+        self._report_failure(open_hop, successor)
+
+    def _report_failure(self, open_hop: OpenHop, successor: Successor) -> None:
+        if not open_hop.is_reported and len(self._failures) < MAX_REPORTED_FAILURES:
+            open_hop.is_reported = True
             self._failures.append(HopFailure(open_hop.batch_id, open_hop.ticket.lease_step, successor.contact.node_id))
 
     def _handle_orphan_check(self, open_hop: OpenHop, error: UnavailableError | None) -> None:

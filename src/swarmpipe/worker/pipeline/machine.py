@@ -81,7 +81,7 @@ class PipelineMachine:
         return PipelineReport(
             queue_s=state.statistics.queue_time.value,
             busy_s=state.statistics.cpu_time.value and max(state.statistics.cpu_time.value, state.upload_s),
-            round_trip_s=feeder.round_trip.value if feeder else 0.0,
+            round_trip_s=(feeder or state.router).round_trip.value,
             failures=self.exchange.take_failures(),
             upload_rate=min(state.replica.get_upload_rate(), 1e15),
             false_receipts=self._rejections.take_false_receipts(),

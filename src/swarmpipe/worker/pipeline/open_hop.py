@@ -85,6 +85,7 @@ class OpenHop:
     successors: list[Successor] = field(default_factory=list)  # those that may hold it, the latest last
     orphan: Backward | None = None  # a gradient from two stages on, whose own predecessor failed
     is_repaired: bool = False  # the orphan goes or went to a substitute
+    is_reported: bool = False  # as late or lost
     abort: Abort | None = None
 
     @property

@@ -22,7 +22,6 @@ OWN_WEIGHT = 1.0
 OPEN_WEIGHT = 2.0
 MAX_SHARE_RATIO = 2.0  # of the mean, for a successor whose observed round trip does not confirm its reports
 MAX_HOLDING_RATIO = 8.0
-LATE_FRACTION = 0.5  # A gradient is late by this fraction of a round trip and a step.
 RECOVERY_STEPS = 4  # or round trips if those are longer; a successor's delay and holding_ratio decay in this time
 REPORT_LIFETIME_STEPS = 10  # or round trips; one slow pass would otherwise keep a successor idle, and so unmeasured
 
@@ -81,10 +80,6 @@ class Router:
     @property
     def gradient_timeout_s(self) -> float:
         return 2.0 + 3 * self.round_trip.value
-
-    def is_late(self, round_trip_s: float, step_interval_s: float) -> bool:
-        """The limit shrinks along a path, so a gradient that is late here was late in each stage since its delay."""
-        return round_trip_s - self.round_trip.value > LATE_FRACTION * (self.round_trip.value + step_interval_s)
 
     def set_successors(self, contacts: Sequence[Contact]) -> None:
         previous, self.successors = self.successors, {}

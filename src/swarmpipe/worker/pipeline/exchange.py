@@ -293,8 +293,8 @@ class Exchange:
     def _drop_aborted_hop(self, open_hop: OpenHop, abort: Abort) -> None:
         state, successor = self._state, open_hop.successors[-1]
         self._record_loss(open_hop, successor)
-        # Otherwise an earlier attempt may still return.
-        if abort.is_failure or open_hop.is_repaired or len(open_hop.successors) == 1:
+        may_return = len(open_hop.successors) > 1 and state.replica.will_be_fresh(open_hop.hop.version)
+        if abort.is_failure or open_hop.is_repaired or not may_return:  # through an earlier attempt
             state.drop_hop(open_hop, "lost_downstream" if abort.is_failure else "dropped_downstream", abort.is_failure)
 
     def _is_late(self, open_hop: OpenHop) -> bool:

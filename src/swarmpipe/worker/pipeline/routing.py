@@ -156,6 +156,7 @@ class Router:
 
     def record_failure(self, successor: Successor, now: float) -> None:
         """The successor itself failed to answer. Failures of concurrent microbatches count once."""
+        self.record_loss(successor, elapsed_s=0.0)
         if now >= successor.avoid_until:
             successor.failure_count += 1
             successor.avoid_until = now + min(MAX_AVOID_S, 2.0 ** min(successor.failure_count + 1, 10))
@@ -182,6 +183,6 @@ class Router:
         return [item for item in available if item.count_open_hops(0) <= limit or item.delay.value < 0] or available
 
     def _get_penalty(self, successor: Successor) -> float:
-        """A successor that aborts microbatches at once would otherwise seem idle."""
+        """A successor that is unreachable, or aborts microbatches at once, would otherwise seem idle."""
         delay_ratio = 1 + max(0.0, successor.delay.value) / self.round_trip.value
         return delay_ratio**2 / min(1.0, successor.holding_ratio.value)

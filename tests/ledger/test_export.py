@@ -122,15 +122,21 @@ def test_names_stay_text_in_csv_and_exact_in_jsonl(tmp_path):
     assert {row["account"] for row in export_rows(log)} == set(names)
 
 
-def test_excel_format_has_a_byte_order_mark_and_escapes_what_a_spreadsheet_would_convert(tmp_path):
+def test_default_format_has_a_byte_order_mark_and_escapes_what_a_spreadsheet_would_convert(tmp_path):
     converted = ["007", "123456789012345678", "1e5", "1-2", "mar1", "Sept 2", "true", "$5", "(5)", "#N/A", "=1", "'a"]
     unchanged = ["ada", "ada2", "martin", "réseau", "узел"]
     RunLog(tmp_path, converted + unchanged)
-    command = [sys.executable, "-m", "swarmpipe", "ledger", "export", tmp_path, "--accounts", "--format", "excel"]
+    command = [sys.executable, "-m", "swarmpipe", "ledger", "export", tmp_path, "--accounts"]
     content = subprocess.check_output(command, env=os.environ | {"PYTHONIOENCODING": "cp1252"})
     assert content.startswith(codecs.BOM_UTF8)
     accounts = {row["account"] for row in csv.DictReader(io.StringIO(content.decode("utf-8-sig")))}
     assert accounts == {*("'" + name for name in converted), *unchanged}
+
+
+def test_csv_with_only_ascii_names_has_no_byte_order_mark_and_no_repeated_column(tmp_path):
+    RunLog(tmp_path, ["ada"])
+    header = run_command("ledger", "export", tmp_path).splitlines()[0].split(",")
+    assert header[0] == "account" and len(set(header)) == len(header)
 
 
 def test_explanation_accounts_for_every_change(log):

@@ -59,12 +59,8 @@ def add_compensate_command(commands: Subparsers) -> None:
 
 
 def add_format_argument(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "--format",
-        choices=["csv", "excel", "jsonl"],
-        default="csv",
-        help="excel is CSV whose account names survive a spreadsheet (default: csv)",
-    )
+    help_text = "csv escapes account names for spreadsheets, and jsonl has the exact ones (default: csv)"
+    parser.add_argument("--format", choices=["csv", "jsonl"], default="csv", help=help_text)
 
 
 def add_owner_arguments(parser: argparse.ArgumentParser) -> argparse._MutuallyExclusiveGroup:
@@ -108,13 +104,11 @@ def get_period(arguments: argparse.Namespace, statements: "Statements") -> "Peri
 
 
 def print_rows(rows: "Sequence[Row]", row_type: "type[Row]", row_format: str) -> None:
-    from swarmpipe.ledger.formats import is_csv_lossless, write_rows
+    from swarmpipe.ledger.formats import write_rows
 
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(encoding="utf-8")  # The locale's encoding may lack characters of a name.
     write_rows(rows, row_type, row_format, sys.stdout)
-    if row_format == "csv" and (account := next((row.account for row in rows if not is_csv_lossless(row.account)), "")):
-        print(f"swarmpipe: a spreadsheet would change {account=}; use --format excel for one", file=sys.stderr)
 
 
 @suspend_garbage_collection()  # collections would take three quarters of the time to load the state

@@ -6,7 +6,8 @@ from datetime import UTC, datetime
 from swarmpipe.ledger.reasons import VOID_DESCRIPTIONS, describe_refusals
 from swarmpipe.ledger.statements import NO_TOTALS, Period, Statements
 from swarmpipe.ledger.step_times import estimate_step_time
-from swarmpipe.runlog.credit.balance import Totals, sum_credit
+from swarmpipe.runlog.credit.balance import Totals
+from swarmpipe.runlog.credit.lots import sum_credit
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import format_time

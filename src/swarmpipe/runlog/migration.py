@@ -213,10 +213,15 @@ class MigratedLedger(Ledger):
         return balance
 
     def _apply_waiver(self, balance: Balance, sequence: int) -> None:
-        lots = balance.void_lots.get("flagged", []) + balance.pending_lots
-        lot = next((lot for lot in lots if lot.sequence == sequence and lot.hop_count), None)
+        flagged_lots = balance.void_lots.get("flagged", [])
+        lots = enumerate([*flagged_lots, *balance.pending_lots], -len(flagged_lots))
+        index, lot = next(
+            ((index, lot) for index, lot in lots if lot.sequence == sequence and lot.hop_count), (0, None)
+        )
         if balance.open_checks.pop(encode(sequence), None) and lot:
             lot.audit_credit += lot.hop_credit
+            if index >= 0:
+                balance.pending_lots.replace_lot(index, lot)
             balance.void_update(sequence, "waived")
 
     def _find_void_reason(self, node_id: int, balance: Balance, update: SavedUpdate) -> VoidReason | None:
@@ -238,7 +243,7 @@ class MigratedLedger(Ledger):
         """Without prices, escrow counted updates, and an audit held only its own update and later ones."""
         if self.is_priced:
             return super()._release_credit(config, balance, step)
-        lots, audit_rate = balance.pending_lots, config.verification.audit_rate
+        lots, audit_rate = list(balance.pending_lots), config.verification.audit_rate
         is_free = not audit_rate or (is_holding_over(config, balance, step) and not balance.open_checks)
         eligible_count = len(lots) if is_free else len(lots) - math.ceil(DETERRENCE_FACTOR / audit_rate)
         first_open_sequence = min((check.opened.sequence for check in balance.open_checks.values()), default=math.inf)

@@ -11,12 +11,11 @@ from swarmpipe.protocol.session_messages import Credit
 from swarmpipe.runlog.credit.balance import (
     UNVERIFIED_REASONS,
     Balance,
-    Lot,
     OpenCheck,
     VoidReason,
-    sum_credit,
 )
 from swarmpipe.runlog.credit.escrow import is_holding_over, release_credit
+from swarmpipe.runlog.credit.lots import Lot, sum_credit
 from swarmpipe.runlog.entries import (
     PRICE_SCALE,
     AuditOutcomes,

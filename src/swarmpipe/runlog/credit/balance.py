@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from swarmpipe.runlog.credit.lots import Lot, PackedLots, sum_credit
 from swarmpipe.runlog.entries import CheckOpened
 
 MAX_NOTICE_COUNT = 16
@@ -14,19 +15,6 @@ VoidReason = Literal["flagged", "expired", "mismatch", "unverified", "restored",
 NoticeKind = VoidReason | Literal["overturned", "compensated"]
 # The lab could not verify this credit, so the operator may compensate it.
 UNVERIFIED_REASONS: tuple[VoidReason, ...] = ("unverified", "restored")
-
-
-class Lot(msgspec.Struct, array_like=True, gc=False):
-    """The credit of one saved update, and of the audits that its node performed before its next one."""
-
-    sequence: int
-    hop_count: int
-    hop_credit: int
-    audit_credit: int = 0
-
-    @property
-    def credit(self) -> int:
-        return self.hop_credit + self.audit_credit
 
 
 class OpenCheck(msgspec.Struct, array_like=True):
@@ -65,7 +53,7 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     final_hop_count: int = 0
     final_hop_credit: int = 0
     final_audit_credit: int = 0
-    pending_lots: list[Lot] = []
+    pending_lots: PackedLots = msgspec.field(default_factory=PackedLots)
     void_lots: dict[VoidReason, list[Lot]] = {}
     compensation: int = 0
     refused_hops: dict[str, int] = {}
@@ -115,16 +103,18 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
         if reason := void_reason or ("flagged" if self.is_flagged else None):
             self.void_lots.setdefault(reason, []).append(lot)
         else:
-            self.pending_lots.append(lot)
+            self.pending_lots.append_lot(lot)
             self.stake += lot.credit
 
     def add_audit_credit(self, credit: int) -> None:
         if flagged_lots := self.void_lots.get("flagged"):
             flagged_lots[-1].audit_credit += credit
-        elif self.matured_count == len(self.pending_lots):
+        elif self.matured_count == (count := len(self.pending_lots)):
             self.add_lot(Lot(self.resolved_sequence, 0, 0, credit))
         else:
-            self.pending_lots[-1].audit_credit += credit
+            (lot,) = self.pending_lots.iterate_lots(count - 1, count)
+            lot.audit_credit += credit
+            self.pending_lots.replace_lot(count - 1, lot)
             self.stake += credit
 
     def add_notice(self, step: int, kind: NoticeKind, credit: int) -> None:
@@ -135,35 +125,36 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     def mature_lots(self, count: int) -> None:
         """Take the oldest lots out of escrow, until count pending lots have matured."""
         if count > self.matured_count:
-            self.stake -= sum_credit(self.pending_lots[self.matured_count : count])
+            self.stake -= sum_credit(self.pending_lots.iterate_lots(self.matured_count, count))
             self.matured_count = count
 
     def release_lots(self, count: int) -> None:
         """Make the oldest count pending lots final."""
         self.mature_lots(count)
-        for lot in self.pending_lots[:count]:
+        for lot in self.pending_lots.take_lots(count):
             self.final_hop_count += lot.hop_count
             self.final_hop_credit += lot.hop_credit
             self.final_audit_credit += lot.audit_credit
-        del self.pending_lots[:count]
         self.matured_count -= count
         self.removed_count += count
 
     def take_pending_lots(self) -> list[Lot]:
-        lots, self.pending_lots = self.pending_lots, []
+        lots = self.pending_lots.take_lots(len(self.pending_lots))
         self.removed_count += len(lots)
         self.stake = self.matured_count = 0
         return lots
 
     def void_update(self, sequence: int, reason: VoidReason) -> int:
         """Void the hops of one update that is not final, and return their credit."""
-        escrow = self.pending_lots[self.matured_count :]
-        for lot in self.void_lots.get("flagged", []) + self.pending_lots:
+        flagged_lots = self.void_lots.get("flagged", [])
+        for index, lot in enumerate([*flagged_lots, *self.pending_lots], -len(flagged_lots)):
             if lot.sequence == sequence and lot.hop_count:
                 credit = lot.hop_credit
                 self.add_lot(Lot(sequence, lot.hop_count, credit), reason)
                 lot.hop_count = lot.hop_credit = 0
-                self.stake = sum_credit(escrow)
+                if index >= 0:
+                    self.pending_lots.replace_lot(index, lot)
+                self.stake = sum_credit(self.pending_lots.iterate_lots(self.matured_count, len(self.pending_lots)))
                 return credit
         return 0
 
@@ -177,7 +168,8 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
         return Totals(
             self.final_hop_credit,
             self.final_audit_credit,
-            self.stake + sum_credit(self.pending_lots[: self.matured_count]),
+            self.stake
+            + (sum_credit(self.pending_lots.iterate_lots(0, self.matured_count)) if self.matured_count else 0),
             self.sum_void_credit() if self.void_lots else 0,
             sum(self.refused_hops.values()),
             self.sum_void_credit(UNVERIFIED_REASONS) if self.void_lots else 0,
@@ -199,7 +191,3 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
         states: dict[int, CreditState] = dict.fromkeys(self.get_void_reasons(), "void")
         states.update({lot.sequence: "pending" for lot in self.pending_lots if lot.hop_count})
         return states
-
-
-def sum_credit(lots: Iterable[Lot]) -> int:
-    return sum([lot.hop_credit + lot.audit_credit for lot in lots])

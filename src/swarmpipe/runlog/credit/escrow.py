@@ -31,7 +31,7 @@ def release_credit(config: RunConfig, balance: Balance, step: int) -> None:
     """
     lots, audit_rate = balance.pending_lots, config.verification.audit_rate
     count, stake = balance.matured_count, balance.stake
-    for lot in lots[count : max(0, balance.confirmed_count - balance.removed_count)]:
+    for lot in lots.iterate_lots(count, max(0, balance.confirmed_count - balance.removed_count)):
         stake -= (credit := lot.credit)
         if stake * audit_rate < DETERRENCE_FACTOR * credit:
             break

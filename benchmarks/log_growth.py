@@ -9,6 +9,7 @@ The measured steps have the target's 4,008 workers and 960 tiles a stage. No wor
 import argparse
 import asyncio
 import contextlib
+import gc
 import resource
 import time
 from pathlib import Path
@@ -76,6 +77,7 @@ async def append_steps(coordinator, service, joiner_count):
 
 async def measure_run(directory, joiner_count):
     start_time = time.perf_counter()
+    gc.freeze()  # as in `swarmpipe coordinator`
     coordinator = Coordinator(CoordinatorSettings(directory=directory / "lab/coordinator-0", listen_host="127.0.0.1"))
     service, is_serving = OperatorService(coordinator), asyncio.Event()
 

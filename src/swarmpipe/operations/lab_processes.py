@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import sys
 import time
 from pathlib import Path
@@ -52,6 +53,7 @@ async def run_coordinator(
         dataset=dataset,
     )
     asyncio.get_running_loop().set_exception_handler(_report_loop_error)
+    gc.freeze()  # A collection that scans the imported modules would block the event loop for 0.1 to 0.2 s.
     coordinator = Coordinator(settings)
     service = OperatorService(coordinator)
     host, port = dashboard_address or ("127.0.0.1", own_contact.port + DASHBOARD_PORT_OFFSET)

@@ -140,7 +140,7 @@ def test_operator_can_end_a_settlement_without_any_worker(tmp_path, monkeypatch)
         audited_ids = list_audited_ids(case)
         case.operate_run(FinishRequested(is_forced=True))
         wait_for_entry(case, "RunFinished")
-    assert all(map(case.state.ledger.get_unverified_credit, audited_ids))
+    assert list(filter(case.state.ledger.get_unverified_credit, case.state.nodes)) == audited_ids
     archive_path = case.world.coordinators[0].directory / ARCHIVE_FILE_NAME
     (warning,) = examine_settlement(RunLocation("lab", None, [archive_path], []), []).warnings
     assert f"credits of {len(audited_ids)} nodes" in warning

@@ -12,7 +12,7 @@ from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.referee_messages import RetainSteps
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, UpdateHeader
-from swarmpipe.runlog.entries import Flag, NodesFlagged, NodesMoved, RunFinished, TrainingEnded
+from swarmpipe.runlog.entries import Flag, HeldoutMeasured, NodesFlagged, NodesMoved, RunFinished, TrainingEnded
 from swarmpipe.runtime.errors import ProtocolError
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
@@ -512,6 +512,18 @@ def test_connected_suspect_that_stays_silent_cannot_be_compensated(harness):
         return (assignment.timeout_s, "unanswered") if assignment.attestations else (0, "failed")
 
     assert run_settlement(harness, 1, get_report) == {"expired"}
+
+
+def test_settlement_names_a_late_node_and_forcing_it_voids_no_other(small_harness):
+    harness, state = small_harness, small_harness.stage.state
+    harness.submit(101)
+    harness.report_all("passed")
+    run_settlement(harness, 1, lambda assignment: (assignment.timeout_s, "unanswered"), has_progress=True)
+    harness.record_outcomes()
+    state.apply_entry(HeldoutMeasured(state.step, 1.0, ""))
+    assert f"node {SUBJECT_ID} are late (admin finish --force" in state.describe_stop()
+    state.apply_entry(RunFinished())
+    assert [astuple(harness.get_credit(node_id))[:3] for node_id in (SUBJECT_ID, 101)] == [(0, 0, 1), (1, 0, 0)]
 
 
 def test_check_of_a_moved_node_is_kept_until_the_log_has_it():

@@ -1,7 +1,11 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
+from swarmpipe.config.defaults import create_config
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply
 from swarmpipe.worker import contact_discovery
 from swarmpipe.worker.session import Session
 
@@ -37,4 +41,24 @@ def test_worker_registers_without_a_relay_and_again_once_one_answers(monkeypatch
         task.cancel()
 
     monkeypatch.setattr(contact_discovery, "MIN_INTERVAL_S", 0.0)
+    asyncio.run(asyncio.wait_for(run_case(), 30))
+
+
+@pytest.mark.parametrize(("local_host", "expected"), [(OLD_CONTACT.host, True), ("10.0.0.2", False)])
+def test_worker_behind_nat_accepts_no_work_before_a_relay_has_answered(local_host, expected):
+    async def run_case():
+        endpoint, heartbeats = mock.Mock(), asyncio.Queue()
+        welcome = mock.Mock(contact=OLD_CONTACT, config=create_config({"model": "tiny", "stage_count": 2}))
+
+        async def call_supervisor(contact, message, *_):
+            return RegisterReply(welcome=welcome) if isinstance(message, Register) else heartbeats.put_nowait(message)
+
+        endpoint.call, endpoint.get_connection().stream.local_host = call_supervisor, local_host
+        get_contact = mock.AsyncMock(return_value=Contact(100, "", 7000, "open", Contact(30, "relay", 1)))
+        session = Session(endpoint, [Contact(1, "coordinator", 1)], 1)
+        heartbeat = Heartbeat(step=0, is_accepting=True, service_s=0.0, return_s=0.0)
+        task = asyncio.create_task(session.run(get_contact, lambda _: None, lambda: heartbeat))
+        assert (await heartbeats.get()).is_accepting == expected
+        task.cancel()
+
     asyncio.run(asyncio.wait_for(run_case(), 30))

@@ -30,7 +30,7 @@ def list_stalls(state: RunState) -> list[tuple[float, float]]:
         (earlier.unix_time, later.unix_time)
         for earlier, later in itertools.pairwise(state.progress.steps)
         if later.step == earlier.step + 1
-        and later.unix_time > earlier.unix_time + OVERDUE_INTERVALS * state.step_interval_s
+        and later.unix_time > earlier.unix_time + max(MIN_OVERDUE_S, OVERDUE_INTERVALS * state.step_interval_s)
     ]
 
 

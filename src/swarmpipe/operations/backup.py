@@ -203,6 +203,7 @@ def _copy_evidence(
         report_progress(f"No evidence was found for the flags of {len(node_ids)} nodes, such as node {node_ids[0]}.")
     for node_id in reversed(state.flags):
         if node_id not in node_ids and not copy_flag(state.flags[node_id]):
+            report_progress(f"The evidence against node {node_id} is gone or unavailable, so no older one is copied.")
             break
 
 

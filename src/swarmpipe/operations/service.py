@@ -81,6 +81,8 @@ class OperatorService:
 
     async def _read_progress(self) -> RunProgress:
         state = await self._read_state()
+        referees = self.status.list_silent_referees() if state.phase == "settling" else []
+        silences = [f"the referee at {contact.host}:{contact.port} does not answer" for contact in referees]
         return RunProgress(
             state.step,
             state.phase,
@@ -88,7 +90,7 @@ class OperatorService:
             state.rollback is not None,
             state.rollbacks,
             state.base_learning_rate,
-            self._coordinator.get_pause_reasons(),
+            self._coordinator.get_pause_reasons() + silences,
             [(point.step, point.loss) for point in state.progress.losses],
         )
 

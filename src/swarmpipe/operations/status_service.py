@@ -91,6 +91,9 @@ class StatusService:
         except (UnavailableError, OSError):
             self._disks.pop(name, None)
 
+    def list_silent_referees(self) -> list[Contact]:
+        return [contact for contact in self._referee_times if contact not in self._task_counts]
+
     def create_status(self, log_error: str = "") -> RunStatus:
         """log_error is the reason for which the caller could not read the log."""
         self._require_state()

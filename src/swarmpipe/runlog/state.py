@@ -164,6 +164,15 @@ class RunState(msgspec.Struct):
             return f"training ended at step {self.step}; {task}"
         return self.divergence or ("the operator paused the run" if self.is_paused else "")
 
+    def describe_stop(self) -> str:
+        """Return stop_reason, with what the operator needs to know about a settlement."""
+        if self.phase != "settling" or not self.is_step_evaluated:
+            return self.stop_reason
+        late_ids = sorted({check.opened.node_id for check in self.ledger.iterate_open_checks() if check.state})
+        names = ", ".join(map(str, late_ids[:5])) + (" and others" if late_ids[5:] else "")
+        detail = f"; the audits of node {names} are late" if late_ids else ""
+        return f"{self.stop_reason}{detail} (admin finish --force ends the wait, and leaves open audits unverified)"
+
     @property
     def step_interval_s(self) -> float:
         return self.last_saved.step_interval_s if self.last_saved else self.config.optimizer.step_interval_s

@@ -43,6 +43,7 @@ class Session:
         self._interval_s = HEARTBEAT_INTERVAL_S
         self._expiry_time = math.inf
         self.needs_welcome = False
+        self._is_dialable = False  # Peers cannot dial a worker behind NAT until a relay has answered it.
         self._changes = Notifier()
         self._heartbeat_request = asyncio.Event()
 
@@ -90,6 +91,8 @@ class Session:
             # A round omits a replica whose heartbeat is two steps old, so each step needs a heartbeat.
             self._interval_s = min(max(HEARTBEAT_INTERVAL_S, interval_s), welcome.config.optimizer.step_interval_s)
             self.needs_welcome = False
+            if not self._is_dialable and (connection := self.endpoint.get_connection(supervisor.node_id)):
+                self._is_dialable = connection.stream.local_host == welcome.contact.host
             on_welcome(welcome)
             self._expiry_time = math.inf
             self._changes.notify()
@@ -109,7 +112,10 @@ class Session:
             self._heartbeat_request.clear()
             timer = loop.call_later(self._interval_s, self._heartbeat_request.set)
             start_time = time.monotonic()
-            await self.endpoint.call(supervisor, create_heartbeat(), type(None), timeout_s)
+            heartbeat = create_heartbeat()
+            if not self._is_dialable:  # It would be suspended for the microbatches and tiles that do not reach it.
+                heartbeat = msgspec.structs.replace(heartbeat, is_accepting=False)
+            await self.endpoint.call(supervisor, heartbeat, type(None), timeout_s)
             if connection and connection is not self.endpoint.get_connection(supervisor.node_id):
                 raise UnavailableError("the connection to the supervisor was replaced")
             self.round_trips.append(time.monotonic() - start_time)
@@ -132,6 +138,7 @@ class Session:
         try:
             while True:
                 message = Register(await get_contact(), self.incarnation)
+                self._is_dialable |= bool(message.contact.host or not message.contact.relay)
                 if not candidates:
                     rotation.sort(key=lambda contact: contact.node_id in attempts)
                     rotation.append(rotation.pop(0))

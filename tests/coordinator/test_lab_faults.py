@@ -74,6 +74,13 @@ def test_coordinator_whose_archive_blocks_gets_no_role(start_simulation, index):
         assert index not in (state.leader_index, *state.supervisor_indices)
 
 
+def test_crashed_leader_is_replaced_before_a_busy_one_would_be(start_simulation):
+    simulation = start_simulation(heartbeat_timeout_s=15.0)
+    state = simulation.oracle.state
+    simulation.world.kill_machine(simulation.world.coordinators[0], is_silent=False)
+    simulation.wait_until(lambda: state.leader_index == 1, lambda: "a new leader", 4.0)
+
+
 def test_leader_that_reaches_the_log_but_no_other_coordinator_hands_over(start_simulation, monkeypatch):
     simulation = start_simulation()
     leader, *others = simulation.world.coordinators

@@ -286,10 +286,11 @@ class Coordinator:
                     self.links.record_poll(self.state.list_supervisor_contacts(coordinators).values())
                     poll_count += 1
                     heard_polls |= dict.fromkeys(archived_counts, poll_count)
-                    # A busy coordinator can miss its heartbeats. Moving its stages would overload the next one.
+                    # A busy coordinator can miss its heartbeats, but unlike a crashed one it keeps its connections.
                     heard = {index for index, count in heard_polls.items() if count >= poll_count - extra_poll_count}
                     heard |= self.links.list_contacts().keys() & self.state.supervisor_indices
-                    live_indices = sorted(heard.intersection(indices))
+                    connected = {i for i in indices if self.endpoint.get_connection(coordinators[i].node_id)}
+                    live_indices = [i for i in indices if i in archived_counts or i in heard & connected]
                     if live_indices != self.live_indices:  # after a partition, workers need time to reach it again
                         self.live_indices, self._role_change_time = live_indices, time.monotonic()
                     may_elect = (

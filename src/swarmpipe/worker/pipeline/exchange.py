@@ -58,21 +58,9 @@ class Exchange:
     def request_loads(self, open_hop: OpenHop) -> None:
         """Query the successors whose last acknowledgement is too old to route by, as it is when passes are long."""
         state = self._state
-
-        def handle_reply(successor: Successor, reply: ForwardAck | UnavailableError) -> None:
-            successor.is_queried = False
-            if isinstance(reply, UnavailableError):
-                self._router.record_failure(successor, state.now)
-            else:
-                self._router.record_load(successor, reply, state.now)
-
         if state.config.pipeline.has_long_passes:
             open_hop.candidates = self._router.sample_successors(state.now, state.replica.flagged_ids)
-        outdated = (item for item in self._router.successors.values() if item.is_outdated(state.now))
-        for successor in open_hop.candidates or outdated:
-            if not successor.is_queried:
-                successor.is_queried, on_result = True, partial(handle_reply, successor)
-                state.effects.append(Call(successor.contact, GetLoad(), ForwardAck, MIN_TIMEOUT_S, on_result))
+        self._query_successors(open_hop.candidates or self._router.list_outdated(state.now))
 
     def stream_activation(self, open_hop: OpenHop, version: int) -> None:
         """Send the latest output segment. If no successor takes the first, the whole activation is routed later."""
@@ -132,6 +120,7 @@ class Exchange:
                 if open_hop.is_repaired:
                     excluded_ids = excluded_ids.union(item.contact.node_id for item in open_hop.successors)
                 is_wired = not state.replica.has_session_expired
+                self._query_successors(self._router.list_outdated(state.now))
                 if not is_wired or not (successor := self._choose_successor(open_hop, excluded_ids)):
                     state.request_tick(state.now + ROUTING_POLL_S)
                     continue
@@ -180,6 +169,21 @@ class Exchange:
 
         timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + backlog_s
         state.effects.append(Call(*attempts[0], type(None), timeout_s, handle_reply))
+
+    def _query_successors(self, successors: list[Successor]) -> None:
+        state = self._state
+
+        def handle_reply(successor: Successor, reply: ForwardAck | UnavailableError) -> None:
+            successor.is_queried = False
+            if isinstance(reply, UnavailableError):
+                self._router.record_failure(successor, state.now)
+            else:
+                self._router.record_load(successor, reply, state.now)
+
+        for successor in successors:
+            if not successor.is_queried:
+                successor.is_queried, on_result = True, partial(handle_reply, successor)
+                state.effects.append(Call(successor.contact, GetLoad(), ForwardAck, MIN_TIMEOUT_S, on_result))
 
     def _choose_successor(self, open_hop: OpenHop, excluded_ids: frozenset[int]) -> Successor | None:
         candidates, open_hop.candidates = open_hop.candidates, []

@@ -89,6 +89,9 @@ class Router:
                 successor = Successor(contact, DurationAverage(self._initial_latency_s, 0.2))
             self.successors[contact.node_id] = successor
 
+    def list_outdated(self, now: float) -> list[Successor]:
+        return [item for item in self.successors.values() if item.is_outdated(now) and item.is_available(now)]
+
     def sample_successors(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
         candidates = self._list_candidates(now, excluded_ids)
         return self._random.sample(candidates, min(CHOICE_COUNT, len(candidates)))

@@ -25,7 +25,6 @@ from benchmarks.stage_peers import Peers
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
-from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.native.kernels import INSTRUCTION_SETS, restrict_kernels
 from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
@@ -167,7 +166,7 @@ class Benchmark:
             return hash_weight_tile(view_bytes(self.saved.read_successor_tile(tile, step - 1, [(rate, update)])))
 
         if is_hashed:
-            tile_roots = b"".join(map_tiles(hash_tile, tiles))
+            tile_roots = b"".join(map(hash_tile, tiles))
         summary = StepSummary(step, rate, update.root, b"")
         self.saved.advance(summary, self.checkpoints.get_update(summary), tile_roots)
 

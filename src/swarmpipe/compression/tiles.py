@@ -58,15 +58,12 @@ def sum_tiles(shape: tuple[int, int], base: Floats | None, terms: Sequence[Term]
     """
     if not terms:
         return np.zeros(shape, np.float32) if base is None else base.reshape(shape).copy()
-    size = get_tile_size(*shape, bits)
-    payloads = POOL.allocate_array((size * len(terms),), np.uint8).data
-    for index, term in enumerate(terms):
-        _validate_size(term.payload, *shape, bits)
-        payloads[index * size : (index + 1) * size] = term.payload
+    for payload in (payloads := [term.payload for term in terms]):
+        _validate_size(payload, *shape, bits)
     values = POOL.allocate_floats(*shape)
     factors = np.array([(term.factor, term.decay) for term in terms], np.float32)
     try:
-        get_kernels().sum_tiles(values, values[:0] if base is None else base.reshape(shape), payloads, factors, bits)
+        get_kernels().sum_tiles(values, values[:0] if base is None else base.reshape(shape), factors, bits, *payloads)
     except FloatingPointError as error:
         raise ProtocolError(INVALID_SCALE_MESSAGE) from error
     return values

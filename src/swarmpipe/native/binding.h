@@ -45,7 +45,7 @@ INLINE Size round_up(Size value, Size multiple) { return (value + multiple - 1) 
 
 /* Argument codes: f and F are contiguous float32 (read-only and writable), b and B contiguous bytes, i and I
    contiguous int64, r and R float32 with contiguous rows, s strided float32 or bfloat16 (as uint16), S like R but
-   also bfloat16, n a number. */
+   also bfloat16, n a number. A final * stands for any number of b. */
 static int acquire_array(PyObject *object, char code, Py_buffer *view, Array *array) {
     bool is_strided = strchr("sSrR", code);
     int flags = is_strided ? PyBUF_STRIDES : PyBUF_C_CONTIGUOUS;
@@ -71,8 +71,8 @@ static int acquire_array(PyObject *object, char code, Py_buffer *view, Array *ar
 
 typedef struct {
     Kernel kernel;
-    Py_buffer views[MAX_ARGUMENT_COUNT];
-    Array arrays[MAX_ARGUMENT_COUNT];
+    Py_buffer *views;
+    Array *arrays; /* ends with one whose item_size is 0 */
     double numbers[MAX_ARGUMENT_COUNT];
     int array_count;
     const char *error;
@@ -85,14 +85,19 @@ static void run_call(void *calls, int index) {
 
 /* Sets an exception on failure. `arguments` is a tuple. */
 static void parse_arguments(Call *call, const char *codes, PyObject *arguments) {
-    if (!PyTuple_Check(arguments) || PyTuple_Size(arguments) != (Py_ssize_t)strlen(codes))
-        PyErr_Format(PyExc_TypeError, "kernel takes %zu arguments", strlen(codes));
-    for (int index = 0, number_count = 0; codes[index] && !PyErr_Occurred(); index++) {
+    Size fixed_count = strcspn(codes, "*"), argument_count = PyTuple_Check(arguments) ? PyTuple_Size(arguments) : -1;
+    if (codes[fixed_count] ? argument_count < fixed_count : argument_count != fixed_count)
+        PyErr_Format(PyExc_TypeError, "kernel takes %zd arguments", fixed_count);
+    else if (!(call->views = calloc(argument_count + 1, sizeof(Py_buffer) + sizeof(Array))))
+        PyErr_NoMemory();
+    else
+        call->arrays = (Array *)(call->views + argument_count);
+    for (int index = 0, number_count = 0; index < argument_count && !PyErr_Occurred(); index++) {
         PyObject *argument = PyTuple_GetItem(arguments, index);
-        int count = call->array_count;
-        if (codes[index] == 'n')
+        int count = call->array_count, code = index < fixed_count ? codes[index] : 'b';
+        if (code == 'n')
             call->numbers[number_count++] = PyFloat_AsDouble(argument);
-        else if (acquire_array(argument, codes[index], call->views + count, call->arrays + count) == 0)
+        else if (acquire_array(argument, code, call->views + count, call->arrays + count) == 0)
             call->array_count++;
     }
 }
@@ -105,7 +110,7 @@ static PyObject *call_kernel(Kernel kernel, const char *codes, PyObject *argumen
     Call *calls = malloc((call_count + 1) * sizeof(Call));
     if (calls == NULL) return PyErr_NoMemory();
     for (int index = 0; index < call_count; index++) {
-        calls[index].kernel = kernel, calls[index].array_count = 0, calls[index].error = NULL;
+        calls[index] = (Call){kernel};
         if (!PyErr_Occurred())
             parse_arguments(calls + index, codes, is_batch ? PyList_GetItem(tasks, index) : arguments);
     }
@@ -118,6 +123,7 @@ static PyObject *call_kernel(Kernel kernel, const char *codes, PyObject *argumen
         if (call->error && !PyErr_Occurred())
             PyErr_SetString(call->error == OUT_OF_RANGE ? PyExc_FloatingPointError : PyExc_ValueError, call->error);
         while (call->array_count) PyBuffer_Release(call->views + --call->array_count);
+        free(call->views);
     }
     free(calls);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);

@@ -188,14 +188,13 @@ INLINE void sum_row(float *target, const float *base, const RowTerm *terms, Size
         }
 }
 
-static bool sum_tile_rows(Array target, Array base, const uint8_t *payloads, Array factors, int bits,
-                              RowTerm *terms) {
-    Size code_size = target.column_count / count_byte_columns(bits), payload_size = target.row_count * (4 + code_size);
+static bool sum_tile_rows(Array target, Array base, const Array *payloads, Array factors, int bits, RowTerm *terms) {
+    Size code_size = target.column_count / count_byte_columns(bits);
     for (Size index = 0; index < factors.row_count; index++)
-        if (!has_valid_scales(payloads + index * payload_size, target.row_count)) return false;
+        if (!has_valid_scales(payloads[index].data, target.row_count)) return false;
     for (Size row = 0; row < target.row_count; row++) {
         for (Size index = 0; index < factors.row_count; index++) {
-            const uint8_t *payload = payloads + index * payload_size;
+            const uint8_t *payload = payloads[index].data;
             RowTerm *term = terms + index;
             memcpy(&term->scale, payload + 4 * row, 4);
             term->codes = payload + 4 * target.row_count + row * code_size;
@@ -208,17 +207,17 @@ static bool sum_tile_rows(Array target, Array base, const uint8_t *payloads, Arr
     return true;
 }
 
-/* sum_tiles(target, base, payloads, factors[term, 2], bits): target = base, or zero if base has no rows; then for each
-   of the concatenated payloads, target = (target + payload * factors[term, 0]) * factors[term, 1]. */
-KERNEL(sum_tiles, "Ffbfn") {
-    Array target = arrays[0], payload = arrays[2], factors = arrays[3];
-    REQUIRE(factors.row_count > 0 && factors.column_count == 2 && payload.column_count % factors.row_count == 0);
-    payload.column_count /= factors.row_count;
-    REQUIRE(is_tile(target, payload, numbers[0]));
+/* sum_tiles(target, base, factors[term, 2], bits, *payloads): target = base, or zero if base has no rows; then for each
+   payload, target = (target + payload * factors[term, 0]) * factors[term, 1]. */
+KERNEL(sum_tiles, "Fffn*") {
+    Array target = arrays[0], factors = arrays[2];
+    const Array *payloads = arrays + 3;
+    REQUIRE(factors.row_count > 0 && factors.column_count == 2);
+    for (Size index = 0; index < factors.row_count; index++) REQUIRE(is_tile(target, payloads[index], numbers[0]));
     REQUIRE(arrays[1].row_count == 0 || has_shape(arrays[1], target.row_count, target.column_count));
     RowTerm *terms = malloc(factors.row_count * sizeof(RowTerm));
     REQUIRE(terms != NULL);
-    bool is_valid = sum_tile_rows(target, arrays[1], payload.data, factors, numbers[0], terms);
+    bool is_valid = sum_tile_rows(target, arrays[1], payloads, factors, numbers[0], terms);
     free(terms);
     return is_valid ? NULL : OUT_OF_RANGE;
 }

@@ -14,7 +14,6 @@ T = TypeVar("T")
 class Stopwatch(threading.local):
     def __init__(self) -> None:
         self.seconds: dict[str, float] = defaultdict(float)  # by category
-        self.delegated_cpu_s = 0.0  # that other threads have spent on this one's behalf
         self.is_running = False
 
     def take_seconds(self) -> dict[str, float]:

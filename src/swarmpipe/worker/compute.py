@@ -91,11 +91,11 @@ class ComputeThread:
         """Run a function that does not touch the executor on another thread, without waiting for a pass."""
 
         def call_function() -> T:
-            start_s = time.thread_time() + STOPWATCH.delegated_cpu_s
+            start_s = time.thread_time()
             try:
                 return self._call_accounted(kind, function, *arguments)
             finally:
-                self.core_time.add_side_time(kind, time.thread_time() + STOPWATCH.delegated_cpu_s - start_s)
+                self.core_time.add_side_time(kind, time.thread_time() - start_s)
 
         return await asyncio.to_thread(call_function)
 

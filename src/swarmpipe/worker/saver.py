@@ -2,11 +2,9 @@
 
 import asyncio
 import random
-import threading
 from dataclasses import dataclass
 
 from swarmpipe.model.layout import Tile
-from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.session_messages import (
@@ -163,12 +161,6 @@ class Saver:
         return self.saved.read_successor_tile(tile, max(0, result.step - 1), [(result.learning_rate, update)])
 
     def _hash_step(self, result: RoundResult, update: Blob) -> bytes:
-        """Return the candidate's tile roots."""
-        hash_lock = threading.Lock()  # Concurrent hashes contend for the interpreter lock; journal/join-time.md.
-
-        def hash_tile(tile: Tile) -> bytes:
-            values = self._compute_tile(result, update, tile)
-            with hash_lock:
-                return hash_weight_tile(view_bytes(values))
-
-        return b"".join(map_tiles(hash_tile, self.context.layout.tiles))
+        """Return the tile roots. On the tile threads, it would delay local updates; journal/step-pauses.md."""
+        tiles = self.context.layout.tiles
+        return b"".join(hash_weight_tile(view_bytes(self._compute_tile(result, update, tile))) for tile in tiles)

@@ -109,7 +109,7 @@ def test_both_adjacent_colluders_are_convicted(tmp_path):
 def test_weights_older_than_the_receipt_names_are_convicted(swarm):
     swarm.create_updates()
     trainer = swarm.trainers[1]
-    trainer.load_executor(0, None, 1.0)
+    trainer.load_executor(0, (), 1.0)
     trainer.executor.load_weights(trainer.saved.read_weights(0) + np.float32(0.004))
     swarm.run_microbatch()
     assert swarm.verify_update(1, swarm.close_updates()[1]).outcome == "failed"

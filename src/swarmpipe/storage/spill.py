@@ -8,7 +8,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from swarmpipe.protocol.blobs import Blob, Chunk
+from swarmpipe.protocol.blobs import Blob, Chunk, hash_chunks
 from swarmpipe.runtime.machine import release_free_memory
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MappedChunks
 
@@ -51,7 +51,9 @@ class HeapBudget:
 
     def create_blob(self, chunks: Iterable[Chunk], is_long_lived: bool = False) -> Blob:
         """Return a copy of chunks on the heap. It may exceed the budget until the next spill_excess."""
-        return self.add_blob(Blob([bytes(chunk) for chunk in chunks]), is_long_lived)
+        copies, hashed_copies = itertools.tee(map(bytes, chunks))
+        digests = hash_chunks(hashed_copies)  # Other threads can compute the later chunks meanwhile.
+        return self.add_blob(Blob(list(copies), digests), is_long_lived)
 
     def add_blob(self, blob: Blob, is_long_lived: bool = False) -> Blob:
         """Count blob against the budget if it is large, and return it."""

@@ -100,7 +100,8 @@ class WorkerReplayer:
             return function(trainer.executor)
         finally:
             if local_weights is not None:
-                trainer.load_executor(local_weights.step, local_weights.offset, local_weights.rate_factor)
+                offset = local_weights.offset.chunks if local_weights.offset else ()
+                trainer.load_executor(local_weights.step, offset, local_weights.rate_factor)
                 trainer.weights = local_weights
 
 

@@ -1,5 +1,6 @@
 """Trainers that falsify forward or backward passes. Those that skip work really save its compute."""
 
+from collections.abc import Sequence
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -8,7 +9,7 @@ import numpy as np
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.model.weight_gradients import GradientSlice
-from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.testbed.cheaters.base import Dishonest
@@ -209,7 +210,7 @@ class StaleWeights(Dishonest, Trainer):
     forged_value = "activation"
     _loaded_step = -1
 
-    def load_executor(self, step: int, offset: Blob | None, rate_factor: float) -> None:
+    def load_executor(self, step: int, offset: Sequence[Chunk], rate_factor: float) -> None:
         if self._loaded_step in (-1, step) or not self.sample_cheat():
             self._loaded_step = step
         self._loaded_step = max(self._loaded_step, self.saved.oldest_step)

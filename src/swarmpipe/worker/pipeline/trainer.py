@@ -1,5 +1,6 @@
 """The passes and local updates of one replica. Every method runs on the compute thread."""
 
+import functools
 from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import cast
@@ -13,10 +14,10 @@ from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.layout import Tile, get_quantized_size
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
-from swarmpipe.model.tile_threads import map_tiles, visit_tiles
+from swarmpipe.model.tile_threads import visit_tiles
 from swarmpipe.model.weight_gradients import GradientSlice, group_slices
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
-from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
 from swarmpipe.protocol.work import (
     MAX_UPDATE_HOPS,
@@ -30,6 +31,7 @@ from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.arrays import Floats, Sums, Tokens
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.stopwatch import count_time
+from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.memory import BASE_HOP_COUNT, get_hop_bytes
 from swarmpipe.worker.pipeline.effects import JobKind
@@ -279,11 +281,11 @@ class Trainer:
         updates = [update for update in self.updates if update.update_id in admissions]
         self.weights = None  # a failure below leaves the executor between two versions
         register, budget = self.context.evidence.register, self.context.evidence.heap_budget
-        tiles, offset, rate_factor = self.layout.tiles, None, self.context.view.rate_factor
-        if updates:
-            chunks = map_tiles(lambda tile: self.encode_offset_tile(tile, updates), tiles)
-            offset = register(budget.create_blob(chunks, is_long_lived=True))
-        self.load_executor(step, offset, rate_factor)
+        tiles, rate_factor = self.layout.tiles, self.context.view.rate_factor
+        encode_chunk = functools.cache(lambda index: self.encode_offset_tile(tiles[index], updates))
+        chunks = ComputedChunks(len(tiles) if updates else 0, encode_chunk)
+        self.load_executor(step, chunks, rate_factor)
+        offset = register(budget.create_blob(chunks, is_long_lived=True)) if updates else None
         budget.spill_excess()
         offset_root, terms = (
             (offset.root, evidence.register_terms(self.layout, offset, updates)) if offset else (b"", [])
@@ -296,9 +298,11 @@ class Trainer:
         hop_counts = [len(update.header.batch_ids) for update in updates]
         return combine_updates(self.config, tile, payloads, hop_counts, self.config.optimizer.offset_bits)
 
-    def load_executor(self, step: int, offset: Blob | None, rate_factor: float) -> None:
+    def load_executor(self, step: int, offset: Sequence[Chunk], rate_factor: float) -> None:
+        """offset has one chunk for each tile, or none."""
+
         def compute_tile(tile: Tile) -> Floats:
-            payload = offset.chunks[tile.index] if offset else None
+            payload = offset[tile.index] if offset else None
             return compute_local_tile(self.config, tile, self.saved.read_tile(tile, step), payload, rate_factor)
 
         self.executor.load_tiles(compute_tile)

@@ -1,7 +1,7 @@
 """Measures a real coordinator on the log of a five-month run: its restart, memory and longest event loop delay.
 
 python -m benchmarks.log_growth write DIR [--step-count 100000] [--joiner-count 20]
-python -m benchmarks.log_growth measure DIR
+python -m benchmarks.log_growth measure DIR [--finish]
 
 The measured steps have the target's 4,008 workers and 960 tiles a stage. No worker is connected.
 """
@@ -21,7 +21,7 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.encoding import encode, pack_ids
-from swarmpipe.runlog.entries import LOG_FORMAT_VERSION, RunCreated
+from swarmpipe.runlog.entries import LOG_FORMAT_VERSION, RunCreated, RunFinished
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, create_lab_directories
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.sqlite_log import SqliteLog
@@ -75,7 +75,7 @@ async def append_steps(coordinator, service, joiner_count):
             service.status.create_status()
 
 
-async def measure_run(directory, joiner_count):
+async def measure_run(directory, joiner_count, finishes=False):
     start_time = time.perf_counter()
     gc.freeze()  # as in `swarmpipe coordinator`
     coordinator = Coordinator(CoordinatorSettings(directory=directory / "lab/coordinator-0", listen_host="127.0.0.1"))
@@ -94,6 +94,8 @@ async def measure_run(directory, joiner_count):
         await report_delay("the election", asyncio.sleep(3))
         await report_delay(f"{FULL_STEP_COUNT} steps", append_steps(coordinator, service, joiner_count))
         await report_delay("a search that matches every account", service.status.find_accounts("volunteer"))
+        if finishes:
+            await report_delay("the end of the run", coordinator.log.append(lambda: (RunFinished(), [])))
         task.cancel()
     print(f"flagged ids in each worker's view: {len(pack_ids(state.recent_flag_steps)):,} bytes")
     print(f"peak memory: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6:.2f} GB")
@@ -105,11 +107,12 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--step-count", type=int, default=100_000)
     parser.add_argument("--joiner-count", type=int, default=20, help="new nodes in each step")
+    parser.add_argument("--finish", action="store_true", help="also end the run, so DIR cannot be measured again")
     arguments = parser.parse_args()
     if arguments.action == "write":
         asyncio.run(write_run(arguments.directory.resolve(), arguments.step_count, arguments.joiner_count))
     else:
-        asyncio.run(measure_run(arguments.directory, arguments.joiner_count))
+        asyncio.run(measure_run(arguments.directory, arguments.joiner_count, arguments.finish))
 
 
 if __name__ == "__main__":

@@ -1,3 +1,4 @@
+import asyncio
 import errno
 import sqlite3
 from contextlib import closing
@@ -5,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from swarmpipe.runlog import entries, snapshot
+from swarmpipe.runlog import entries, replica, snapshot
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runlog.credit.balance import Balance, Notice
 from swarmpipe.runlog.replica import Replay, iterate_entries
@@ -37,6 +38,17 @@ def test_snapshot_writes_only_the_changed_rows_and_restores_the_whole_state(log)
         Replay(log.archive).save_snapshot()
     assert {key for _, key, _ in save_snapshot.call_args.args[3]} == {100, 101, "account-0"}
     assert_snapshot_is_current(log)
+
+
+def test_settlement_in_parts_gives_the_same_balances_and_index(log, monkeypatch):
+    monkeypatch.setattr(replica, "SETTLEMENT_NODE_COUNT", 3)
+    expected, actual, entry = Replay(log.archive), Replay(log.archive), entries.RunFinished()
+    asyncio.run(actual.settle_in_parts(entry))
+    for replay in (expected, actual):
+        replay.apply_entry(entry, [])
+    assert len(expected.state.ledger.entry_ids) == 19 and not actual.state.ledger.entry_ids
+    actual.state.ledger.entry_ids = expected.state.ledger.entry_ids
+    assert (actual.state, actual.index.recent_frames) == (expected.state, expected.index.recent_frames)
 
 
 def test_changes_of_a_failed_snapshot_are_in_the_next(log):

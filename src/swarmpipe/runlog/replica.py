@@ -11,8 +11,9 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, StageRecord, StepSaved
-from swarmpipe.runlog.ledger_index import LedgerIndex, create_frame
+from swarmpipe.runlog.credit.balance import Totals
+from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, RunFinished, StageRecord, StepSaved
+from swarmpipe.runlog.ledger_index import Frame, LedgerIndex, create_frame
 from swarmpipe.runlog.messages import Blobs, GetBlobs, ReadLog
 from swarmpipe.runlog.migration import decode_entry, decode_record
 from swarmpipe.runlog.snapshot import SnapshotCodec
@@ -24,6 +25,7 @@ READ_LIMIT = 256
 SEARCH_READ_LIMIT = 8
 BLOB_HEDGE_DELAY_S = 0.3
 YIELD_S = 0.001  # Other tasks run for this long between the parts of a step, which take 0.1 s each at 4,000 workers.
+SETTLEMENT_NODE_COUNT = 4000  # in each part of RunFinished
 SNAPSHOT_ENTRIES = 1000
 SNAPSHOT_UPDATES = 50_000  # saved local updates, which take about 0.3 s to replay
 
@@ -94,6 +96,7 @@ class Replay:
         self._codec = SnapshotCodec()
         self.state = self._codec.decode_state(snapshot) if (snapshot := archive.load_snapshot()) else None
         self.index = LedgerIndex(archive, self.state.entry_count if self.state else 0)
+        self._settled_totals: dict[int, Totals] = {}  # from settle_in_parts, for the frame of RunFinished
         self._update_count = 0  # since the snapshot
         self._unsaved_rows: dict[tuple[int, object], TableRow] = {}
         for entry, records in iterate_entries(archive, self.index.stored_count):
@@ -122,8 +125,23 @@ class Replay:
     def complete_entry(self, entry: Entry) -> None:
         assert self.state is not None
         self.state.complete_entry(entry)
-        if frame := create_frame(self.state, entry):
+        if self._settled_totals:
+            self.index.recent_frames.append(Frame(self.state.entry_count - 1, self.state.step, self._settled_totals))
+            self._settled_totals = {}
+        elif frame := create_frame(self.state, entry):
             self.index.recent_frames.append(frame)
+
+    async def settle_in_parts(self, entry: RunFinished) -> None:
+        """Do the work of the next entry ahead of it. It visits every node of the holding period, about 40,000."""
+        assert self.state is not None
+        ledger = self.state.ledger
+        node_ids = list(ledger.list_unsettled_ids())
+        for start in range(0, len(node_ids), SETTLEMENT_NODE_COUNT):
+            await asyncio.sleep(YIELD_S)
+            ledger.entry_ids = set()
+            ledger.apply_settlement(self.state.step, node_ids[start : start + SETTLEMENT_NODE_COUNT])
+            self.state.complete_entry(entry)
+            self._settled_totals.update({node_id: ledger.balances[node_id].totals for node_id in ledger.entry_ids})
 
     def save_snapshot(self) -> None:
         self._prepare_snapshot()()
@@ -194,6 +212,8 @@ class LogReplica:
             for entry in new_entries:
                 is_step = isinstance(entry, StepSaved)
                 records = await asyncio.to_thread(read_records, self.archive, entry) if is_step else []
+                if isinstance(entry, RunFinished):
+                    await self._replay.settle_in_parts(entry)
                 self.state = self._replay.begin_entry(entry, records)
                 try:
                     check_wire_version(self.state.config.membership.min_wire_version)

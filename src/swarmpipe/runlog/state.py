@@ -392,7 +392,7 @@ class RunState(msgspec.Struct):
                 self.ledger.apply_outcomes(self.step, entry.stage_index, entry.audits)
             case entries.RunFinished():
                 self.phase = "finished"
-                self.ledger.apply_settlement(self.step)
+                self.ledger.apply_settlement(self.step, self.ledger.list_unsettled_ids())
         self.entry_count += 1
 
     def complete_entry(self, entry: entries.Entry) -> None:

@@ -1,7 +1,7 @@
 """Credit accounting: a deterministic function of the log."""
 
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
@@ -100,15 +100,15 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
 
     def apply_restore(self, step: int, covers_payouts: bool) -> None:
         """No audit survives a restore. Unless covers_payouts, the former lab may have paid any pending credit."""
-        for node_id in self._list_unsettled_ids():
+        for node_id in self.list_unsettled_ids():
             balance = self.balances[node_id]
             if not balance.is_flagged and (balance.open_checks or (balance.pending_lots and not covers_payouts)):
                 self._forfeit_credit(step, node_id, "restored")
 
-    def apply_settlement(self, step: int) -> None:
-        """Make all pending credit final, except that of nodes with an open audit."""
+    def apply_settlement(self, step: int, node_ids: Iterable[int]) -> None:
+        """Make the pending credit of node_ids final, except that of nodes with an open audit."""
         self.is_settled = True
-        for node_id in self._list_unsettled_ids():
+        for node_id in node_ids:
             if self.balances[node_id].pending_lots:
                 self._settle_balance(step, node_id)
 
@@ -140,7 +140,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         """Return the steps at which this stage's statements with an open check were admitted."""
         return {check.opened.step for check in self.iterate_open_checks() if check.stage_index == stage_index}
 
-    def _list_unsettled_ids(self) -> set[int]:
+    def list_unsettled_ids(self) -> set[int]:
         """Return the nodes that can have pending credit or an open check."""
         return self.audited_ids.union(self.holding_ids, self.changed_ids)
 

@@ -1,9 +1,11 @@
 """Builds the C extension modules in src/swarmpipe/native. All other metadata is in pyproject.toml."""
 
+import copy
 import platform
 from pathlib import Path
 
 from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
 
 SOURCE_DIRECTORY = Path("src/swarmpipe/native")
 AVX2 = ["-mavx2", "-mfma", "-mbmi2"]
@@ -26,6 +28,14 @@ if IS_WINDOWS:  # mingw does not align the stack for AVX
     COMMON_FLAGS.append("-Wa,-muse-unaligned-vector-move")
 
 
+class BuildExtensions(build_ext):
+    def build_extension(self, extension: Extension) -> None:
+        """Every extension compiles kernels.c, so a parallel build needs a separate object directory for each."""
+        command = copy.copy(self)
+        command.build_temp = str(Path(self.build_temp, extension.name))
+        build_ext.build_extension(command, extension)
+
+
 def create_extension(name: str, flags: list[str]) -> Extension:
     return Extension(
         f"swarmpipe.native.{name}",
@@ -44,5 +54,6 @@ def create_extension(name: str, flags: list[str]) -> Extension:
 instruction_sets = {"portable": [], **INSTRUCTION_SETS.get(platform.machine(), {})}
 setup(
     ext_modules=[create_extension(f"kernels_{name}", flags) for name, flags in instruction_sets.items()],
+    cmdclass={"build_ext": BuildExtensions},
     options={"bdist_wheel": {"py_limited_api": "cp311"}, "build_ext": {"compiler": "mingw32"} if IS_WINDOWS else {}},
 )

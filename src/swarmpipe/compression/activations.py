@@ -4,14 +4,15 @@ A tensor is a list of chunks of ACTIVATION_CHUNK_ROWS rows. A part of it can be 
 count_context_chunks. variable_rate.py describes their format.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
 
 from swarmpipe.compression import variable_rate
-from swarmpipe.compression.norms import measure_rms
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
+from swarmpipe.native.kernels import get_kernels
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -65,14 +66,9 @@ def measure_tensor_excess(config: RunConfig, chunks: Sequence[Payload], exact: F
 
 
 def normalize_gradient(gradient: Floats) -> float:
-    """Scale a finite gradient to unit RMS in place, and return its former RMS. Zero stays zero."""
-    magnitude = max(gradient.max(), -gradient.min())
-    if magnitude == 0:
-        return 0.0
-    gradient /= magnitude  # keeps the squares within the range of float32
-    rms = measure_rms(_flatten_rows(gradient))
-    gradient *= 1 / rms
-    return float(magnitude) * rms
+    """Scale a finite, contiguous gradient to unit RMS in place, and return its former RMS. Zero stays zero."""
+    get_kernels().normalize_gradient(gradient.reshape(-1, gradient.shape[-1]), factors := np.empty(2, np.float32))
+    return math.prod(factors.tolist(), start=1.0)
 
 
 def _get_bits(config: RunConfig, is_gradient: bool) -> float:

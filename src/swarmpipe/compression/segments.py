@@ -25,6 +25,8 @@ def get_positions(config: RunConfig, index: int) -> slice:
 
 def get_segment(config: RunConfig, chunks: Sequence[T], index: int) -> list[T]:
     """Return the chunks of one segment of a whole tensor."""
+    if config.pipeline.sequence_chunk_count == 1:
+        return list(chunks)
     positions = get_positions(config, index)
     return [
         chunks[(sequence_index * config.model.sequence_length + position) // ACTIVATION_CHUNK_ROWS]

@@ -10,12 +10,11 @@ gradient rows take fewer. Every result is bit-identical on every CPU. native/ten
 and journal/row-prediction.md gives the gain of each step.
 """
 
-import itertools
 import math
-from collections.abc import Callable, Iterable, Sequence
+from array import array
+from collections.abc import Callable, Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.native.kernels import SETTINGS, get_kernels
@@ -42,11 +41,11 @@ def estimate_size(row_count: int, width: int, bits: float) -> int:
 def encode_rows(rows: Floats, bits: float, is_gradient: bool, context_rows: int) -> list[bytes]:
     """Encode contiguous rows[row_count, width]. Raises FloatingPointError if a value is non-finite or above 2**40."""
     max_chunk_size = _MAX_HEADER_SIZE + ACTIVATION_CHUNK_ROWS * rows.shape[1] * _MAX_BYTES_PER_VALUE
-    bounds = _create_bounds([max_chunk_size] * (len(rows) // ACTIVATION_CHUNK_ROWS))
-    payload = POOL.allocate_bytes(len(bounds) * max_chunk_size).data
+    sizes = array("q", [max_chunk_size]) * (len(rows) // ACTIVATION_CHUNK_ROWS)
+    payload = POOL.allocate_array((len(sizes) * max_chunk_size,), np.uint8).data
     thread_count = _count_threads(context_rows, rows.shape[1])
-    get_kernels().encode_tensor(rows, payload, bounds, context_rows, thread_count, _get_step_ratio(bits), is_gradient)
-    return [payload[start:stop].tobytes() for start, stop in bounds.tolist()]
+    get_kernels().encode_tensor(rows, payload, sizes, context_rows, thread_count, _get_step_ratio(bits), is_gradient)
+    return [payload[index * max_chunk_size :][:size].tobytes() for index, size in enumerate(sizes)]
 
 
 def decode_rows(chunks: Sequence[Payload], width: int, context_rows: int) -> Floats:
@@ -74,14 +73,9 @@ def _count_threads(context_rows: int, width: int) -> int:
     return min(SETTINGS.thread_count, context_rows * width // _MIN_THREAD_VALUES)
 
 
-def _create_bounds(sizes: Iterable[int]) -> NDArray[np.int64]:
-    """Return the start and the end of each of some consecutive chunks."""
-    return np.array(list(itertools.pairwise(itertools.accumulate(sizes, initial=0))), np.int64).reshape(-1, 2)
-
-
 def _read_chunks(kernel: Callable[..., None], rows: Floats, chunks: Sequence[Payload], *arguments: object) -> None:
     """Call kernel on the concatenated chunks, and report its rejection as ProtocolError."""
     try:
-        kernel(rows, b"".join(chunks), _create_bounds(map(len, chunks)), *arguments)
+        kernel(rows, b"".join(chunks), array("q", map(len, chunks)), *arguments)
     except FloatingPointError as error:
         raise ProtocolError("a tensor chunk has an invalid header, or a size that its codes do not match") from error

@@ -1,5 +1,6 @@
 """The run configuration, which every node of a run shares."""
 
+import functools
 import math
 from collections.abc import Mapping
 from typing import Any, Final
@@ -66,7 +67,7 @@ class RunConfig:
     def microbatch_tokens(self) -> int:
         return self.pipeline.microbatch_size * self.model.sequence_length
 
-    @property
+    @functools.cached_property
     def context_rows(self) -> int:
         """Rows that are encoded together. It divides a sequence chunk."""
         length = self.model.sequence_length // self.pipeline.sequence_chunk_count

@@ -2,19 +2,33 @@
 
 import functools
 from collections.abc import Iterator, Sequence
+from typing import Any, TypeVar, cast
 
 import numpy as np
+from numpy.typing import NDArray
 
 from swarmpipe.model.layout import Matrix
 from swarmpipe.model.operations import Array, Chunk, Indices, Operations
 from swarmpipe.model.weight_gradients import GradientSlice, GradientTerms, WeightGradients, split_rows
 from swarmpipe.runtime.arrays import Floats
 
+A = TypeVar("A", bound=NDArray[Any])
+
 
 def list_row_ranges(matrices: Sequence[Matrix]) -> dict[Matrix, slice]:
     """Return the rows of each of some adjacent matrices in their concatenation."""
     first_rows = {matrix: (matrix.start - matrices[0].start) // matrix.column_count for matrix in matrices}
     return {matrix: slice(row, row + matrix.row_count) for matrix, row in first_rows.items()}
+
+
+def join_columns(parts: Sequence[A]) -> A:
+    """Unlike np.hstack, this does not copy a single part."""
+    return parts[0] if len(parts) == 1 else cast(A, np.hstack(parts))
+
+
+@functools.cache
+def _get_zero_indices(count: int) -> Indices:
+    return np.zeros(count, np.int64)
 
 
 class _FloatTerms:
@@ -59,7 +73,7 @@ class _RowTerms(_FloatTerms):
     def _add_rows(self, target: Floats) -> None:
         rows = self._join_operand(0)
         indices = [tokens for chunk in sorted(self._chunks) for tokens in self._chunks[chunk][1:]]
-        flat_indices = np.hstack(indices).reshape(-1) if indices else np.zeros(len(rows), np.int64)
+        flat_indices = join_columns(indices).reshape(-1) if indices else _get_zero_indices(len(rows))
         self._operations.accumulate_rows(target, flat_indices, rows)
 
 
@@ -106,7 +120,7 @@ class Norm:
         self._epsilon = epsilon
 
     def load_rows(self, matrix: Matrix, first_row: int, values: Floats) -> None:
-        self._gains = self._operations.import_array(1 + values[0])
+        self._operations.assign_array(self._gains, self._operations.import_array(1 + values[0]))
 
     def forward(self, inputs: Array, outputs: Array | None = None) -> Array:
         return self._operations.normalize(inputs, self._gains, self._epsilon, outputs)

@@ -1,7 +1,9 @@
 """Stage operations on numpy arrays, with the kernels of native/kernels.c."""
 
-from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+import contextlib
+from collections.abc import Callable, Iterator, Sequence
+from types import ModuleType
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,6 +30,21 @@ class PackedTrace(NamedTuple):
     shape: tuple[int, ...]  # of the values
 
 
+class KernelCall(NamedTuple):
+    name: str
+    arrays: list[NDArray[Any]]
+    numbers: list[float]
+
+
+class _CallRecorder(list[KernelCall]):
+    def __getattr__(self, name: str) -> Callable[..., None]:
+        def record_call(*arguments: Any) -> None:
+            arrays = [item for item in arguments if isinstance(item, np.ndarray)]
+            self.append(KernelCall(name, arrays, list(arguments[len(arrays) :])))
+
+        return record_call
+
+
 class NativeOperations:
     """Implements Operations. Results depend on precision alone, not on instruction_set or thread_count.
 
@@ -37,8 +54,18 @@ class NativeOperations:
     def __init__(self, precision: Precision, instruction_set: str, thread_count: int = 1) -> None:
         self.arithmetic: Arithmetic = precision
         self._thread_count = thread_count
-        self._kernels = load_kernels(instruction_set)
+        self.kernels = load_kernels(instruction_set)
         self._is_bfloat16 = precision != "fp32"
+        self.is_recordable = precision != "int8" and thread_count == 1  # int8 passes also compute with numpy.
+
+    @contextlib.contextmanager
+    def record_calls(self) -> Iterator[list[KernelCall]]:
+        """Collect the kernel calls instead of running them."""
+        kernels, self.kernels = self.kernels, cast(ModuleType, calls := _CallRecorder())
+        try:
+            yield calls
+        finally:
+            self.kernels = kernels
 
     def create_weights(self, row_count: int, column_count: int) -> Weights:
         return np.zeros((row_count, column_count), np.uint16 if self._is_bfloat16 else np.float32)
@@ -51,7 +78,7 @@ class NativeOperations:
 
     def create_zeros(self, row_count: int, column_count: int) -> Floats:
         zeros = POOL.allocate_floats(row_count, column_count)
-        self._map_rows(self._kernels.clear_values, zeros)
+        self._map_rows(self.kernels.clear_values, zeros)
         return zeros
 
     def copy_array(self, values: Floats) -> Floats:
@@ -64,30 +91,30 @@ class NativeOperations:
 
     def assign_array(self, target: Weights, values: Floats) -> None:
         if target.dtype == np.uint16:
-            self._map_rows(self._kernels.compact_values, values, target.view(np.uint8))
+            self._map_rows(self.kernels.compact_values, values, target.view(np.uint8))
         else:
-            self._map_rows(self._kernels.copy_values, target, values, numbers=(False,))
+            self._map_rows(self.kernels.copy_values, target, values, numbers=(False,))
 
     def pack_trace(self, values: Floats) -> Floats | PackedTrace:
         if self.arithmetic != "int8" or values.shape[1] % 16:  # Only heads narrower than 8 give such a width.
             return values
         shape = -(-len(values) // TRACE_ROWS), 4 * TRACE_ROWS + TRACE_BYTES * values.shape[1]
         trace = PackedTrace(np.empty(shape, np.uint8), values.shape)
-        self._map_trace(self._kernels.pack_trace, values, trace)
+        self._map_trace(self.kernels.pack_trace, values, trace)
         return trace
 
     def unpack_trace(self, trace: Floats | PackedTrace) -> Floats:
         if not isinstance(trace, PackedTrace):
             return trace
         values = POOL.allocate_floats(*trace.shape)
-        self._map_trace(self._kernels.unpack_trace, values, trace)
+        self._map_trace(self.kernels.unpack_trace, values, trace)
         return values
 
     def expand_array(self, values: Weights) -> Floats:
         if values.dtype == np.float32:
             return values.view(np.float32)
         floats = POOL.allocate_floats(*values.shape)
-        self._map_rows(self._kernels.expand_values, values.view(np.uint8), floats)
+        self._map_rows(self.kernels.expand_values, values.view(np.uint8), floats)
         return floats
 
     def join_chunks(self, chunks: Sequence[Floats], sequence_count: int) -> Floats:
@@ -96,17 +123,18 @@ class NativeOperations:
         return joined.reshape(-1, column_count)
 
     def add_array(self, target: Floats, values: Floats) -> None:
-        self._map_rows(self._kernels.copy_values, target, values, numbers=(True,))
+        self._map_rows(self.kernels.copy_values, target, values, numbers=(True,))
 
     def gather_rows(self, weights: Weights, indices: Indices) -> Floats:
-        return self.expand_array(weights[indices])
+        self.kernels.gather_rows(weights, indices, rows := POOL.allocate_floats(len(indices), weights.shape[1]))
+        return rows
 
     def accumulate_rows(self, accumulator: Weights, indices: Indices, rows: Floats) -> None:
         if accumulator.dtype == np.float32:
-            self._kernels.add_rows(accumulator, indices, rows)
+            self.kernels.add_rows(accumulator, indices, rows)
             return
         row_indices, positions = np.unique(indices, return_inverse=True)  # each row is rounded once
-        self._kernels.add_rows(sums := self.expand_array(accumulator[row_indices]), positions, rows)
+        self.kernels.add_rows(sums := self.expand_array(accumulator[row_indices]), positions, rows)
         self.assign_array(halves := np.empty(sums.shape, np.uint16), sums)
         accumulator[row_indices] = halves
 
@@ -119,7 +147,7 @@ class NativeOperations:
         self._multiply_into(accumulator, left, right, accumulate=True)
 
     def create_operand(self, index_count: int, depth: int, role: Role = "left") -> IntegerOperand:
-        return IntegerOperand(self._kernels, self._thread_count, index_count, depth, role)
+        return IntegerOperand(self.kernels, self._thread_count, index_count, depth, role)
 
     def normalize(self, inputs: Floats, gains: Floats, epsilon: float, outputs: Floats | None = None) -> Floats:
         outputs = POOL.allocate_floats(*inputs.shape) if outputs is None else outputs
@@ -127,7 +155,7 @@ class NativeOperations:
         def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
             return inputs[start:stop], gains, outputs[start:stop], epsilon
 
-        self._map_ranges(self._kernels.normalize, get_arguments, inputs)
+        self._map_ranges(self.kernels.normalize, get_arguments, inputs)
         return outputs
 
     def differentiate_norm(
@@ -139,36 +167,36 @@ class NativeOperations:
             band_sums = sums[start // GAIN_SUM_ROWS : -(-stop // GAIN_SUM_ROWS)]
             return inputs[start:stop], gains, gradient[start:stop], band_sums, epsilon
 
-        self._map_ranges(self._kernels.differentiate_norm, get_arguments, inputs)
+        self._map_ranges(self.kernels.differentiate_norm, get_arguments, inputs)
         return sums
 
     def rotate_heads(self, rows: Floats, rotary: Floats, direction: int) -> None:
         self._map_ranges(
-            self._kernels.rotate_heads, lambda start, stop: (rows[start:stop], rotary, start, direction), rows
+            self.kernels.rotate_heads, lambda start, stop: (rows[start:stop], rotary, start, direction), rows
         )
 
     def attend(self, heads: Floats, chunk: Chunk, width: int, head_width: int) -> Floats:
         outputs = POOL.allocate_floats(chunk.row_count, width)
-        self._map_head_groups(self._kernels.attend, chunk, head_width, heads, outputs)
+        self._map_head_groups(self.kernels.attend, chunk, head_width, heads, outputs)
         return outputs
 
     def differentiate_attention(
         self, heads: Floats, chunk: Chunk, head_width: int, gradient: Floats, head_gradient: Floats
     ) -> None:
-        self._map_head_groups(self._kernels.differentiate_attention, chunk, head_width, heads, gradient, head_gradient)
+        self._map_head_groups(self.kernels.differentiate_attention, chunk, head_width, heads, gradient, head_gradient)
 
     def apply_gate(self, projections: Floats) -> Floats:
         hidden = POOL.allocate_floats(len(projections), projections.shape[1] // 2)
-        self._map_rows(self._kernels.apply_gate, projections, hidden)
+        self._map_rows(self.kernels.apply_gate, projections, hidden)
         return hidden
 
     def differentiate_gate(self, projections: Floats, gradient: Floats) -> tuple[Floats, Floats]:
-        self._map_rows(self._kernels.differentiate_gate, projections, gradient)
+        self._map_rows(self.kernels.differentiate_gate, projections, gradient)
         return gradient, projections
 
     def compute_cross_entropy(self, logits: Floats, targets: Indices, scale: float) -> tuple[Floats, Floats]:
         losses = np.empty(len(logits), np.float32)
-        self._map_rows(self._kernels.compute_cross_entropy, logits, targets, losses, numbers=(scale,))
+        self._map_rows(self.kernels.compute_cross_entropy, logits, targets, losses, numbers=(scale,))
         return losses, logits
 
     def _map_ranges(self, kernel: Callable[..., None], get_arguments: GetArguments, rows: NDArray[Any]) -> None:
@@ -203,4 +231,4 @@ class NativeOperations:
             return *operands, accumulate, self._is_bfloat16
 
         work = len(left) * right.size
-        run_ranges(self._kernels.multiply, get_arguments, max(target.shape), work, self._thread_count, MIN_BAND_SIZE)
+        run_ranges(self.kernels.multiply, get_arguments, max(target.shape), work, self._thread_count, MIN_BAND_SIZE)

@@ -1,9 +1,8 @@
 """The weights of one pipeline stage, and its passes over whole sequences."""
 
+import functools
 from collections.abc import Callable, Sequence
 from typing import Literal
-
-import numpy as np
 
 from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator
@@ -11,9 +10,10 @@ from swarmpipe.model.block import Block
 from swarmpipe.model.hardware import configure_process, create_operations, select_precision
 from swarmpipe.model.integer_linear import DIRECTIONS, Direction, IntegerLinear, create_linear
 from swarmpipe.model.integer_operands import BLOCK_DEPTH
-from swarmpipe.model.layers import Embedding, Norm
+from swarmpipe.model.layers import Embedding, Norm, join_columns
 from swarmpipe.model.layout import StageLayout, Tile, get_block_indices
 from swarmpipe.model.operations import Operations
+from swarmpipe.model.recorded_pass import record_pass
 from swarmpipe.model.rotary import create_rotary_table
 from swarmpipe.model.stage_pass import CHUNK_ALIGNMENT, StageModel, StagePass
 from swarmpipe.model.tile_threads import visit_tiles
@@ -30,6 +30,8 @@ class StageExecutor:
     Arguments are never modified, except for the accumulator. Unless arithmetic is "inexact", results have the same
     bits on every CPU. operations overrides the implementation that precision and device select.
     """
+
+    max_recorded_work = 1 << 30  # Beyond this product of parameters and tokens, the interpreter's time is negligible.
 
     def __init__(
         self,
@@ -81,10 +83,17 @@ class StageExecutor:
         """
         return StagePass(self._model, token_count, keeps_traces, accumulator)
 
+    def create_pass_factory(self) -> Callable[[bool], StagePass]:
+        """Return a function of keeps_traces that starts a training pass over one microbatch."""
+        config = self.layout.config
+        is_small = self.layout.parameter_count * config.microbatch_tokens <= self.max_recorded_work
+        start_recorded_pass = is_small and not config.pipeline.holds_passes and record_pass(self._model)
+        return start_recorded_pass or functools.partial(StagePass, self._model, config.model.sequence_length)
+
     def forward(self, inputs: Floats | Tokens) -> Floats:
         """Return the output of the stage's last block."""
         stage_pass = self.start_pass(inputs.shape[1], keeps_traces=False)
-        return _join_outputs([stage_pass.forward(inputs[:, chunk]) for chunk in self._split_tokens(inputs)])
+        return join_columns([stage_pass.forward(inputs[:, chunk]) for chunk in self._split_tokens(inputs)])
 
     def compute_loss(self, inputs: Floats, targets: Tokens) -> Floats:
         """Return each sequence's mean loss in nats a token."""
@@ -126,8 +135,4 @@ def _finish_backward(
     outputs = [output for gradient in reversed(gradients) if (output := stage_pass.backward(gradient)) is not None]
     for add_slice in stage_pass.list_gradient_slices(accumulator):
         add_slice()
-    return _join_outputs(outputs[::-1]) if outputs else None
-
-
-def _join_outputs(chunks: Sequence[Floats]) -> Floats:
-    return chunks[0] if len(chunks) == 1 else np.hstack(chunks)
+    return join_columns(outputs[::-1]) if outputs else None

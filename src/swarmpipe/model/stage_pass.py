@@ -10,7 +10,7 @@ from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import AttentionState, Block, Trace
 from swarmpipe.model.integer_linear import Linear
 from swarmpipe.model.integer_operands import BLOCK_DEPTH
-from swarmpipe.model.layers import Embedding, Norm
+from swarmpipe.model.layers import Embedding, Norm, join_columns
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.operations import Array, Chunk, Indices, Operations
 from swarmpipe.model.weight_gradients import GradientSlice, WeightGradients
@@ -85,25 +85,22 @@ class StagePass:
         norm, head = model.head
         indices = self._convert_tokens(targets).reshape(-1)
         outputs = self._run_blocks(inputs)
-        rows, losses = norm.forward(outputs), np.empty(len(outputs), np.float32)
-        gradient = model.operations.create_zeros(*rows.shape) if self._keeps_traces else None
+        rows, losses = norm.forward(outputs), []
         band_rows = len(rows) if self._keeps_traces else HEAD_BAND_ROWS
         for start in range(0, len(rows), band_rows):
             band, scale = slice(start, start + band_rows), 1 / (len(inputs) * self._token_count)
-            losses[band], logits = model.operations.compute_cross_entropy(
-                head.forward(rows[band]), indices[band], scale
-            )
-            if gradient is not None:
-                self._gradients.record(head, self._open_chunks[-1].chunk, logits, rows[band])
-                gradient[band] = head.compute_input_gradient(logits)
-        if gradient is not None:
-            norm.backward(outputs, gradient, self._open_chunks[-1].chunk, self._gradients)
-            self._open_chunks[-1].gradient = gradient
-        self._losses.append(losses.reshape(len(inputs), -1))
+            band_losses, logits = model.operations.compute_cross_entropy(head.forward(rows[band]), indices[band], scale)
+            losses.append(band_losses)
+        if self._keeps_traces:
+            open_chunk = self._open_chunks[-1]
+            self._gradients.record(head, open_chunk.chunk, logits, rows)
+            open_chunk.gradient = head.compute_input_gradient(logits)
+            norm.backward(outputs, open_chunk.gradient, open_chunk.chunk, self._gradients)
+        self._losses.append(join_columns(losses).astype(np.float32, copy=False).reshape(len(inputs), -1))
 
     def get_token_losses(self) -> Floats:
         """Return [n, tokens so far], in nats."""
-        return np.hstack(self._losses)
+        return join_columns(self._losses)
 
     def get_loss(self) -> float:
         """Return the mean of get_token_losses."""
@@ -184,7 +181,7 @@ class StagePass:
         return self._latest_chunk
 
     def _convert_tokens(self, tokens: Floats | Tokens) -> Indices:
-        indices, vocabulary_size = tokens.astype(np.int64, order="C"), self.layout.config.model.vocabulary_size
+        indices, vocabulary_size = np.ascontiguousarray(tokens, np.int64), self.layout.config.model.vocabulary_size
         if not 0 <= indices.min() <= indices.max() < vocabulary_size:
             raise ValueError(f"a token is outside vocabulary_size={vocabulary_size}")
         return indices

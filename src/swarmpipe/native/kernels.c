@@ -4,6 +4,7 @@
 #include "cpu_features.h"
 #include "integer_matmul.h"
 #include "noise_gradient.h"
+#include "programs.h"
 #include "tensor_decoder.h"
 #include "tensor_encoder.h"
 #include "tile_codec.h"
@@ -16,4 +17,5 @@ DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiat
               METHOD(clear_values), METHOD(expand_values), METHOD(encode_tile), METHOD(decode_tile), METHOD(sum_tiles),
               METHOD(encode_tensor), METHOD(decode_tensor), METHOD(measure_tensor_excess), METHOD(add_noise_gradient),
               METHOD(sum_row_squares), METHOD(encode_factor), METHOD(decode_factor), METHOD(invert_factor),
-              METHOD(pack_trace), METHOD(unpack_trace))
+              METHOD(pack_trace), METHOD(unpack_trace), METHOD(gather_rows), METHOD(normalize_gradient),
+              METHOD(run_program))

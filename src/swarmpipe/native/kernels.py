@@ -25,7 +25,7 @@ def load_kernels(instruction_set: str) -> ModuleType:
 
 
 def get_kernels() -> ModuleType:
-    return load_kernels(list_instruction_sets()[0])
+    return load_kernels(_detect_instruction_sets(SETTINGS.excluded_instruction_sets)[0])
 
 
 def list_instruction_sets() -> tuple[str, ...]:

@@ -145,6 +145,22 @@ KERNEL(clear_values, "F") {
     return NULL;
 }
 
+/* gather_rows(source, indices, rows): rows[i] = source[indices[i]]. */
+KERNEL(gather_rows, "siF") {
+    Array source = arrays[0], rows = arrays[2];
+    REQUIRE(has_shape(rows, arrays[1].column_count, source.column_count) && source.column_stride == 1);
+    const int64_t *indices = arrays[1].data;
+    for (Size row = 0; row < rows.row_count; row++) {
+        REQUIRE(indices[row] >= 0 && indices[row] < source.row_count);
+        const void *values = (char *)source.data + indices[row] * source.row_stride * source.item_size;
+        if (source.item_size == 2)
+            expand_bfloat16(get_row(rows, row), values, rows.column_count);
+        else
+            memcpy(get_row(rows, row), values, 4 * rows.column_count);
+    }
+    return NULL;
+}
+
 /* add_rows(target, indices, rows): target[indices[i]] += rows[i]. */
 KERNEL(add_rows, "Fif") {
     Array target = arrays[0], rows = arrays[2];

@@ -57,6 +57,22 @@ KERNEL(sum_row_squares, "sF") {
     return NULL;
 }
 
+/* normalize_gradient(values, factors[2]): scales finite values to unit RMS. Their former RMS is the factors' product. */
+KERNEL(normalize_gradient, "FF") {
+    Size width = arrays[0].column_count, count = arrays[0].row_count * width;
+    REQUIRE(has_shape(arrays[1], 1, 2) && width % 16 == 0);
+    float *values = arrays[0].data, *factors = arrays[1].data, magnitude = find_magnitude(values, count);
+    factors[0] = magnitude, factors[1] = 0;
+    if (magnitude == 0) return NULL;
+    double square_sum = 0;
+    for (Size index = 0; index < count; index++) values[index] /= magnitude; /* keeps the squares within float32 */
+    for (float *row = values; row < values + count; row += width) square_sum += sum_products(row, row, width);
+    float inverse = 1 / sqrt(square_sum / count);
+    for (Size index = 0; index < count; index++) values[index] *= inverse;
+    factors[1] = sqrt(square_sum / count);
+    return NULL;
+}
+
 INLINE int32_t clamp_integer(int32_t value, int32_t minimum, int32_t maximum) {
     value = value < minimum ? minimum : value;
     return value > maximum ? maximum : value;

@@ -30,16 +30,16 @@ INLINE bool read_row_header(StreamReader *reader, RowHeader *row, const RowHeade
 
 /* Fills the chunk's row headers and quantized residuals, or returns false if it is malformed. */
 INLINE bool read_stream(Context *context, int position) {
-    Size width = context->width, start = context->bounds[2 * position] + sizeof(ChunkHeader);
-    Size size = context->bounds[2 * position + 1] - start;
+    Size width = context->width, size = context->sizes[position] - sizeof(ChunkHeader);
+    const uint8_t *payload = context->chunks[position] + sizeof(ChunkHeader);
     if (!context->headers[position].exponent) {
         memset(context->rows + position * CHUNK_ROWS, 0, CHUNK_ROWS * sizeof(RowHeader));
         memset(context->levels + position * CHUNK_ROWS * width, 0, 4 * CHUNK_ROWS * width);
         return !size;
     }
-    if (!size || size > get_max_chunk_size(width) || !context->payload[start + size - 1]) return false;
+    if (!size || size > get_max_chunk_size(width) || !payload[size - 1]) return false;
     int32_t *codes = (int32_t *)get_scratch(context, position);
-    uint8_t *stream = memcpy((uint8_t *)(codes + width) + STREAM_PADDING, context->payload + start, size);
+    uint8_t *stream = memcpy((uint8_t *)(codes + width) + STREAM_PADDING, payload, size);
     StreamReader reader = create_stream_reader(stream, size);
     const RowHeader *previous = &FIRST_PREVIOUS_ROW;
     for (int row_index = position * CHUNK_ROWS; row_index < (position + 1) * CHUNK_ROWS; row_index++) {
@@ -110,10 +110,9 @@ static void finish_chunk(void *argument, int position) {
 
 static void decode_context(Context *context) {
     for (int position = 0; position < context->chunk_count && !context->is_invalid; position++) {
-        const int64_t *bounds = context->bounds + 2 * position;
         ChunkHeader *header = context->headers + position;
-        bool has_header = bounds[1] - bounds[0] >= (Size)sizeof *header;
-        if (has_header) memcpy(header, context->payload + bounds[0], sizeof *header);
+        bool has_header = context->sizes[position] >= (Size)sizeof *header;
+        if (has_header) memcpy(header, context->chunks[position], sizeof *header);
         context->is_invalid = !has_header || header->position != position || header->seed != context->headers[0].seed ||
                               header->exponent > get_float_bits(MAX_ACTIVATION_SCALE) >> 23;
     }

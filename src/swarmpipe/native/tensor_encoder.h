@@ -76,11 +76,11 @@ INLINE void write_row_header(StreamWriter *writer, const RowHeader *row, const R
     }
 }
 
-/* Writes the chunk from its start in the payload, and sets its end. */
+/* Writes the chunk from its start in the payload, and sets its size. */
 static void write_chunk(void *argument, int position) {
     Context *context = argument;
     Size width = context->width, size = sizeof(ChunkHeader);
-    uint8_t *chunk = memcpy(context->payload + context->bounds[2 * position], context->headers + position, size);
+    uint8_t *chunk = memcpy(context->chunks[position], context->headers + position, size);
     float *dithers = get_scratch(context, position);
     int32_t *codes = (int32_t *)(dithers + width);
     StreamWriter writer = {.data = chunk + size, .symbols = (uint16_t *)(codes + width)};
@@ -104,7 +104,7 @@ static void write_chunk(void *argument, int position) {
         previous = row;
     }
     if (writer.symbol_count) size += finish_stream(writer);
-    context->bounds[2 * position + 1] = context->bounds[2 * position] + size;
+    context->sizes[position] = size;
 }
 
 static void encode_context(Context *context) {
@@ -119,14 +119,13 @@ static void encode_context(Context *context) {
     run_phase(context, write_chunk, context->chunk_count);
 }
 
-/* See process_contexts. On entry, bounds gives each chunk room for get_max_chunk_size bytes. */
+/* See process_contexts. On entry, sizes gives each chunk room for get_max_chunk_size bytes. */
 KERNEL(encode_tensor, "fBInnnn") {
     Size width = arrays[0].column_count, context_rows = numbers[0];
-    const int64_t *bounds = arrays[2].data;
-    REQUIRE(numbers[2] >= 0x1p-6 && numbers[2] <= 1.1 && arrays[2].column_count == 2);
+    const int64_t *sizes = arrays[2].data;
+    REQUIRE(numbers[2] >= 0x1p-6 && numbers[2] <= 1.1 && arrays[2].row_count == 1);
     REQUIRE(context_rows > 0 && context_rows <= MAX_CONTEXT_ROWS);
-    for (Size index = 0; index < arrays[2].row_count; index++)
-        REQUIRE(bounds[2 * index + 1] - bounds[2 * index] >= get_max_chunk_size(width));
+    for (Size index = 0; index < arrays[2].column_count; index++) REQUIRE(sizes[index] >= get_max_chunk_size(width));
     void *workspace = get_workspace(SEARCH_WORKSPACE, 4 * count_search_floats(width, context_rows));
     REQUIRE(workspace != NULL);
     Encoder encoder = {.search = create_reference_search(width, context_rows, workspace)};

@@ -31,14 +31,14 @@ typedef struct {
     float weights[MAX_REFERENCE_COUNT];
 } RowHeader;
 
-/* Chunks whose rows predict each other. Chunk i occupies payload[bounds[2 * i] : bounds[2 * i + 1]]. */
+/* Chunks whose rows predict each other. Chunk i occupies sizes[i] bytes from chunks[i] on. */
 typedef struct {
     Size width, chunk_count, scratch_size;
     int thread_count;
     bool is_gradient;
     float step_ratio;
-    uint8_t *payload;
-    int64_t *bounds;
+    uint8_t *chunks[MAX_CONTEXT_ROWS / CHUNK_ROWS];
+    int64_t *sizes;
     float *values;  /* [row][width], of the caller */
     float *levels;  /* [row][width], rotated and in units of each row's step */
     float *signs;   /* [width] */
@@ -132,23 +132,21 @@ INLINE void run_phase(Context *context, TaskFunction function, Size task_count) 
     if (!context->is_invalid) run_tasks(function, context, task_count, context->thread_count);
 }
 
-/* Calls `process` for each context of the kernel arguments (values[rows, width], payload, bounds[chunks, 2], ...,
+/* Calls `process` for each context of the kernel arguments (values[rows, width], payload, sizes[chunks], ...,
    context_rows, thread_count, step_ratio, is_gradient). The last context may be incomplete. The caller has set
    context->scratch_size, which counts floats and is a multiple of 16. */
 static const char *process_contexts(Context *context, void (*process)(Context *), const Array *arrays,
                                     const double *numbers) {
     Array values = arrays[0];
     Size width = values.column_count, context_rows = numbers[0], chunk_count = values.row_count / CHUNK_ROWS;
-    int64_t *bounds = arrays[2].data;
+    int64_t *sizes = arrays[2].data, offset = 0;
     REQUIRE(width > 0 && width % 16 == 0 && width <= MAX_TENSOR_WIDTH && values.row_count % CHUNK_ROWS == 0);
     REQUIRE(context_rows > 0 && context_rows <= MAX_CONTEXT_ROWS && context_rows % CHUNK_ROWS == 0);
-    REQUIRE(arrays[1].row_count == 1 && has_shape(arrays[2], chunk_count, 2));
-    for (const int64_t *pair = bounds; pair < bounds + 2 * chunk_count; pair += 2)
-        REQUIRE(pair[0] >= 0 && pair[0] <= pair[1] && pair[1] <= arrays[1].column_count);
+    REQUIRE(arrays[1].row_count == 1 && has_shape(arrays[2], 1, chunk_count));
     Size float_count = (context_rows + 1) * width + context_rows / CHUNK_ROWS * context->scratch_size;
     void *workspace = get_workspace(CONTEXT_WORKSPACE, 4 * float_count + context_rows * sizeof(RowHeader));
     REQUIRE(workspace != NULL);
-    context->width = width, context->payload = arrays[1].data;
+    context->width = width;
     context->thread_count = numbers[1], context->step_ratio = numbers[2], context->is_gradient = numbers[3];
     context->levels = workspace;
     context->signs = context->levels + context_rows * width;
@@ -156,7 +154,11 @@ static const char *process_contexts(Context *context, void (*process)(Context *)
     context->rows = (RowHeader *)(context->levels + float_count);
     for (Size row = 0; row < values.row_count && !context->is_invalid; row += context_rows) {
         context->chunk_count = MIN(context_rows, values.row_count - row) / CHUNK_ROWS;
-        context->values = get_row(values, row), context->bounds = bounds + 2 * row / CHUNK_ROWS;
+        context->values = get_row(values, row), context->sizes = sizes + row / CHUNK_ROWS;
+        for (int position = 0; position < context->chunk_count; offset += context->sizes[position++]) {
+            REQUIRE(context->sizes[position] >= 0 && context->sizes[position] <= arrays[1].column_count - offset);
+            context->chunks[position] = (uint8_t *)arrays[1].data + offset;
+        }
         process(context);
     }
     return context->is_invalid ? OUT_OF_RANGE : NULL;

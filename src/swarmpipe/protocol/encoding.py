@@ -25,8 +25,7 @@ def _decode_config(_: type[RunConfig], values: object) -> RunConfig:
     return RunConfig(migrate_values(msgspec.convert(values, dict[str, Any])))
 
 
-def encode(value: object) -> bytes:
-    return msgspec.msgpack.encode(value, enc_hook=_encode_config)
+encode = msgspec.msgpack.Encoder(enc_hook=_encode_config).encode
 
 
 def encode_json(value: object) -> bytes:

@@ -42,7 +42,8 @@ class BufferPool:
         return self.allocate_bytes(size).view(dtype).reshape(shape)
 
     def allocate_floats(self, *shape: int) -> Floats:
-        return self.allocate_array(shape, np.float32)
+        is_small = 4 * math.prod(shape) < MIN_POOLED_BYTES
+        return np.empty(shape, np.float32) if is_small else self.allocate_array(shape, np.float32)
 
     def _take_buffer(self, size: int) -> memoryview:
         while self._released:

@@ -12,6 +12,8 @@ from swarmpipe.protocol.blobs import Blob, Chunk, hash_chunks
 from swarmpipe.runtime.machine import release_free_memory
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MappedChunks
 
+NEGLIGIBLE_SHARE = 0.001  # A smaller reservation takes effect at the next spill_excess.
+
 
 class BudgetedChunks(list[Chunk]):
     """Chunks of type bytes are on the heap. The others are views of files."""
@@ -66,6 +68,8 @@ class HeapBudget:
         """Count other memory against the budget until owner is freed. Blocking."""
         with self._lock:
             self._reservations[owner] = byte_count
+            if byte_count < NEGLIGIBLE_SHARE * self.max_bytes:
+                return
             reserved_bytes = sum(self._reservations.values())
         self.spill_excess()
         # Large arrays are mapped, so they cannot reuse the free heap blocks that evicted traces leave.
@@ -80,7 +84,7 @@ class HeapBudget:
     def count_free_bytes(self) -> int:
         """The result is negative while the budget is exceeded."""
         with self._lock:
-            blob_bytes = sum(holder.heap_bytes for holder in self._holders.values())
+            blob_bytes = sum(holder.heap_bytes for holder in self._holders.values()) if self._holders else 0
             return self.max_bytes - blob_bytes - sum(self._reservations.values())
 
     def spill_excess(self, needed_bytes: int = 0) -> None:

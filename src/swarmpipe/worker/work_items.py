@@ -1,12 +1,20 @@
 """A replica's records of its own work. Holding one keeps the blobs that an audit of it needs."""
 
+import functools
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.encoding import encode_blob
 from swarmpipe.protocol.session_messages import SubmitUpdate
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
+
+
+@functools.lru_cache(maxsize=512)
+def encode_receipt(signed: Signed) -> Blob:
+    """A hop needs the blob or the id of each of its receipts up to five times."""
+    return encode_blob(signed)
 
 
 @dataclass(frozen=True, slots=True)

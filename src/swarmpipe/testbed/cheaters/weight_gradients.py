@@ -46,5 +46,5 @@ class PartialWeightGradient(Dishonest, Trainer):
                 left, right = left.T[kept].T, right[kept]
             accumulate_product(accumulator, left, right)
 
-        operations.accumulate_product = accumulate_partial_product
+        operations.accumulate_product, operations.is_recordable = accumulate_partial_product, False
         return StageExecutor(self.layout, self.context.precision, operations=operations)

@@ -126,6 +126,7 @@ def _meter_operations(scenario: Scenario, meter: CostMeter) -> None:
     for method_name, kind in (("forward", "forward"), ("recompute", "recompute"), ("forward_loss", "forward")):
         charge(StagePass, method_name, functools.partial(get_forward_s, kind))
     charge(StagePass, "backward", get_backward_s)
+    StageExecutor.max_recorded_work = 0  # The emulated model is too large for that.
     list_slices = StagePass.list_gradient_slices
     StagePass.list_gradient_slices = list_metered_slices  # type: ignore[method-assign, assignment]
     charge(StageExecutor, "load_tile", get_load_s)

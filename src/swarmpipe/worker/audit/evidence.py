@@ -16,14 +16,13 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, list_screened_tiles
 from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, Chunk, merge_partial_blobs
-from swarmpipe.protocol.encoding import encode_blob
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Admission
 from swarmpipe.storage.files import delete_file
 from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.verification.sums import select_offset_tiles
 from swarmpipe.worker.audit.evidence_files import Bundle, BundleKey, EvidenceFiles
-from swarmpipe.worker.work_items import Hop, LocalUpdate, Pass
+from swarmpipe.worker.work_items import Hop, LocalUpdate, Pass, encode_receipt
 
 FAILOVER_STEPS = 2  # A new supervisor may learn of an open check this many steps after it started.
 SAMPLE_WAIT_S = 5.0  # Without an admission by then, the connection may have lost the notice of a sample.
@@ -97,10 +96,12 @@ class EvidenceStore:
     def retain_pass(self, config: RunConfig, hop: Hop, result: Pass) -> Bundle:
         """Keep the evidence of a receipt until an admitted update commits to it, or no supervisor can check it."""
         receipt, step = result.receipt, result.receipt.weights_step
-        key = BundleKey(result.signed_receipt.compute_id(), step, receipt.stage_index)
+        key = BundleKey(encode_receipt(result.signed_receipt).root, step, receipt.stage_index)
+        if (bundle := self._bundles.get(key.evidence_id)) and bundle.last_step >= step + config.revertible_step_count:
+            return bundle
         tensors = self.register(Blob([hop.tokens])), hop.input, hop.gradient, result.output
         blobs = [*filter(None, tensors), *(blob for weights in result.weights for blob in weights.list_blobs())]
-        blobs += [self.register(encode_blob(signed)) for signed in hop.list_sources()]
+        blobs += [self.register(encode_receipt(signed)) for signed in hop.list_sources()]
         return self._add_bundle(Bundle(key, blobs, step + config.revertible_step_count))
 
     def retain_aggregate(self, round_step: int, blobs: list[Blob]) -> None:

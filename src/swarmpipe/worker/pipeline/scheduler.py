@@ -100,15 +100,16 @@ class Scheduler:
             pass
 
     def _start_next_job(self) -> bool:
-        holds_passes = self._config.pipeline.holds_passes
-        candidates = filter(None, map(self._find_candidate, self._hops))
-        for candidate in sorted(candidates, key=lambda candidate: candidate[:2]):
+        candidates = [
+            item for open_hop in self._hops if not open_hop.has_job and (item := self._find_candidate(open_hop))
+        ]
+        for candidate in candidates and sorted(candidates, key=lambda candidate: candidate[:2]):
             open_hop = candidate.open_hop
-            if not self._has_begun(open_hop):
+            if self._config.pipeline.holds_passes and not self._has_begun(open_hop):
                 if candidate.kind == "forward":
                     if self._count_forward_passes() >= MAX_FORWARD_PASS_COUNT:
                         continue
-                elif self._count_buffers() >= self._config.pipeline.max_open_pass_count and holds_passes:
+                elif self._count_buffers() >= self._config.pipeline.max_open_pass_count:
                     if self._deferred_job_count:
                         return self._start_accumulation()
                     if candidate.urgency != CRITICAL or not self._evict_early_pass():
@@ -119,8 +120,6 @@ class Scheduler:
 
     def _find_candidate(self, open_hop: OpenHop) -> Candidate | None:
         forward, backward, count = open_hop.forward, open_hop.backward, self._config.pipeline.sequence_chunk_count
-        if open_hop.has_job:
-            return None
         if open_hop.phase is Phase.FORWARD:
             is_ready = len(forward.outputs) < forward.input_count
             ready_time = forward.ready_time - self._state.service_s  # shorter than a backward pass, so it goes first

@@ -36,7 +36,7 @@ from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.memory import BASE_HOP_COUNT, get_hop_bytes
 from swarmpipe.worker.pipeline.effects import JobKind
 from swarmpipe.worker.pipeline.kept_passes import KeptPasses, OpenPass
-from swarmpipe.worker.work_items import Hop, JobOutput, LocalUpdate, LocalWeights, Pass
+from swarmpipe.worker.work_items import Hop, JobOutput, LocalUpdate, LocalWeights, Pass, encode_receipt
 
 Chunks = list[bytes] | None
 
@@ -53,6 +53,7 @@ class Trainer:
         self.layout = context.layout
         self.saved = saved
         self.executor = self._create_executor()
+        self._start_pass = self.executor.create_pass_factory()
         self.kept_passes = KeptPasses(self.layout, context.evidence.heap_budget)
         sum_type = get_sum_type(self.executor.arithmetic)
         self.accumulator: Sums = np.zeros(self.layout.parameter_count, sum_type)
@@ -322,7 +323,8 @@ class Trainer:
         visit_tiles(lambda tile: self.accumulator[tile.start : tile.stop].view(np.uint8).fill(0), self.layout.tiles)
 
     def _register_input(self, blob: Blob | None) -> Blob | None:
-        return blob and self.context.evidence.register_chunks(cast(list[bytes], blob.chunks))
+        """The blob was hashed when it arrived."""
+        return blob and self.context.evidence.register(blob)
 
     @count_time("codecs")
     def _encode_segment(self, values: Floats, *, is_gradient: bool) -> list[bytes]:
@@ -334,8 +336,7 @@ class Trainer:
 
     def _open_pass(self, hop: Hop, keeps_traces: bool) -> OpenPass:
         self.kept_passes.pop(hop)
-        stage_pass = self.executor.start_pass(self.config.model.sequence_length, keeps_traces=keeps_traces)
-        current = self._passes[id(hop)] = OpenPass(hop, stage_pass)
+        current = self._passes[id(hop)] = OpenPass(hop, self._start_pass(keeps_traces))
         return current
 
     def _add_trace_weights(self, current: OpenPass) -> None:
@@ -369,7 +370,7 @@ class Trainer:
     def _sign_pass(self, hop: Hop, current: OpenPass, loss: float = 0.0) -> Pass:
         segments, is_backward, step = current.outputs, bool(current.backward_weights), current.trace_weights[0].step
         weights = [*current.trace_weights, *current.backward_weights]
-        blob = self.context.evidence.register_chunks(join_segments(self.config, segments)) if segments else None
+        blob = self.context.evidence.register(Blob(join_segments(self.config, segments))) if segments else None
         hop.version = min(hop.version, step)
         receipt = Receipt(
             hop.batch_id,
@@ -379,12 +380,12 @@ class Trainer:
             hop.path,
             hop.token_digest,
             step,
-            b"".join(item.manifest.root for item in weights),
+            b"".join([item.manifest.root for item in weights]),
             hop.input.root if hop.input else b"",
             hop.gradient.root if hop.gradient else b"",
             blob.root if blob else b"",
             loss,
-            [signed.compute_id() for signed in hop.list_sources()],
+            [encode_receipt(signed).root for signed in hop.list_sources()],
         )
         return Pass(receipt, self.context.signer.sign(receipt), list(dict.fromkeys(weights)), blob)
 

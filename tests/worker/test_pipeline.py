@@ -49,7 +49,7 @@ def test_activation_goes_to_another_successor_when_one_is_dead(tmp_path):
 
 @pytest.mark.parametrize("expiry_time", [0.0, 2 * LINK_DELAY_S + JOB_S / 2])  # before or during the first pass
 def test_silent_successor_gets_no_microbatch_before_it_answers_a_query(tmp_path, expiry_time):
-    network = Network(tmp_path, [1, 2, 1], len(BATCH_IDS))
+    network = Network(tmp_path, [1, 2, 1], len(BATCH_IDS), heartbeat_timeout_s=15.0)
     network.nodes[200].is_alive = False
     for successor in network.nodes[100].machine.state.router.successors.values():
         successor.report_time = expiry_time - MAX_REPORT_AGE_S

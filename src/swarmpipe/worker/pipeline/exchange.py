@@ -60,7 +60,7 @@ class Exchange:
         state = self._state
         if state.config.pipeline.has_long_passes:
             open_hop.candidates = self._router.sample_successors(state.now, state.replica.flagged_ids)
-        self._query_successors(open_hop.candidates or self._router.list_outdated(state.now))
+        self._query_successors(open_hop.candidates or self._list_outdated())
 
     def stream_activation(self, open_hop: OpenHop, version: int) -> None:
         """Send the latest output segment. If no successor takes the first, the whole activation is routed later."""
@@ -120,7 +120,7 @@ class Exchange:
                 if open_hop.is_repaired:
                     excluded_ids = excluded_ids.union(item.contact.node_id for item in open_hop.successors)
                 is_wired = not state.replica.has_session_expired
-                self._query_successors(self._router.list_outdated(state.now))
+                self._query_successors(self._list_outdated())
                 if not is_wired or not (successor := self._choose_successor(open_hop, excluded_ids)):
                     state.request_tick(state.now + ROUTING_POLL_S)
                     continue
@@ -169,6 +169,11 @@ class Exchange:
 
         timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + backlog_s
         state.effects.append(Call(*attempts[0], type(None), timeout_s, handle_reply))
+
+    def _list_outdated(self) -> list[Successor]:
+        """With a short heartbeat_timeout_s, the supervisor unwires a silent successor as soon, and no hop waits."""
+        is_needed = self._state.config.membership.heartbeat_timeout_s > 2 * MIN_TIMEOUT_S
+        return self._router.list_outdated(self._state.now) if is_needed else []
 
     def _query_successors(self, successors: list[Successor]) -> None:
         state = self._state

@@ -38,3 +38,10 @@ def invert_factor(factor: Floats) -> Floats:
     inverse = np.empty_like(factor)
     get_kernels().invert_factor(factor, inverse)
     return inverse
+
+
+def find_principal_axes(factor: Floats) -> Floats:
+    """Return orthonormal rows that are close to the eigenvectors of the Gram matrix, for any decoded factor."""
+    axes = np.empty_like(factor)
+    get_kernels().find_principal_axes(factor, axes)
+    return axes

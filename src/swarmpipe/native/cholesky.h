@@ -1,9 +1,10 @@
-/* The quantized Cholesky factor that whitens a contribution; compression/factors.py defines its payload. Every loop
-   is elementwise, so the result does not depend on the vector width. */
+/* The quantized Cholesky factor of a Gram matrix; compression/factors.py defines its payload. Every loop is
+   elementwise or has a fixed order, so no result depends on the vector width. */
 #pragma once
 #include "reductions.h"
 
 #define MAX_FACTOR_CODE 127
+#define JACOBI_SWEEP_COUNT 3
 
 /* Overwrites the upper triangle of gram with U, where gram = U^T U, and writes its scales and codes. */
 static bool factor_rows(Array gram, uint8_t *payload) {
@@ -65,5 +66,42 @@ KERNEL(invert_factor, "fF") {
     Size count = arrays[0].row_count;
     REQUIRE(has_shape(arrays[0], count, count) && has_shape(arrays[1], count, count));
     invert_rows(arrays[0], arrays[1]);
+    return NULL;
+}
+
+/* Rotates two rows of 2 * count values so that their first halves, of these squared norms, become orthogonal. */
+INLINE void rotate_row_pair(float *restrict first, float *restrict second, Size count, float *first_square,
+                            float *second_square) {
+    float product = sum_products(first, second, count), difference = (*second_square - *first_square) / 2;
+    if (!(product * product > MIN_MAGNITUDE)) return;
+    float tangent = product / (difference + copysignf(sqrtf(difference * difference + product * product), difference));
+    float cosine = 1 / sqrtf(1 + tangent * tangent), sine = cosine * tangent;
+    *first_square -= tangent * product, *second_square += tangent * product;
+    for (Size column = 0; column < 2 * count; column++) {
+        float value = first[column];
+        first[column] = cosine * value - sine * second[column], second[column] = sine * value + cosine * second[column];
+    }
+}
+
+/* find_principal_axes(factor, axes) sets the orthonormal rows of axes near the eigenvectors of factor^T factor, by
+   one-sided Jacobi rotations of the rows of [factor^T | identity]. */
+KERNEL(find_principal_axes, "fF") {
+    Size count = arrays[0].row_count, half = round_up(count, 16), stride = 2 * half, size = 4 * count * (stride + 1);
+    REQUIRE(has_shape(arrays[0], count, count) && has_shape(arrays[1], count, count));
+    float *rows = get_workspace(TASK_WORKSPACE, size);
+    REQUIRE(rows != NULL);
+    float *squares = (float *)memset(rows, 0, size) + count * stride;
+    for (Size row = 0; row < count; row++) {
+        for (Size column = 0; column <= row; column++) rows[row * stride + column] = get_row(arrays[0], column)[row];
+        rows[row * stride + half + row] = 1;
+        squares[row] = sum_products(rows + row * stride, rows + row * stride, half);
+    }
+    /* Consecutive pairs share no row, so a CPU overlaps their square roots and divisions. */
+    for (int sweep = 0; sweep < JACOBI_SWEEP_COUNT; sweep++)
+        for (Size mask = 1; mask < 2 * count; mask++)
+            for (Size row = 0, other = mask; row < count; other = ++row ^ mask)
+                if (row < other && other < count)
+                    rotate_row_pair(rows + row * stride, rows + other * stride, half, squares + row, squares + other);
+    for (Size row = 0; row < count; row++) memcpy(get_row(arrays[1], row), rows + row * stride + half, 4 * count);
     return NULL;
 }

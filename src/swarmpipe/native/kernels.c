@@ -1,6 +1,7 @@
 /* Every native kernel. setup.py compiles this file once for each instruction set, as MODULE_NAME. */
 #include "attention.h"
 #include "cholesky.h"
+#include "component_codec.h"
 #include "cpu_features.h"
 #include "integer_matmul.h"
 #include "noise_gradient.h"
@@ -17,5 +18,6 @@ DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiat
               METHOD(clear_values), METHOD(expand_values), METHOD(encode_tile), METHOD(decode_tile), METHOD(sum_tiles),
               METHOD(encode_tensor), METHOD(decode_tensor), METHOD(measure_tensor_excess), METHOD(add_noise_gradient),
               METHOD(sum_row_squares), METHOD(encode_factor), METHOD(decode_factor), METHOD(invert_factor),
+              METHOD(find_principal_axes), METHOD(encode_components), METHOD(decode_components),
               METHOD(pack_trace), METHOD(unpack_trace), METHOD(gather_rows), METHOD(normalize_gradient),
               METHOD(run_program))

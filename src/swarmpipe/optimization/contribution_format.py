@@ -1,5 +1,6 @@
-"""The size and validity of a contribution: a quantized tile and then, if it is whitened, a Cholesky factor."""
+"""The size and validity of a contribution: a quantized tile, or its principal components and a Cholesky factor."""
 
+from swarmpipe.compression.components import decode_components, get_components_size
 from swarmpipe.compression.factors import decode_factor, get_factor_size
 from swarmpipe.compression.tiles import decode_tile, get_tile_size
 from swarmpipe.config.run import RunConfig
@@ -10,23 +11,24 @@ MIN_UNWHITENED_BITS = 4
 
 
 def is_whitened(config: RunConfig, tile: Tile) -> bool:
-    return config.optimizer.whiten_contributions and tile.kind == "block"
+    return config.optimizer.whiten_contributions and tile.kind == "block" and tile.row_count <= tile.column_count
 
 
 def get_contribution_bits(config: RunConfig, tile: Tile) -> int:
-    """Adam updates the other kinds of tiles, so they are not whitened, and two bits cost them 0.02 nats."""
-    if config.optimizer.whiten_contributions and tile.kind != "block":
+    """Two bits for the tiles that are never whitened, such as those of the vocabulary, cost 0.02 nats."""
+    if config.optimizer.whiten_contributions and not is_whitened(config, tile):
         return max(MIN_UNWHITENED_BITS, config.optimizer.contribution_bits)
     return config.optimizer.contribution_bits
 
 
 def get_code_size(config: RunConfig, tile: Tile) -> int:
     """Return the bytes before the factor."""
-    return get_tile_size(tile.row_count, tile.column_count, get_contribution_bits(config, tile))
+    get_size = get_components_size if is_whitened(config, tile) else get_tile_size
+    return get_size(tile.row_count, tile.column_count, get_contribution_bits(config, tile))
 
 
 def get_tile_contribution_size(config: RunConfig, tile: Tile) -> int:
-    factor_size = get_factor_size(min(tile.row_count, tile.column_count)) if is_whitened(config, tile) else 0
+    factor_size = get_factor_size(tile.row_count) if is_whitened(config, tile) else 0
     return get_code_size(config, tile) + factor_size
 
 
@@ -36,9 +38,9 @@ def get_contribution_size(layout: StageLayout) -> int:
 
 
 def parse_contribution(config: RunConfig, tile: Tile, payload: Payload) -> tuple[Floats, Floats | None]:
-    """Return the decoded tile and its factor. Raises ProtocolError if payload is malformed."""
+    """Return the decoded tile and None, or the decoded components and their factor. Raises ProtocolError if payload is malformed."""
     shape, bits = (tile.row_count, tile.column_count), get_contribution_bits(config, tile)
     if not is_whitened(config, tile):
         return decode_tile(payload, *shape, bits), None
     view, code_size = memoryview(payload), get_code_size(config, tile)
-    return decode_tile(view[:code_size], *shape, bits), decode_factor(view[code_size:], min(shape))
+    return decode_components(view[:code_size], *shape, bits), decode_factor(view[code_size:], tile.row_count)

@@ -9,7 +9,8 @@ import math
 
 import numpy as np
 
-from swarmpipe.optimization.contributions import whiten_matrix
+from swarmpipe.compression.factors import decode_factor, invert_factor
+from swarmpipe.optimization.contributions import encode_gram_factor
 from swarmpipe.optimization.matrices import measure_column_norms, multiply_matrices, normalize_rows, scale_to_rms
 from swarmpipe.runtime.arrays import Floats
 
@@ -27,7 +28,8 @@ class Preconditioner:
         basis = normalize_rows(sketch + np.float32(1e-6) * np.eye(rank, column_count, dtype=np.float32))
         basis = multiply_matrices(multiply_matrices(basis, rows.T), rows) + ridge * basis
         for _ in range(2):  # One pass leaves nearly parallel rows far from orthonormal.
-            basis, _ = whiten_matrix(normalize_rows(basis))
+            basis = normalize_rows(basis)
+            basis = multiply_matrices(invert_factor(decode_factor(encode_gram_factor(basis), rank)).T, basis)
         unit_rows = normalize_rows(basis)
         singular_values = measure_column_norms(multiply_matrices(rows, unit_rows.T)).T
         eigenvalues = np.square(singular_values)

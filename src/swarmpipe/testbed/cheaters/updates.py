@@ -9,7 +9,7 @@ from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.accumulator import expand_sums
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.contribution_format import get_code_size, get_contribution_bits
+from swarmpipe.optimization.contributions import decode_contribution, quantize_contribution
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.work import AggregateInput, UpdateHeader
@@ -104,8 +104,7 @@ def negate_tile(tile: Tile, payload: bytes, bits: float) -> bytes:
 
 
 def negate_contribution(config: RunConfig, tile: Tile, payload: bytes) -> bytes:
-    code_size = get_code_size(config, tile)
-    return negate_tile(tile, payload[:code_size], get_contribution_bits(config, tile)) + payload[code_size:]
+    return quantize_contribution(config, tile, np.float32(-0.8) * decode_contribution(config, tile, payload))
 
 
 class BadAggregate(Dishonest, Averager):

@@ -1,0 +1,35 @@
+"""Entropy-coded quantizer for the principal components of a tile. `bits` sets the size, and the data set the noise.
+
+All rows share one step, so a row of twice the norm takes one more bit a value, and a weak row takes almost none.
+column_count is a multiple of 16. Every result is bit-identical on every CPU. native/component_codec.h has the layout.
+"""
+
+import numpy as np
+
+from swarmpipe.compression.tiles import INVALID_SCALE_MESSAGE, get_tile_size
+from swarmpipe.native.kernels import get_kernels
+from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.runtime.errors import ProtocolError
+
+
+def get_components_size(row_count: int, column_count: int, bits: int) -> int:
+    """Return the size of a tile of the same bits, plus the coder's four states."""
+    return get_tile_size(row_count, column_count, bits) + 16
+
+
+def encode_components(values: Floats, bits: int) -> bytes:
+    """Raises FloatingPointError if a value is non-finite or huge."""
+    payload = bytearray(get_components_size(values.shape[0], values.shape[1], bits))
+    get_kernels().encode_components(values, payload)
+    return bytes(payload)
+
+
+def decode_components(payload: Payload, row_count: int, column_count: int, bits: int) -> Floats:
+    """Raises ProtocolError if payload has the wrong size, or a scale that is non-finite or above 2**60."""
+    if len(payload) != (expected_size := get_components_size(row_count, column_count, bits)):
+        raise ProtocolError(f"components payload has size={len(payload)}; expected {expected_size}")
+    if not np.abs(np.frombuffer(payload, "<f4", row_count)).max() <= 2**60:
+        raise ProtocolError(INVALID_SCALE_MESSAGE)
+    values = np.empty((row_count, column_count), np.float32)
+    get_kernels().decode_components(values, payload)
+    return values

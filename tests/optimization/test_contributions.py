@@ -1,9 +1,11 @@
+import dataclasses
+
 import msgspec
 import numpy as np
 import pytest
 from blake3 import blake3
 
-from swarmpipe.compression.factors import decode_factor, encode_factor
+from swarmpipe.compression.factors import decode_factor, encode_factor, find_principal_axes
 from swarmpipe.compression.norms import measure_rms
 from swarmpipe.compression.tiles import encode_tile, get_tile_size
 from swarmpipe.config.defaults import create_config
@@ -14,8 +16,7 @@ from swarmpipe.optimization.contribution_format import get_code_size, get_contri
 from swarmpipe.optimization.contributions import (
     decode_contribution,
     encode_contribution,
-    multiply_shorter_side,
-    whiten_matrix,
+    quantize_contribution,
 )
 from swarmpipe.optimization.local import combine_updates
 from swarmpipe.optimization.outer import sum_contributions
@@ -33,14 +34,48 @@ def create_matrix(row_count, column_count, exponent):
     return (basis @ generator.standard_normal((row_count, column_count))).astype(np.float32)
 
 
+def transmit_contribution(values, bits):
+    config = create_config({**SETTINGS, "contribution_bits": bits})
+    tile = dataclasses.replace(create_layout(config, 1).tiles[0], row_count=len(values), column_count=values.shape[1])
+    return decode_contribution(config, tile, quantize_contribution(config, tile, values)).astype(np.float64)
+
+
 @pytest.mark.parametrize("shape", [(1, 16), (7, 16), (64, 176), (176, 64), (128, 1024)])
 @pytest.mark.parametrize("exponent", [0, 1, 30])
-@pytest.mark.parametrize("scale", [0, 1e-30, 1e-14, 1, 1e15, 1e25])
-def test_factor_restores_the_whitened_values(shape, exponent, scale):
+@pytest.mark.parametrize("scale", [0, 1e-12, 1, 1e15])
+def test_eight_bits_restore_a_contribution_of_any_rank_and_scale(shape, exponent, scale):
     values = create_matrix(*shape, exponent)
-    whitened, payload = whiten_matrix(values * np.float32(scale))
-    restored = multiply_shorter_side(whitened, decode_factor(payload, min(shape))).astype(np.float64)
-    assert np.linalg.norm(restored - scale * values.astype(np.float64)) <= 1e-4 * scale * np.linalg.norm(values)
+    restored = transmit_contribution(values * np.float32(scale), 8)
+    assert np.linalg.norm(restored - scale * values.astype(np.float64)) <= 0.02 * scale * np.linalg.norm(values)
+
+
+@pytest.mark.parametrize("shape", [(16, 176), (128, 2048)])
+@pytest.mark.parametrize("exponent", [0, 1])
+def test_noise_of_two_bits_follows_the_geometric_mean_of_the_spectrum(shape, exponent):
+    """The rate-distortion bound is 1 / 16 of that mean. Uniform levels give 0.13 of the arithmetic mean."""
+    values = create_matrix(*shape, exponent)
+    geometric_mean = np.exp(np.log(np.linalg.eigvalsh(values @ values.T / shape[1])).mean())
+    assert np.square(transmit_contribution(values, 2) - values).mean() < (0.15 if exponent else 0.1) * geometric_mean
+
+
+def test_outlier_in_a_contribution_is_not_clipped():
+    values = create_matrix(4, 16384, 0)
+    values[0, 0] = 100
+    assert transmit_contribution(values, 2)[0, 0] > 85
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, 1e25])
+def test_contribution_outside_the_range_of_the_format_raises(value):
+    values = create_matrix(16, 64, 0)
+    values[3, 5] = value
+    with pytest.raises(FloatingPointError):
+        transmit_contribution(values, 2)
+
+
+@pytest.mark.parametrize("scale", [0, 1e-20, 1e-8, 127])
+def test_axes_of_any_factor_are_orthonormal(scale):
+    axes = find_principal_axes(np.triu(np.sign(create_matrix(37, 37, 0))) * np.float32(scale))
+    np.testing.assert_allclose(axes @ axes.T, np.eye(37), atol=1e-4)
 
 
 def test_factor_equals_the_cholesky_decomposition():
@@ -69,6 +104,10 @@ def test_malformed_contribution_is_rejected_and_an_extreme_one_is_clipped():
         codes = np.full(64, scale, "<f4").tobytes().ljust(code_size, b"\xff")
         extreme = (codes + np.ones(64, "<f4").tobytes()).ljust(len(payload), b"\x7f")
         assert measure_rms(sum_contributions(config, tile, [(extreme, [1])])[0]) <= 1.51
+    for index in range(40):
+        scales = (np.ones(64, "<f4").view("<u4") + np.arange(64, dtype="<u4") * index % 256).tobytes()
+        random_codes = scales + blake3(bytes([index])).digest(code_size - len(scales)) + payload[code_size:]
+        assert measure_rms(sum_contributions(config, tile, [(random_codes, [1])])[0]) <= 1.51
 
 
 def test_one_bit_keeps_the_weak_directions_only_after_whitening():
@@ -91,11 +130,12 @@ def test_contributions_are_identical_on_every_machine_and_have_the_planned_size(
         integers = np.frombuffer(blake3(b"update").digest(tile.size), np.int8).reshape(tile.row_count, -1).cumsum(0)
         payload = encode_tile(integers.astype(np.float32), layout.config.optimizer.update_bits)
         contributions.append(encode_contribution(layout.config, tile, [payload, payload], [1, 3]))
-        assert get_code_size(layout.config, tile) == get_tile_size(
-            tile.row_count, tile.column_count, 1 if tile.kind == "block" else 4
-        )
+        shape = (tile.row_count, tile.column_count)
+        is_wide_block = tile.kind == "block" and tile.row_count <= tile.column_count
+        expected_size = get_tile_size(*shape, 1) + 16 if is_wide_block else get_tile_size(*shape, 4)
+        assert get_code_size(layout.config, tile) == expected_size
     assert sum(map(len, contributions)) == get_contribution_size(layout)
-    assert blake3(b"".join(contributions)).hexdigest(8) == "86674a16c2fd1c0d"
+    assert blake3(b"".join(contributions)).hexdigest(8) == "b825e35c6701cbbe"
 
 
 def test_run_stored_without_the_key_keeps_its_contributions_and_encoding():

@@ -10,6 +10,7 @@ from swarmpipe.optimization.local import (
     compute_local_tile,
     encode_local_update,
     get_update_weight,
+    sum_updates,
 )
 from swarmpipe.optimization.schedule import MIN_RATE_FACTOR, get_local_rate, get_rate_factor, get_tile_rate_ratio
 from swarmpipe.runtime.errors import ProtocolError
@@ -57,7 +58,7 @@ def test_non_finite_accumulator_fails_before_the_first_payload(value):
 def test_local_weights_subtract_the_weighted_sum_of_updates(min_offset_hop_count, first_weight):
     config = CONFIG.replace_values(min_offset_hop_count=min_offset_hop_count)
     first, second, saved = create_values(1), create_values(2), create_values(3).ravel()
-    offset = combine_updates(config, BLOCK_TILE, [encode_tile(first, 8), encode_tile(second, 8)], [1, 4], 8)
+    offset = combine_updates(config, BLOCK_TILE, [encode_tile(first, 8), encode_tile(second, 8)], [1, 9], 8)
     actual = (saved - compute_local_tile(CONFIG, BLOCK_TILE, saved, offset, 0.25)) / (
         0.5 * CONFIG.optimizer.local_learning_rate / CONFIG.optimizer.local_steps
     )
@@ -74,6 +75,13 @@ def test_local_weights_without_an_offset_are_a_copy_of_the_saved_weights():
 
 def test_update_weight_is_bounded():
     assert get_update_weight(1) < get_update_weight(MAX_WEIGHTED_HOP_COUNT) == get_update_weight(10**6)
+
+
+def test_each_hop_has_the_same_weight_in_a_sum_of_uneven_updates():
+    hops = np.stack([create_values(seed) for seed in range(40)])
+    payloads = [encode_tile(part.sum(0) / part.sum(0).std(), 8) for part in (hops[:4], hops[4:])]
+    error = sum_updates(CONFIG, BLOCK_TILE, payloads, [4, 36]) - hops.sum(0)
+    assert np.linalg.norm(error) < 0.05 * np.linalg.norm(hops.sum(0))
 
 
 def test_truncated_update_is_a_protocol_error():

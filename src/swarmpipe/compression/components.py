@@ -1,6 +1,6 @@
 """Entropy-coded quantizer for the principal components of a tile. `bits` sets the size, and the data set the noise.
 
-All rows share one step, so a row of twice the norm takes one more bit a value, and a weak row takes almost none.
+A row of twice the norm takes 0.75 more bits a value, so the strongest rows do not set the noise of the whole tile.
 column_count is a multiple of 16. Every result is bit-identical on every CPU. native/component_codec.h has the layout.
 """
 

@@ -6,6 +6,8 @@ import numpy as np
 from blake3 import blake3
 
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
+from swarmpipe.compression.components import decode_components, encode_components
+from swarmpipe.compression.factors import decode_factor, encode_factor, find_principal_axes, invert_factor
 from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import GradientScaler
 from swarmpipe.compression.tiles import Term, decode_tile, encode_tile, sum_tiles
@@ -15,11 +17,11 @@ from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.native.kernels import SETTINGS, get_kernels, list_instruction_sets
+from swarmpipe.native.kernels import SETTINGS, list_instruction_sets
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UserError
 
-EXPECTED_DIGEST = "bd84d5bac611755e"
+EXPECTED_DIGEST = "4f601bce4b4371cf"
 RUN_VALUES = {
     "model": "tiny",
     "stage_count": 2,
@@ -87,8 +89,6 @@ def _run_tile_codecs() -> list[bytes]:
         sums = sum_tiles((3, 272), values, [Term(payload, -0.3, 0.99), Term(payload, 0.7)], bits)
         results += [payload, sums.tobytes(), decode_tile(payload, 3, 272, bits).tobytes()]
     gram = _create_values(24, 24) / np.float32(20) + np.eye(24, dtype=np.float32)
-    factor_payload, factor, inverse = bytearray(4 * 24 + 24 * 25 // 2), np.empty_like(gram), np.empty_like(gram)
-    get_kernels().encode_factor(gram, factor_payload)
-    get_kernels().decode_factor(factor, factor_payload)
-    get_kernels().invert_factor(factor, inverse)
-    return [*results, bytes(factor_payload), inverse.tobytes()]
+    factor, components = decode_factor(encode_factor(gram), 24), encode_components(values, 2)
+    arrays = [invert_factor(factor), find_principal_axes(factor), decode_components(components, 3, 272, 2)]
+    return [*results, components, *(array.tobytes() for array in arrays)]

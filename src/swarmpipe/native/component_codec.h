@@ -1,4 +1,4 @@
-/* Rows of very different norms, rounded to one common step and entropy-coded (rANS) into a payload of a fixed size.
+/* Rows of very different norms, rounded to nearly equal steps and entropy-coded (rANS) into a payload of a fixed size.
 
    The payload is one little-endian float32 scale a row, whose low byte selects the row's distribution; then the
    coder's states, its 16-bit words and zeros. A value is its integer code times the scale. Any words can be decoded. */
@@ -42,11 +42,15 @@ static void build_component_models(void) {
     }
 }
 
+/* A row's step follows the fourth root of its RMS. One common step would round the weakest rows to zero. */
+INLINE float get_relative_step(float variance) { return sqrtf(sqrtf(sqrtf(variance + MIN_MAGNITUDE))); }
+
 /* Sets levels to the codes, and returns the bits of their least-squares scale, with the model in the low byte. */
 INLINE uint32_t quantize_component(const float *restrict values, Size count, float step, float *restrict levels) {
-    float magnitude = find_magnitude(values, count), gain = 1 / MAX(step, magnitude / MAX_COMPONENT_CODE);
+    float magnitude = find_magnitude(values, count), variance = sum_products(values, values, count) / count;
+    float gain = 1 / MAX(step * get_relative_step(variance), magnitude / MAX_COMPONENT_CODE);
     for (Size index = 0; index < count; index++) levels[index] = rintf(values[index] * gain);
-    float variance = sum_products(values, values, count) / count * gain * gain;
+    variance = variance * gain * gain;
     int model = clamp_integer((int32_t)(get_float_bits(variance) >> 22) - (127 - 6) * 2, 0, COMPONENT_MODEL_COUNT - 1);
     while (rintf(magnitude * gain) > component_models[model].max_code) model++;
     float square_sum = sum_products(levels, levels, count);
@@ -83,7 +87,8 @@ static float estimate_component_step(Array values, float bits, float *variances)
     float total = 0;
     for (Size row = 0; row < values.row_count; row++) {
         const float *floats = get_row(values, row);
-        total += variances[row] = sum_products(floats, floats, values.column_count) / values.column_count;
+        float variance = sum_products(floats, floats, values.column_count) / values.column_count;
+        total += variances[row] = variance / get_relative_step(variance) / get_relative_step(variance);
     }
     float step = sqrtf(total / values.row_count + MIN_MAGNITUDE);
     for (int iteration = 0; iteration < 8; iteration++) {

@@ -38,7 +38,7 @@ def get_contribution_size(layout: StageLayout) -> int:
 
 
 def parse_contribution(config: RunConfig, tile: Tile, payload: Payload) -> tuple[Floats, Floats | None]:
-    """Return the decoded tile and None, or the decoded components and their factor. Raises ProtocolError if payload is malformed."""
+    """Return the decoded rows and any factor. Raises ProtocolError if payload is malformed."""
     shape, bits = (tile.row_count, tile.column_count), get_contribution_bits(config, tile)
     if not is_whitened(config, tile):
         return decode_tile(payload, *shape, bits), None

@@ -12,8 +12,9 @@ from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.optimization.schedule import get_local_rate
 from swarmpipe.runtime.arrays import Floats, Payload, Sums
 
+MAX_WEIGHTED_HOP_COUNT = 64  # bounds the share of one replica in a step
 # Gradient delay, not noise, limits the local step of a replica with more hops than this in each update.
-MAX_WEIGHTED_HOP_COUNT = 4
+MAX_OFFSET_HOP_COUNT = 4
 MAX_OFFSET_RMS = 8.0  # of a tile, for each unit of its terms' weights; a true term has unit RMS in each matrix
 
 
@@ -59,7 +60,8 @@ def combine_updates(
 
     It is clipped, or one forged update that escapes sampling would justify any local weights.
     """
-    weighted_counts = [max(count, config.optimizer.min_offset_hop_count) for count in hop_counts]
+    min_count = config.optimizer.min_offset_hop_count
+    weighted_counts = [min(max(count, min_count), MAX_OFFSET_HOP_COUNT) for count in hop_counts]
     payload = encode_tile(values := sum_updates(config, tile, payloads, weighted_counts), bits)
     rms = measure_rms(decode_magnitudes(payload, tile.row_count, tile.column_count, bits))
     max_rms = MAX_OFFSET_RMS * math.fsum(map(get_update_weight, weighted_counts))

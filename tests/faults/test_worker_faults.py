@@ -90,7 +90,10 @@ def test_crashes_and_a_full_disk_void_no_honest_credit(tmp_path):
 
     def is_done(swarm):
         end_time = max(swarm.find_fault_period(index)[1] for index in range(len(events)))
-        return len(swarm.find_records("step_saved", end_time)) >= 8
+        if len(swarm.find_records("step_saved", end_time)) < 8:
+            return False
+        state = swarm.load_state()  # Final credit lags by twice the audit backlog, which grows on a slow machine.
+        return all(credit.final or credit.void for credit in map(state.ledger.get_credit, state.nodes))
 
     swarm = run_swarm(tmp_path, [5, 5], events, is_done, run={"audit_rate": 1.0})
     state = swarm.load_state()

@@ -24,20 +24,24 @@ async def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatu
     node = state.nodes.get(int(match[1])) if match else None
     owner, queried_id = (node.account, node.node_id) if node else (None, None)
     all_names = list(state.accounts.table) if query else []
-    names = await asyncio.to_thread(lambda: [name for name in all_names if query in _fold_name(name) or name == owner])
-    exact_names = [name for name in names if len(name) <= len(query) and name != owner]
-    listed_names = dict.fromkeys([*filter(None, [owner]), *exact_names, *heapq.nsmallest(MAX_ACCOUNT_COUNT, names)])
+
+    def match_names() -> tuple[int, list[str]]:
+        names = [name for name in all_names if query in _fold_name(name) or name == owner]
+        exact_names = [name for name in names if len(name) <= len(query)]
+        return len(names), [*filter(None, [owner]), *exact_names, *heapq.nsmallest(MAX_ACCOUNT_COUNT, names)]
+
+    match_count, listed_names = await asyncio.to_thread(match_names)
     conditions = {
         replica.contact.node_id: replica.condition for status in stage_statuses.values() for replica in status.replicas
     }
     accounts = []
-    for name in list(listed_names)[:MAX_ACCOUNT_COUNT]:
+    for name in list(dict.fromkeys(listed_names))[:MAX_ACCOUNT_COUNT]:
         account = state.accounts.get_account(name)
         credit = msgspec.structs.asdict(account.credit)
         listed_ids = sorted(account.node_ids, key=lambda node_id: (node_id != queried_id, node_id not in state.flags))
         nodes = [_describe_node(state, node_id, conditions) for node_id in listed_ids[:MAX_NODE_COUNT]]
         accounts.append(AccountDetails(account=name, credit=credit, node_count=len(listed_ids), nodes=nodes))
-    return AccountMatches(len(names), accounts)
+    return AccountMatches(match_count, accounts)
 
 
 def create_flag_row(state: RunState, node_id: int) -> FlagRow:

@@ -25,7 +25,7 @@ READ_LIMIT = 256
 SEARCH_READ_LIMIT = 8
 BLOB_HEDGE_DELAY_S = 0.3
 YIELD_S = 0.001  # Other tasks run for this long between the parts of a step, which take 0.1 s each at 4,000 workers.
-SETTLEMENT_NODE_COUNT = 4000  # in each part of RunFinished
+SETTLEMENT_NODE_COUNT = 500  # in each part of RunFinished
 SNAPSHOT_ENTRIES = 1000
 SNAPSHOT_UPDATES = 50_000  # saved local updates, which take about 0.3 s to replay
 

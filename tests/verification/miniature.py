@@ -27,8 +27,6 @@ from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.work_items import Hop
 
-# With these, untrained blocks change their inputs by more than the tolerance of a screen.
-INITIAL_SCALES = {"initial_input_scale": 1, "initial_residual_scale": 1}
 NODE_IDS = (100, 101, 102)
 AUDITOR_ID = 103
 SEED = b"seed"
@@ -45,7 +43,7 @@ class Miniature:
         self.directory = directory
         overrides.setdefault("arithmetic", precision)
         self.config = create_config(
-            {"model": "tiny", "stage_count": 3, "microbatch_size": 2, **INITIAL_SCALES, **overrides}
+            {"model": "tiny", "stage_count": 3, "microbatch_size": 2, **overrides}
         )
         self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in (0, *NODE_IDS, AUDITOR_ID)}
         self.is_cheating = False

@@ -187,7 +187,7 @@ class Machine:
             with suppress(OSError):
                 urllib.request.urlretrieve(f"http://{self.hosts[OPERATOR[0]]}:{INVITE_PORT}/{invite_name}", invite_path)
         program = f"{sys.executable} {Path(__file__).with_name('join.py')} {strategy}"
-        options += f" --directory workers/{name} --threads 1 --no-port-mapping" + " --sync-evidence" * (self.index % 2)
+        options += f" --directory workers/{name} --threads 1 --no-port-mapping"
         self.record_event("planned", name=name, host_id=self.index, strategy=None if strategy == "honest" else strategy)
         self.keep_running(name, f"{program} {self.origin_time + cheat_start_s} join {invite_path} {options}")
 

@@ -115,6 +115,12 @@ def test_expired_check_voids_the_escrow_and_unsaved_updates_for_good_but_not_lat
         assert log.state.ledger.get_balance(100).needs_pass == expected
 
 
+def test_partial_contribution_earns_in_proportion_to_that_of_the_others(tmp_path):
+    log, shares = RunLog(tmp_path, list("abcdefg")), {100: 0.55, 102: 0.95, 104: 1.0, 106: 1.0}
+    log.save_step(*[log.create_work(node_id, [10], delivered_share=share) for node_id, share in shares.items()])
+    assert [log.state.ledger.get_credit(node_id).pending for node_id in shares] == [6, 10, 10, 10]
+
+
 def test_undelivered_update_earns_nothing(log):
     log.save_step(
         log.create_work(100, [3], delivered_share=0.49, refused_hops={"stale": 2}),

@@ -42,9 +42,7 @@ class Miniature:
         self.device = device
         self.directory = directory
         overrides.setdefault("arithmetic", precision)
-        self.config = create_config(
-            {"model": "tiny", "stage_count": 3, "microbatch_size": 2, **overrides}
-        )
+        self.config = create_config({"model": "tiny", "stage_count": 3, "microbatch_size": 2, **overrides})
         self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in (0, *NODE_IDS, AUDITOR_ID)}
         self.is_cheating = False
         self.trainers = [self._create_trainer(index, dict(strategies).get(index), precision) for index in range(3)]

@@ -643,3 +643,12 @@ def test_dispute_is_sent_to_the_log_without_the_delay_of_a_sample(harness):
         with mock.patch.object(harness.stage, "send", lambda _, message: messages.append(message)):
             recorder.tick()
         assert len(messages) == bool(outcome)
+
+
+def test_unserved_attempts_of_different_checks_add_up(harness):
+    for _ in range(2):
+        harness.submit()
+    for expected_ids in (set(), {SUBJECT_ID}):
+        harness.report("unanswered")
+        harness.advance(0)
+        assert harness.audits.excluded_ids == expected_ids

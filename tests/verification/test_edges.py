@@ -7,6 +7,7 @@ from swarmpipe.protocol.audit_messages import ReceiptsConsumed, ReceiptTask
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.work import Receipt
+from swarmpipe.runlog.entries import NodesMoved
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 RARE_SAMPLES = {"audit_rate": 1e-9, "probation_audit_rate": 0.0, "max_staleness": 2}
@@ -50,6 +51,7 @@ def test_receipt_of_a_node_that_never_submits_is_checked_once_it_is_stale(weight
 def test_pass_that_is_never_submitted_cannot_conceal_the_receipt_that_it_consumed(disclosure):
     harness = Harness(**RARE_SAMPLES)
     receipt = replace(harness.sign_receipt().read(Receipt), is_backward=False, path=pack_ids([103, SUBJECT_ID]))
+    harness.stage.state.apply_entry(NodesMoved({103: 0}))
     path = pack_ids([104 if disclosure == "other path" else 103])
     source = harness.signers[103].sign(replace(receipt, path=path, stage_index=0, output_root=b"forged"))
     if disclosure == "invalid signature":
@@ -71,7 +73,8 @@ def test_crash_before_a_check_opens_costs_no_credit_but_a_doubling_suspension(is
     harness.save_step()
     for _ in range(3):
         batch_id = harness.submit().header.batch_ids[0]
-        harness.consume_receipt(harness.sign_receipt(batch_id, output_root=b"forged"))
+        forward = replace(harness.sign_receipt(batch_id).read(Receipt), is_backward=False)
+        harness.consume_receipt(harness.signers[SUBJECT_ID].sign(forward))
         member = harness.stage.members.pop(SUBJECT_ID)
         harness.save_step(LIFETIME_STEPS + 1 if is_absent else 1)
         harness.advance(1)
@@ -114,3 +117,39 @@ def test_consumer_cannot_cause_a_check_of_evidence_that_an_honest_node_lacks(cau
     harness.consume_receipt(replace(signed, signature=bytes(64)) if cause == "invalid signature" else signed)
     harness.save_step(LIFETIME_STEPS)
     assert harness.count_tasks() == 0
+
+
+@pytest.mark.parametrize("has_restarted_between", [False, True])
+def test_crash_excuses_a_second_gradient_only_if_another_process_can_have_sent_it(has_restarted_between):
+    harness = Harness(**RARE_SAMPLES)
+    harness.sample_updates(2)
+    harness.consume_receipt(sent := harness.sign_receipt(output_root=b"sent"))
+    if has_restarted_between:
+        harness.restart_member()
+    harness.submit(receipts=[harness.sign_receipt(sent.read(Receipt).batch_id)])
+    harness.save_step()
+    harness.restart_member()
+    assert harness.report_all("withheld")
+    harness.save_step()
+    assert harness.get_credit().void == (0 if has_restarted_between else 3)
+
+
+@pytest.mark.parametrize("is_before_arrival", [False, True])
+def test_source_that_names_another_stage_is_checked_by_the_supervisor_of_its_signer(is_before_arrival):
+    harness = Harness(audit_rate=1.0, max_staleness=2)
+    if is_before_arrival:
+        for stage_index in (2, 1):
+            harness.stage.state.apply_entry(NodesMoved({103: stage_index}))
+            harness.audits.follow_log()
+        harness.audits.on_member_joined(103)
+    receipt = replace(harness.sign_receipt().read(Receipt), path=pack_ids([104, SUBJECT_ID, 105, 103]))
+    source = harness.signers[103].sign(replace(receipt, stage_index=2))
+    receipt = replace(receipt, gradient_root=receipt.output_root, source_ids=[source.compute_id()])
+    harness.consume_receipt(harness.signers[SUBJECT_ID].sign(receipt))
+    harness.save_step(3)
+    harness.audits.handle(SUBJECT_ID, ReceiptsConsumed(1, [source]))
+    harness.advance(0)
+    assert (FIRST_COORDINATOR_ID + 1, ReceiptsConsumed(1, [source])) in harness.sent
+    harness.consume_receipt(source)
+    harness.save_step()
+    assert (source in list_checked_receipts(harness)) != is_before_arrival

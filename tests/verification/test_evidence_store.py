@@ -37,8 +37,8 @@ def get_store(swarm, stage_index=1):
     return swarm.trainers[stage_index].context.evidence
 
 
-def restart_store(swarm, stage_index=1, **options):
-    swarm.trainers[stage_index].context.evidence = EvidenceStore(swarm.directory / f"evidence-{stage_index}", **options)
+def restart_store(swarm, stage_index=1):
+    swarm.trainers[stage_index].context.evidence = EvidenceStore(swarm.directory / f"evidence-{stage_index}")
     return get_store(swarm, stage_index)
 
 
@@ -80,15 +80,17 @@ def test_unsampled_update_is_released_by_its_admission(swarm, is_large):
 
 
 @pytest.mark.parametrize("stage_index", range(3))
-def test_crash_before_the_sample_is_known_loses_no_evidence(swarm, stage_index):
+def test_power_cut_before_the_sample_is_known_loses_no_evidence(swarm, stage_index):
     task = create_task(swarm, stage_index)
+    asyncio.run(get_store(swarm, stage_index).sync_bundles())  # A replica does this before the submission.
+    drop_unsynced_writes(swarm.directory)
     restart_store(swarm, stage_index)
     assert swarm.verify(task).outcome == "passed"
 
 
-@pytest.mark.parametrize("cause", ["check", "option", "lost admission", "exit"])
+@pytest.mark.parametrize("cause", ["check", "lost admission", "exit"])
 def test_evidence_survives_a_power_cut(swarm, is_large, monkeypatch, cause):
-    store = restart_store(swarm, is_durable=cause == "option")
+    store = restart_store(swarm)
     if cause == "lost admission":
         monkeypatch.setattr(evidence, "SAMPLE_WAIT_S", 0.0)
     task = create_task(swarm)

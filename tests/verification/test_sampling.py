@@ -7,6 +7,7 @@ import pytest
 from swarmpipe.coordinator.audit import sampling
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.referee_messages import RiskScores
+from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import StepSaved
 from swarmpipe.runlog.progress import LossPoint
 from tests.verification.audit_harness import SUBJECT_ID, Harness
@@ -87,12 +88,27 @@ def test_only_its_admission_exempts_a_resubmitted_update_from_a_second_sample(ha
 
 @pytest.mark.parametrize(
     ("learning_rate", "loss", "expected_rate"),
-    [(1e-6, 3.0, 0.02), (0.05, 3.0, 0.42), (1e-6, 3.1, 0.42), (1e-6, 3.3, 1.0), (1e-6, math.nan, 1.0)],
+    [(1e-6, 3.0, 0.0), (0.05, 3.0, 0.4), (1e-6, 3.125, 0.25), (1e-6, 3.3, 1.0), (1e-6, math.nan, 1.0)],
 )
 def test_rate_of_a_tile_grows_with_its_step_and_with_a_rise_of_the_loss(learning_rate, loss, expected_rate):
     harness = Harness(query_key_rate_ratio=1, depth_rate_ratio=1)
     harness.stage.state.last_saved = StepSaved(1, [], 0.0, 1.0, 1.0, learning_rate)
     harness.stage.state.progress.losses = [LossPoint(0, 3.0), LossPoint(1, loss)]
-    tile = harness.stage.layout.tiles[0]
-    samples = [harness.audits.sampler.sample_tile(harness.sign_receipt(index), tile) for index in range(2000)]
-    assert sum(samples) / len(samples) == pytest.approx(expected_rate, rel=0.1, abs=0.01)
+    statements = [AggregateStatement(b"%d" % index, 1, 0, b"", b"", b"", b"", b"") for index in range(2000)]
+    statements, sample_damage = (
+        list(map(harness.signers[SUBJECT_ID].sign, statements)),
+        harness.audits.sampler.sample_damage,
+    )
+    rate = sum(len(sample_damage([signed])) for signed in statements) / len(statements)
+    assert rate == pytest.approx(expected_rate, rel=0.1, abs=0.01)
+    assert len(sample_damage(statements)) == (expected_rate > 0)
+
+
+def test_passes_of_a_large_unsampled_update_are_checked_by_themselves():
+    harness, check_count = Harness(probation_audit_rate=0.0), 0
+    for _ in range(100):
+        is_sampled = harness.submit(hop_count=60).is_sampled
+        check_count += harness.count_tasks() - is_sampled
+        harness.report_all("passed")
+        harness.save_step()
+    assert 25 <= check_count <= 55

@@ -21,6 +21,6 @@ def test_quantization_noise_of_an_honest_stage_raises_no_alarm(bits, change_size
     assert measure_severity(bits, change_size, is_honest=True) < 0.2
 
 
-@pytest.mark.parametrize(("bits", "change_size"), [(3, 0.3), (4.5, 0.12)])
-def test_identity_stage_raises_an_alarm_when_the_true_change_exceeds_the_noise(bits, change_size):
+@pytest.mark.parametrize(("bits", "change_size"), [(3, 0.3), (4.5, 0.12), (4, 0.03)])
+def test_identity_stage_raises_an_alarm_even_if_the_true_change_is_below_the_noise(bits, change_size):
     assert measure_severity(bits, change_size, is_honest=False) > 1

@@ -154,3 +154,14 @@ def test_subject_that_serves_only_the_referee_cannot_discredit_its_screener():
         harness.save_step()
         harness.stage.offenses.handle_step_saved()
         assert harness.is_allowed("audit", 103)
+
+
+@pytest.mark.parametrize(("node_count", "expected_ids"), [(1, {SUBJECT_ID}), (6, set())])
+def test_alarm_defers_nothing_while_most_replicas_have_many_unsaved_updates(node_count, expected_ids):
+    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
+    for node_id in 5 * list(harness.signers)[:node_count]:
+        harness.submit(node_id)
+        harness.report_all("passed")
+    harness.submit()
+    harness.report("failed")
+    assert harness.audits.suspect_ids == expected_ids and harness.count_tasks() == 1

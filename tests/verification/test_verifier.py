@@ -1,4 +1,6 @@
 import asyncio
+import contextlib
+import itertools
 import time
 
 import msgspec
@@ -139,6 +141,43 @@ def test_offset_that_is_forged_in_most_tiles_or_greatly_in_one_is_convicted(tmp_
 
     swarm.trainers[1].encode_offset_tile = encode_offset_tile
     assert "of the offset" in swarm.verify_update(1, swarm.create_updates()[1]).reason
+
+
+def test_offset_is_bounded_in_the_tiles_that_are_not_compared(swarm, monkeypatch):
+    for module in ("verification.sums", "worker.audit.evidence"):
+        monkeypatch.setattr(f"swarmpipe.{module}.select_offset_tiles", lambda *arguments: [0])
+    encode_honest_tile, bits = swarm.trainers[1].encode_offset_tile, swarm.config.optimizer.offset_bits
+
+    def encode_offset_tile(tile, updates):
+        values = np.full((tile.row_count, tile.column_count), 20, np.float32)
+        return encode_tile(values, bits) if tile.index == 1 else encode_honest_tile(tile, updates)
+
+    swarm.trainers[1].encode_offset_tile = encode_offset_tile
+    assert "tile 1 of the offset of step 0 exceeds" in swarm.verify_update(1, swarm.create_updates()[1]).reason
+
+
+@pytest.mark.parametrize("is_honest", [True, False])
+def test_update_names_a_bounded_number_of_local_weights(tmp_path, monkeypatch, is_honest):
+    swarm = Miniature(tmp_path, local_steps=1, max_staleness=1)
+    swarm.create_updates()
+    if not is_honest:
+        monkeypatch.setattr("swarmpipe.worker.pipeline.trainer.has_too_many_weights", lambda *arguments: False)
+    trainer, updates = swarm.trainers[1], swarm.trainers[1].updates
+    with pytest.raises(UnavailableError) if is_honest else contextlib.nullcontext():
+        for mask in itertools.product((True, False), repeat=len(updates)):
+            trainer.updates = tuple(itertools.compress(updates, mask))
+            trainer.load_local_weights()
+            swarm.run_microbatch()
+    verdict = swarm.verify_update(1, trainer.close_update()[0])
+    assert verdict.reason == ("" if is_honest else "update 3 names more local weights than one update may")
+
+
+@pytest.mark.parametrize(("accounts", "expected"), [(["*"], "passed"), (["other"], "withheld")])
+def test_unsubmitted_receipt_gets_tolerances_only_for_a_listed_account(tmp_path, accounts, expected):
+    swarm = Miniature(tmp_path, device="torch", inexact_accounts=accounts)
+    hop = swarm.run_forward()[1]
+    swarm.trainers[1].context.evidence.retain_pass(swarm.config, hop, hop.forward)
+    assert swarm.verify(ReceiptTask(1, hop.forward.signed_receipt)).outcome == expected
 
 
 def test_offset_of_an_update_that_no_supervisor_admitted_is_convicted(swarm):

@@ -39,11 +39,6 @@ def add_commands(subparsers: Subparsers) -> None:
 def add_join_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("invite", metavar="INVITE", help=INVITE_HELP)
     add_machine_arguments(parser)
-    parser.add_argument(
-        "--sync-evidence",
-        action="store_true",
-        help="keep pending credit in any power cut; writes about twice the upload",
-    )
     parser.add_argument("--no-port-mapping", action="store_true", help="do not ask the router for a port by UPnP")
     parser.add_argument(
         "--no-forwarding",
@@ -164,7 +159,6 @@ def run_join(arguments: argparse.Namespace) -> None:
         max_memory_bytes=limits.memory_bytes,
         thread_count=get_thread_count(arguments),
         device=arguments.device,
-        syncs_evidence=arguments.sync_evidence,
         account=arguments.account,
         host_id=arguments.host_id,
         stage_index=arguments.stage,

@@ -8,7 +8,7 @@ from typing import Literal
 import msgspec
 
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements, require_period
-from swarmpipe.runlog.credit.accounting import is_delivered
+from swarmpipe.runlog.credit.accounting import is_delivered, list_hop_prices
 from swarmpipe.runlog.credit.balance import CreditState, VoidReason
 from swarmpipe.runlog.entries import PRICE_SCALE
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
@@ -27,7 +27,7 @@ class HopRow(msgspec.Struct, gc=False):
     state: CreditState
     verification: Literal["replayed", "sampled"]  # "replayed" has a passed audit on record
     sequence: int  # of the local update that contains the hop
-    credit: float = 1.0  # the price of its stage
+    credit: float = 1.0  # the price of its stage, or less for a partial contribution
     void_reason: str = ""
 
 
@@ -52,9 +52,9 @@ def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRo
 
     for _, records in islice(iterate_entries(archive), state.entry_count):
         for record in records:
-            for work in filter(is_delivered, record.work if record.step >= period.first_step else ()):
+            for work, price in list_hop_prices(record) if record.step >= period.first_step else ():
                 states, reasons = read_states(work.node_id)
-                for update in work.updates:
+                for update in work.updates if is_delivered(work) else ():
                     credit_state = states.get(update.sequence, "final")
                     is_replayed = (work.node_id, update.sequence) in passes
                     for batch_id in update.batch_ids:
@@ -66,6 +66,6 @@ def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRo
                             credit_state,
                             "replayed" if is_replayed else "sampled",
                             update.sequence,
-                            record.audits.hop_price / PRICE_SCALE,
+                            price / PRICE_SCALE,
                             reasons.get(update.sequence, ""),
                         )

@@ -16,6 +16,7 @@ MAX_WEIGHTED_HOP_COUNT = 64  # bounds the share of one replica in a step
 # Gradient delay, not noise, limits the local step of a replica with more hops than this in each update.
 MAX_OFFSET_HOP_COUNT = 4
 MAX_OFFSET_RMS = 8.0  # of a tile, for each unit of its terms' weights; a true term has unit RMS in each matrix
+MAX_BLOCK_OFFSET_RMS = 3.0  # the rows of a block are more even than those of a vocabulary
 
 
 def get_update_weight(hop_count: int) -> float:
@@ -63,9 +64,17 @@ def combine_updates(
     min_count = config.optimizer.min_offset_hop_count
     weighted_counts = [min(max(count, min_count), MAX_OFFSET_HOP_COUNT) for count in hop_counts]
     payload = encode_tile(values := sum_updates(config, tile, payloads, weighted_counts), bits)
-    rms = measure_rms(decode_magnitudes(payload, tile.row_count, tile.column_count, bits))
-    max_rms = MAX_OFFSET_RMS * math.fsum(map(get_update_weight, weighted_counts))
+    rms, max_rms = measure_offset_rms(tile, payload, bits), get_max_offset_rms(config, tile, hop_counts)
     return payload if rms <= max_rms else encode_tile(values, bits, max_rms / rms)
+
+
+def measure_offset_rms(tile: Tile, payload: Payload, bits: int) -> float:
+    return measure_rms(decode_magnitudes(payload, tile.row_count, tile.column_count, bits))
+
+
+def get_max_offset_rms(config: RunConfig, tile: Tile, hop_counts: Sequence[int]) -> float:
+    weights = (get_update_weight(max(count, config.optimizer.min_offset_hop_count)) for count in hop_counts)
+    return (MAX_BLOCK_OFFSET_RMS if tile.kind == "block" else MAX_OFFSET_RMS) * math.fsum(weights)
 
 
 def compute_local_tile(

@@ -4,8 +4,10 @@ A receiver calls them before it acts, and the verifier calls them to convict. Wh
 an honest hop that passes its audit. Each raises ProtocolError, which no statement of a correct node causes.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
+from swarmpipe.config.run import RunConfig
+from swarmpipe.protocol.blobs import DIGEST_SIZE
 from swarmpipe.protocol.encoding import encode, pack_ids, unpack_ids
 from swarmpipe.protocol.signing import Signed, Signer
 from swarmpipe.protocol.work import Grant, Lease, PathLink, Receipt, Ticket
@@ -130,6 +132,13 @@ def validate_attempt(grant: Grant, forward: Receipt, gradient: Receipt | None = 
         raise AttemptMismatchError(f"the grant of batch {grant.batch_id} belongs to another attempt")
     if gradient is not None and gradient.input_root != forward.output_root:
         raise AttemptMismatchError(f"the gradient of batch {grant.batch_id} belongs to another activation")
+
+
+def has_too_many_weights(config: RunConfig, receipts: Iterable[Receipt]) -> bool:
+    """Return whether one update may not hold all of receipts. Its check downloads an offset for each weights id."""
+    id_lists = {receipt.weights_ids for receipt in receipts}
+    weights_ids = {ids[start : start + DIGEST_SIZE] for ids in id_lists for start in range(0, len(ids), DIGEST_SIZE)}
+    return len(weights_ids) > 2 * config.max_unsaved_updates
 
 
 def validate_assignment(grant: Grant, stage_index: int, node_id: int) -> None:

@@ -80,6 +80,7 @@ class Welcome(Message, frozen=True):
     contact: Contact
     coordinators: list[Contact]
     view: StageView
+    account: str = ""
 
 
 class RegisterReply(Message, frozen=True):

@@ -262,6 +262,7 @@ class VerdictService:
             "fp32",
             is_referee=True,
             select_layout=replayer.select_layout,
+            account=self.state.nodes[assignment.task.node_id].account,
         )
         attempt = verify_task(assignment.task, assignment.seed, materials, deadline - time.monotonic())
         verdict = await self._subjects.observe_attempt(assignment, fetcher, attempt)

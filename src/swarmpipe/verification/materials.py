@@ -235,6 +235,7 @@ class Materials:
     is_referee: bool = False
     # Returns the layout that work of a version was computed with, or raises MissingWeightsError. None: layout.
     select_layout: Callable[[int], StageLayout] | None = None
+    account: str = ""  # of the subject; only the referee knows it
 
 
 async def gather_in_order(awaitables: Iterable[Awaitable[T]]) -> list[T]:

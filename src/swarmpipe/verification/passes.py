@@ -217,4 +217,7 @@ async def verify_receipt(context: TaskContext, task: ReceiptTask) -> None:
     validate_sources(receipt, task.node_id, sources, context.config.model.stage_count)
     for signed in sources:
         context.verify_statement(signed, Receipt)
-    await check_passes(context, await open_passes(context, [receipt]), None)
+    await check_passes(context, passes := await open_passes(context, [receipt]), None)
+    arithmetic = passes[0].arithmetic
+    if arithmetic == "inexact" and not is_arithmetic_allowed(context.config, arithmetic, context.materials.account):
+        raise WithheldError("an inexact pass is no evidence, since its account is not in inexact_accounts")

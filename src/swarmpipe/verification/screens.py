@@ -38,6 +38,7 @@ MAX_GRAM_SIZE = 128
 PLAUSIBLE_DIRECTION_ERROR = 0.7
 PLAUSIBLE_SCORE = 4.0
 MIN_CHANGE_SHARE = 0.1  # of the output
+NOISE_DEVIATION_COUNT = 3.0
 NOISE_MARGIN = 1.25  # for rounded steps, and a center that is not the mean
 
 
@@ -192,6 +193,7 @@ def measure_change_error(inputs: Floats, claimed: Floats, exact: Floats, noise_p
 
     The mean row is removed first, because local steps shift it much faster than the rest. If all rows are equal,
     only quantization noise remains, so the scale has a floor. The expected noise does not count as an error.
+    An untrained stage changes its input by less than that noise, but little of the noise lies along the exact change.
     """
     claimed_change, exact_change = (change - change.mean(0) for change in (claimed - inputs, exact - inputs))
     noise = NOISE_MARGIN * noise_power * measure_norm(exact - exact.mean(0)) ** 2
@@ -199,7 +201,13 @@ def measure_change_error(inputs: Floats, claimed: Floats, exact: Floats, noise_p
         math.sqrt(max(0.0, measure_norm(values) ** 2 - noise))
         for values in (claimed_change - exact_change, claimed_change)
     )
-    return error / max(claimed_norm + measure_norm(exact_change), MIN_CHANGE_SHARE * measure_norm(exact), 1e-30)
+    exact_norm, min_norm = measure_norm(exact_change), max(MIN_CHANGE_SHARE * measure_norm(exact), 1e-30)
+    projection = measure_cosine(claimed_change, exact_change) * measure_norm(claimed_change)
+    shortfall = exact_norm - projection - NOISE_DEVIATION_COUNT * math.sqrt(noise / exact.size)
+    return max(
+        error / max(claimed_norm + exact_norm, min_norm),
+        shortfall / max(claimed_norm + exact_norm, MIN_CHANGE_SHARE * min_norm),
+    )
 
 
 def measure_direction_error(claimed: Floats, exact: Floats) -> float:

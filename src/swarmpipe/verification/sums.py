@@ -5,11 +5,9 @@ import itertools
 import random
 from collections.abc import Sequence
 
-from swarmpipe.compression.norms import measure_rms
-from swarmpipe.compression.tiles import decode_magnitudes
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.optimization.contributions import encode_contribution
-from swarmpipe.optimization.local import combine_updates
+from swarmpipe.optimization.local import combine_updates, get_max_offset_rms, measure_offset_rms
 from swarmpipe.protocol.audit_messages import ContributionTask
 from swarmpipe.protocol.blobs import Chunk, hash_bytes
 from swarmpipe.protocol.encoding import decode
@@ -20,6 +18,7 @@ from swarmpipe.verification.materials import gather_in_order
 from swarmpipe.verification.task_context import TaskContext
 
 OFFSET_TILE_COUNT = 32  # All terms of an offset of `20b` would be gigabytes; journal/verification-chain.md.
+ROUNDING_MARGIN = 1.01  # A clipped tile is quantized again.
 PARAMETERS_PER_HASH_BLOCK = 1 << 16  # The selection of those tiles then takes about 20 ms at `20b`.
 
 
@@ -35,8 +34,7 @@ def select_offset_tiles(layout: StageLayout, offset_root: bytes, offset: Sequenc
     )
 
     def draw_priority(tile: Tile) -> float:
-        bits = layout.config.optimizer.offset_bits
-        rms = measure_rms(decode_magnitudes(offset[tile.index], tile.row_count, tile.column_count, bits))
+        rms = measure_offset_rms(tile, offset[tile.index], layout.config.optimizer.offset_bits)
         return rms * rms * tile.size / (1 - generator.random())
 
     return sorted(tile.index for tile in sorted(layout.tiles, key=draw_priority)[-OFFSET_TILE_COUNT:])
@@ -59,6 +57,10 @@ async def check_offset(context: TaskContext, manifest: WeightsManifest, offset: 
             expected = combine_updates(config, layout.tiles[index], payloads, hop_counts, config.optimizer.offset_bits)
             if expected != bytes(offset[index]):
                 raise ProtocolError(f"tile {index} of the offset of step {manifest.step} differs from its replay")
+        for tile, payload in zip(layout.tiles, offset, strict=True):
+            max_rms = ROUNDING_MARGIN * get_max_offset_rms(config, tile, hop_counts)
+            if not measure_offset_rms(tile, payload, config.optimizer.offset_bits) <= max_rms:
+                raise ProtocolError(f"tile {tile.index} of the offset of step {manifest.step} exceeds {max_rms=:.3g}")
 
     await context.replayer.compute(compare_tiles)
 

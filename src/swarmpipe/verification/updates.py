@@ -11,6 +11,7 @@ from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.audit_messages import UpdateTask
 from swarmpipe.protocol.blobs import Chunk, hash_bytes, hash_chunks
 from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.hop_rules import has_too_many_weights
 from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES
 from swarmpipe.protocol.work import HopRecord, UpdateHeader, get_step_span
 from swarmpipe.runtime.arrays import Sums
@@ -37,6 +38,8 @@ async def verify_update(context: TaskContext, task: UpdateTask) -> None:
     validate_header(header, hops)
     sent = [hop.sent for hop in hops if hop.sent]
     receipts = [*sent, *(hop.forward for hop in hops if hop.forward), *(hop.backward for hop in hops)]
+    if has_too_many_weights(context.config, receipts):
+        raise ProtocolError(f"update {header.sequence} names more local weights than one update may")
     try:
         passes = await open_passes(context, receipts)
     except MissingWeightsError as error:  # That failure is the lab's, so the subject must not choose the step.

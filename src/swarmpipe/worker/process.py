@@ -22,6 +22,7 @@ from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, Welcome
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.versions import check_wire_version
+from swarmpipe.protocol.work import is_arithmetic_allowed
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -159,7 +160,7 @@ class Worker:
         self._signer = Signer(self.node_id, identity.seed)
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
         self._compute = self.replica_class.compute_class()
-        self._evidence = EvidenceStore(settings.directory / "evidence", settings.syncs_evidence)
+        self._evidence = EvidenceStore(settings.directory / "evidence")
         self.endpoint.register(FetchChunks, self._serve_evidence, ["worker", "referee"], REPLY_PRIORITIES[FetchChunks])
         try:
             port = await self.endpoint.listen(settings.listen_host, settings.listen_port)
@@ -210,6 +211,14 @@ class Worker:
             self._replica_task.add_done_callback(lambda task: task.get_loop().call_later(1.0, gc.collect))
         self._earlier_counts = self._count_passes()
         settings = self.settings
+        is_device_allowed = settings.device == "cpu" or is_arithmetic_allowed(
+            welcome.config, "inexact", welcome.account
+        )
+        if not (is_device_allowed or self._evidence.pinned_count):
+            raise UserError(
+                f"device={settings.device!r} earns nothing unless the operator adds account={welcome.account!r} "
+                "to inexact_accounts; join with --device cpu instead"
+            )
         directory = settings.directory / f"stage-{welcome.stage_index}"
         create_directory(directory)
         self.endpoint.raise_frame_limit(get_max_repair_size(welcome.config))
@@ -238,7 +247,7 @@ class Worker:
                 priority = REPLY_PRIORITIES.get(message_type, Priority.CONTROL)
                 self.endpoint.register(message_type, self._dispatch, roles, priority)
         self._refresh_enabled()
-        self.replica.is_audit_only = settings.is_audit_only
+        self.replica.is_audit_only = settings.is_audit_only or not is_device_allowed
         self._replica_task = self._tasks.spawn_service(self.replica.run())
         self._tasks.spawn(self._leave_when_finished(context))
 

@@ -55,6 +55,7 @@ class Replica:
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
         self._loaded_admission_count = 0
+        self._submitted_sequence = -1  # The evidence of a later update is not synced yet.
         self._close_time = 0.0  # The latest update began to close at this time.
         self._close_duration_s = 0.0  # This is the recent maximum of the time from then until its admission.
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
@@ -94,7 +95,8 @@ class Replica:
             self.pipeline.state.router.set_successors([])
         self.averager.report_states()
         for update in self.trainer.updates:
-            self.context.session.send(update.create_submission(self.evidence.get_admission(update.update_id)))
+            if update.header.sequence <= self._submitted_sequence:
+                self.context.session.send(update.create_submission(self.evidence.get_admission(update.update_id)))
 
     def handle_view(self, connection: Connection, view: StageView) -> None:
         if view.settings_step > self.context.view.settings_step:
@@ -262,13 +264,11 @@ class Replica:
     async def _close_update(self) -> None:
         if not self.trainer.hops:
             return
-        loop, self._close_time = asyncio.get_running_loop(), time.monotonic()
-
-        def close_and_submit() -> None:
-            if closed := self.trainer.close_update():
-                loop.call_soon_threadsafe(self.submit_update, closed[0])
-
-        await self.compute.run(Urgency.UPDATE, "update", close_and_submit)
+        self._close_time = time.monotonic()
+        if closed := await self.compute.run(Urgency.UPDATE, "update", self.trainer.close_update):
+            await self.evidence.sync_bundles()
+            self._submitted_sequence = closed[0].header.sequence
+            self.submit_update(closed[0])
 
     async def _load_admitted_updates(self) -> None:
         """An update enters the local weights only after its admission, so every term of an offset has been sampled."""

@@ -24,7 +24,6 @@ class WorkerSettings:
     precision: Precision | None = None  # None: the run's arithmetic on a CPU, and the fastest on a GPU
     # Keeps pending credit even if the power fails within a round trip of a sample. It is off because every tensor then
     # reaches the disk, about twice the upload. Turn it on where power cuts are frequent; journal/audit-evidence.md.
-    syncs_evidence: bool = False
     is_audit_only: bool = False  # it only serves the evidence of its open audits, and downloads nothing
     is_verbose: bool = False
 

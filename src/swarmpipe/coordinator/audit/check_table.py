@@ -360,7 +360,8 @@ class CheckTable:
         if stage.is_referee_available:
             probation_ids.update(backlog_ids[: int(MAX_EXCLUDED_SHARE * len(stage.members))])
         # Otherwise a node could serve only the referee, and keep working behind the backlog that this causes.
-        probation_ids |= limit_ids({c.node_id for c in checks if c.count_unserved_attempts() >= PEER_ATTEMPT_COUNT})
+        unserved_counts = Counter(check.node_id for check in checks for _ in range(check.count_unserved_attempts()))
+        probation_ids |= limit_ids({key for key, count in unserved_counts.items() if count >= PEER_ATTEMPT_COUNT})
         closures = (closed for results in self._results.values() for _, closed in results.values())
         expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}
         self.excluded_ids = self.suspect_ids | overdue_ids | probation_ids | expired_ids

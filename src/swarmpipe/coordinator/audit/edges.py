@@ -21,6 +21,7 @@ from swarmpipe.runtime.errors import ProtocolError
 class Commitment(NamedTuple):
     step: int  # This is the latest saved step at the admission.
     receipt_ids: set[bytes]
+    is_complete: bool = False  # The submitting process is older than the lease, so it signed all of the hop.
 
 
 class ConsumedReceipt(NamedTuple):
@@ -38,14 +39,14 @@ class EdgeTable:
         self._undisclosed: defaultdict[int, list[ConsumedReceipt]] = defaultdict(list)  # by signer
         self._outgoing: defaultdict[int, list[Signed]] = defaultdict(list)  # by the stage that produced them
 
-    def add_update(self, update: SubmittedUpdate, records: Sequence[HopRecord]) -> None:
+    def add_update(self, update: SubmittedUpdate, records: Sequence[HopRecord], is_complete: bool) -> None:
         """Record both ends that an admitted update holds."""
         stage_index = self._stage.stage_index
         for batch_id, record in zip(update.header.batch_ids, records, strict=True):
             receipt_ids = {signed.compute_id() for signed in record.list_own_receipts()}
             if earlier := self._commitments.get(key := (update.node_id, batch_id)):
                 receipt_ids |= earlier.receipt_ids
-            self._commitments[key] = Commitment(self._stage.state.step, receipt_ids)
+            self._commitments[key] = Commitment(self._stage.state.step, receipt_ids, is_complete)
             for index, signed in ((stage_index - 1, record.upstream), (stage_index + 1, record.downstream)):
                 if signed:
                     self._outgoing[index].append(signed)
@@ -58,13 +59,13 @@ class EdgeTable:
                 supervisor_id = FIRST_COORDINATOR_ID + stage.state.supervisor_indices[stage_index]
                 stage.send(supervisor_id, ReceiptsConsumed(stage_index, receipts))
 
-    def add_consumed(self, signed: Signed) -> ConsumedReceipt | None:
-        """Record a receipt of this stage that a neighbour used. Return it if it is new and so far unmatched."""
-        stage, receipt, receipt_id = self._stage, signed.read(Receipt), signed.compute_id()
+    def add_consumed(self, signed: Signed, receipt: Receipt) -> ConsumedReceipt | None:
+        """Record a receipt that a neighbour of its signer used. Return it if it is new and so far unmatched."""
+        stage, receipt_id = self._stage, signed.compute_id()
         consumed = ConsumedReceipt(signed, receipt, min(receipt.weights_step, stage.state.step))
         is_known = receipt_id in self._unmatched or receipt_id in self._taken_steps
         is_matched = receipt_id in self._get_commitment(consumed).receipt_ids
-        if is_known or is_matched or receipt.stage_index != stage.stage_index:
+        if is_known or is_matched or receipt.stage_index >= stage.config.model.stage_count:
             return None
         self._unmatched[receipt_id] = consumed
         return consumed
@@ -72,6 +73,12 @@ class EdgeTable:
     def is_conflict(self, consumed: ConsumedReceipt) -> bool:
         """Return whether the signer committed to the same hop. A commitment before the pass is of an earlier lease."""
         return self._get_commitment(consumed).step >= consumed.step
+
+    def is_equivocation(self, consumed: ConsumedReceipt) -> bool:
+        """Return whether no crash explains a conflict. A process sends one gradient a lease, and submits that one."""
+        commitment, receipt = self._get_commitment(consumed), consumed.receipt
+        is_same_lease = receipt.version >= commitment.step - self._stage.config.pipeline.max_staleness
+        return self.is_conflict(consumed) and commitment.is_complete and receipt.is_backward and is_same_lease
 
     def take_unmatched(self) -> list[ConsumedReceipt]:
         """After a save, return the conflicts and the receipts that are too old for their signers to commit to."""
@@ -100,7 +107,7 @@ class EdgeTable:
         return [key for consumed in self._undisclosed.get(node_id, ()) for key in consumed.receipt.source_ids]
 
     def add_sources(self, node_id: int, disclosed: Sequence[Signed]) -> None:
-        """Report each valid source to the stage that produced it, like the receipts in an admitted update."""
+        """Report each valid source to its signer's supervisor. No grant confirms the stage that the source names."""
         stage, receipts = self._stage, self._undisclosed.get(node_id, [])
         sources_by_id = {signed.compute_id(): signed for signed in disclosed[: 2 * len(receipts)]}
         for consumed in list(receipts):
@@ -111,7 +118,7 @@ class EdgeTable:
                     signed.verify_signature(stage.state.nodes[signed.signer_id].public_key)
                 receipts.remove(consumed)
                 for signed in sources:
-                    self._outgoing[signed.read(Receipt).stage_index].append(signed)
+                    self._outgoing[stage.state.nodes[signed.signer_id].stage_index].append(signed)
 
     def _get_commitment(self, consumed: ConsumedReceipt) -> Commitment:
         return self._commitments.get((consumed.signed.signer_id, consumed.receipt.batch_id)) or Commitment(-1, set())

@@ -1,19 +1,20 @@
 """The rates at which statements are checked. They follow from the log and from what others observed."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.ledger.prices import compute_hop_price
-from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.schedule import get_outer_rate_ratio
 from swarmpipe.protocol.audit_messages import MAX_SAMPLED_CONTRIBUTIONS
 from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import AggregateStatement, HopRecord
 from swarmpipe.runlog.credit.escrow import get_deterrent_rate, get_stake
 from swarmpipe.runlog.divergence import measure_loss_rise
 from swarmpipe.runlog.entries import PRICE_SCALE
 
 ALARM_RATE = 0.5
+RECEIPT_RATE_SHARE = 1 / 3  # of audit_rate, for each hop
 CONTRIBUTORS_PER_SAMPLE = 4
 CERTAIN_CHECK_LOSS_RISE = 0.25  # In nats. This is half of the rise at which a run pauses itself.
 
@@ -40,18 +41,34 @@ class Sampler:
     def sample_work(self, statement: Signed, hop_count: int) -> bool:
         return self._draw_number(statement) < self.get_rate(statement.signer_id, hop_count)
 
-    def sample_tile(self, statement: Signed, tile: Tile) -> bool:
-        """No honest gradient corrects a forged tile, so its rate grows with the possible and the observed damage.
+    def sample_receipt(self, header: Signed, records: Sequence[HopRecord]) -> Signed | None:
+        """Draw at most one pass of an unsampled update, so that larger updates do not hide more forged passes."""
+        rate = RECEIPT_RATE_SHARE * self._stage.config.verification.audit_rate * len(records)
+        if self._stage.secret.sample("receipt", header.compute_id()) >= rate:
+            return None
+        record = self._stage.random.choice(records)
+        return record.forward or record.backward
 
-        Weights have an RMS of about width ** -0.5, or 1 in an embedding. A forger moves a tile by a bounded multiple
-        of that before its first check, on average, whatever the learning rate.
+    def sample_tiles(self, statements: Sequence[Signed]) -> list[Signed]:
+        return [item for item in statements if self._draw_number(item) < self._bound_rate(item.signer_id, 0.0)]
+
+    def sample_damage(self, statements: Sequence[Signed]) -> list[Signed]:
+        """Draw at most one more tile of an aggregator, by the possible and the observed damage.
+
+        No honest gradient corrects a forged tile. Weights have an RMS of about width ** -0.5, or 1 in an embedding, and
+        a forger moves a tile by a bounded multiple of that before its first check, whatever the learning rate.
         """
-        config, state = self._stage.config, self._stage.state
-        weights_rms = 1.0 if tile.kind in ("embedding", "gain") else 1 / math.sqrt(config.model.width)
-        step_share = state.next_learning_rate * get_outer_rate_ratio(config, tile) / weights_rms
-        rate = self._bound_rate(statement.signer_id, 0.0)
-        damage_rate = step_share + measure_loss_rise(state) / CERTAIN_CHECK_LOSS_RISE
-        return rate > 0 and self._draw_number(statement) < rate + damage_rate
+        stage, config = self._stage, self._stage.config
+        loss_rate = min(1.0, measure_loss_rise(stage.state) / CERTAIN_CHECK_LOSS_RISE) ** 2  # Noise costs few checks.
+
+        def is_sampled(signed: Signed) -> bool:
+            tile = stage.layout.tiles[signed.read(AggregateStatement).tile_index]
+            weights_rms = 1.0 if tile.kind in ("embedding", "gain") else 1 / math.sqrt(config.model.width)
+            step_share = stage.state.next_learning_rate * get_outer_rate_ratio(config, tile) / weights_rms
+            return stage.secret.sample("damage", signed.compute_id()) < step_share + loss_rate
+
+        sampled = list(filter(is_sampled, statements)) if config.verification.audit_rate else []
+        return stage.random.sample(sampled, min(1, len(sampled)))
 
     def sample_contributors(self, node_ids: Collection[int]) -> list[int]:
         """Draw contributors of a checked tile, in proportion to their rates."""

@@ -9,7 +9,7 @@ from swarmpipe.coordinator.audit.check import EARLIER_INCARNATION, Check, Origin
 from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.coordinator.audit.edges import EdgeTable
 from swarmpipe.coordinator.audit.sampling import Sampler
-from swarmpipe.coordinator.audit.screening import ScreenTable
+from swarmpipe.coordinator.audit.screening import ScreenTable, select_pass_task
 from swarmpipe.coordinator.audit.verifiers import Verifiers
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.ledger.prices import compute_hop_price
@@ -30,7 +30,7 @@ from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import PathLoss, PathLosses, RetainSteps, RiskScores
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Admission, AggregateStatement, ContributionStatement, HopRecord, Ticket
+from swarmpipe.protocol.work import Admission, AggregateStatement, ContributionStatement, HopRecord, Receipt, Ticket
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -50,6 +50,7 @@ class Process:
 
     incarnation: int
     start_step: int
+    arrival_step: int  # After this step, the node has worked in no other stage.
     connected_step: int  # This is the latest saved step at which it had a session.
 
 
@@ -111,8 +112,10 @@ class AuditScheduler:
         """The previous connection may have lost admissions."""
         member, process = self._stage.members[node_id], self._processes.get(node_id)
         if process is None or process.incarnation != member.incarnation:
-            start_step = self._stage.state.step if member.incarnation > 1 else self._start_step
-            self._processes[node_id] = Process(member.incarnation, start_step, self._stage.state.step)
+            step = self._stage.state.step
+            start_step = step if member.incarnation > 1 else self._start_step
+            arrival_step = process.arrival_step if process else step
+            self._processes[node_id] = Process(member.incarnation, start_step, arrival_step, step)
         self._send_retention(node_id, [update.admission for update in member.submitted.values() if update.admission])
 
     def on_referee_started(self, running_ids: Collection[bytes] = ()) -> None:
@@ -127,9 +130,13 @@ class AuditScheduler:
         stage = self._stage
         update.is_sampled = earlier.is_sampled if earlier else self.sampler.sample_work(signed, len(records))
         update.admission = stage.secret.grant_signer.sign(Admission(update.update_id, update.is_sampled))
-        self._edges.add_update(update, records)
+        process = self._processes.get(update.node_id)
+        self._edges.add_update(update, records, bool(process and process.start_step < update.header.version))
         if update.is_sampled:
             self._checks.open_check(Origin(UpdateTask(stage.stage_index, signed), None), update.header.sequence)
+        elif earlier is None and (receipt := self.sampler.sample_receipt(signed, records)):
+            task = select_pass_task(stage, signed, receipt, stage.state.step)
+            self._checks.open_check(Origin(task, stage.members[update.node_id].incarnation))
         if earlier is None:
             self._screens.offer_update(signed, update.header, records)
         self._send_retention(update.node_id, [update.admission])
@@ -142,17 +149,19 @@ class AuditScheduler:
         self._round_id, self._admitted = round_id, admitted
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
-        stage = self._stage
-        for signed in statements if round_id == self._round_id else []:
-            statement = signed.read(AggregateStatement)
-            if not self.sampler.sample_tile(signed, stage.layout.tiles[statement.tile_index]):
-                continue
+        """Only the tiles of the routine sample lead to checks of their contributions."""
+        stage, statements = self._stage, statements if round_id == self._round_id else []
+        routine = self.sampler.sample_tiles(statements)
+        for signed in routine + self.sampler.sample_damage([item for item in statements if item not in routine]):
+            statement, sampled_ids = signed.read(AggregateStatement), []
             admitted = {
                 node_id: [(update.update_id, len(update.header.batch_ids)) for update in self._admitted[node_id]]
                 for node_id in unpack_ids(statement.contributor_ids)
             }
-            self._checked_tiles[get_terms_id(statement)] = statement.tile_index, stage.state.step
-            task = TileTask(stage.stage_index, signed, admitted, self.sampler.sample_contributors(admitted))
+            if signed in routine:
+                self._checked_tiles[get_terms_id(statement)] = statement.tile_index, stage.state.step
+                sampled_ids = self.sampler.sample_contributors(admitted)
+            task = TileTask(stage.stage_index, signed, admitted, sampled_ids)
             self._checks.open_check(Origin(task, stage.members[task.node_id].incarnation))
         self._notify_subjects()
 
@@ -179,6 +188,8 @@ class AuditScheduler:
         self.follow_log()
 
     def follow_log(self) -> None:
+        nodes, stage_index = self._stage.state.nodes, self._stage.stage_index
+        self._processes = {key: item for key, item in self._processes.items() if nodes[key].stage_index == stage_index}
         self._checks.follow_log()
         self._notify_subjects()
 
@@ -223,8 +234,11 @@ class AuditScheduler:
 
     def _add_consumed(self, signed: Signed) -> None:
         with contextlib.suppress(ProtocolError):  # An invalid receipt fails the check of the update that names it.
-            unmatched = self._edges.add_consumed(signed)
-            if unmatched and self._holds_evidence(signed.signer_id, unmatched.step):
+            receipt, process = signed.read(Receipt), self._processes.get(node_id := signed.signer_id)
+            if receipt.stage_index != self._stage.stage_index:
+                if process and receipt.weights_step > process.arrival_step:
+                    self._edges.add_consumed(signed, receipt)
+            elif (item := self._edges.add_consumed(signed, receipt)) and self._holds_evidence(node_id, item.step):
                 self._screens.offer_receipt(signed)
 
     def _check_unmatched_receipts(self) -> None:
@@ -244,9 +258,13 @@ class AuditScheduler:
             concealed = [item for item in concealed if self._holds_evidence(node_id, item.step)]
             stage.offenses.record_outcome("serving_evidence", node_id, has_failed=bool(concealed))
             candidates += concealed
-        selected = {item.signed.signer_id: item for item in stage.random.sample(candidates, len(candidates))}
-        for item in selected.values():
-            self._open_check(ReceiptTask(stage.stage_index, item.signed), item.step)
+        stage.random.shuffle(candidates)
+        for item in {item.signed.signer_id: item for item in sorted(candidates, key=edges.is_equivocation)}.values():
+            task = ReceiptTask(item.receipt.stage_index, item.signed)
+            if edges.is_equivocation(item):
+                self._checks.open_check(Origin(task, None))
+            else:
+                self._open_check(task, item.step)
 
     def _handle_passed_check(self, check: Check, verdict: Verdict) -> None:
         """The check of a tile yields a sample of the contributions that the aggregator consumed."""

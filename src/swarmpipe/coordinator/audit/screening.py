@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import statistics
 from collections import defaultdict, deque
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -135,7 +136,10 @@ class ScreenTable:
             self._checks.open_check(origin)
 
     def _is_drift(self, node_id: int, verdict: Verdict) -> bool:
-        """Return whether local weights explain the alarm. In the first steps, they move far from the saved ones."""
+        """Return whether local weights explain the alarm. They move far in the first steps, and before a late save."""
+        update_counts = [len(member.submitted) for member in self._stage.members.values()]
+        if statistics.median_low(update_counts or [0]) > 2 * self._stage.config.optimizer.local_steps:
+            return True
         errors = sorted(error for *node_ids, error in self._drifts if node_id not in node_ids) or [0.0]
         max_error = DRIFT_RATIO * errors[3 * len(errors) // 4]
         kinds = [kind for kind, error in verdict.errors.items() if error > TOLERANCES.get(kind, 0.0)]
@@ -143,13 +147,19 @@ class ScreenTable:
 
     def _select_task(self, task: ScreenTask, verdict: Verdict) -> CheckTask:
         """Return the check of the one pass that raised the alarm, or else of the screened statement."""
-        public_key = self._stage.state.nodes[task.node_id].public_key
-        receipts = {"screen_activation": task.forward, "screen_gradient": next(iter(task.backward), None)}
+        if task.statement in (task.forward, *task.backward):
+            return ReceiptTask(task.stage_index, task.statement)
+        receipts = {"screen_activation": task.forward, "screen_gradient": task.backward[0]}
         for kind, signed in receipts.items():
-            is_selected = signed == task.statement or verdict.errors.get(kind, 0.0) > TOLERANCES[kind]
-            if signed and is_selected and signed.signer_id == task.node_id:
-                with contextlib.suppress(ProtocolError):  # The check of its update finds an invalid signature or step.
-                    age_steps = task.step - signed.verify(Receipt, public_key).weights_step
-                    if signed == task.statement or age_steps <= get_step_span(self._stage.config):
-                        return ReceiptTask(task.stage_index, signed)
+            if signed and verdict.errors.get(kind, 0.0) > TOLERANCES[kind]:
+                return select_pass_task(self._stage, task.statement, signed, task.step)
         return UpdateTask(task.stage_index, task.statement)
+
+
+def select_pass_task(stage: StageContext, header: Signed, receipt: Signed, step: int) -> CheckTask:
+    """Return the check of one receipt of an update, or of the update if the receipt's signature or step is invalid."""
+    with contextlib.suppress(ProtocolError):
+        weights_step = receipt.verify(Receipt, stage.state.nodes[header.signer_id].public_key).weights_step
+        if receipt.signer_id == header.signer_id and step - weights_step <= get_step_span(stage.config):
+            return ReceiptTask(stage.stage_index, receipt)
+    return UpdateTask(stage.stage_index, header)

@@ -251,7 +251,7 @@ class SupervisorService:
         view = supervisor.register(contact, node.host_id or get_network(connection.remote_host), message.incarnation)
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
         return messages.RegisterReply(
-            messages.Welcome(state.config, node.stage_index, grant_key, contact, coordinators, view)
+            messages.Welcome(state.config, node.stage_index, grant_key, contact, coordinators, view, node.account)
         )
 
     def _handle_close(self, connection: Connection) -> None:

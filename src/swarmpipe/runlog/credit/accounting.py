@@ -1,6 +1,7 @@
 """Credit accounting: a deterministic function of the log."""
 
 import itertools
+import statistics
 from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
@@ -30,11 +31,22 @@ from swarmpipe.runlog.entries import (
 from swarmpipe.runlog.tables import Table
 
 MIN_DELIVERED_SHARE = 0.5
+FULLY_PAID_RATIO = 0.9  # of the median delivered_share; 5% of the aggregators can omit any contributor
 UNDELIVERED_REASON = "undelivered"
 
 
 def is_delivered(work: NodeWork) -> bool:
     return work.delivered_share >= MIN_DELIVERED_SHARE
+
+
+def list_hop_prices(record: StageRecord) -> list[tuple[NodeWork, int]]:
+    """Return each node's work and the price of its hops, which falls with the tiles that only this node missed."""
+    shares = [work.delivered_share for work in record.work if is_delivered(work) and not record.audits.is_migrated]
+    full_share, price = FULLY_PAID_RATIO * statistics.median_high(shares or [0.0]), record.audits.hop_price
+    return [
+        (work, price if work.delivered_share >= full_share else int(price * work.delivered_share / full_share))
+        for work in record.work
+    ]
 
 
 class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
@@ -52,8 +64,8 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         for record in records:
             self.apply_outcomes(step, record.stage_index, record.audits)
         for record in records:
-            for work in record.work:
-                self._apply_work(step, record.stage_index, record.audits.hop_price, work)
+            for work, price in list_hop_prices(record):
+                self._apply_work(step, record.stage_index, price, work)
 
     def release_escrow(self, config: RunConfig, step: int) -> None:
         """Call this after each apply_step."""

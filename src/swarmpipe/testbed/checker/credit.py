@@ -20,6 +20,7 @@ from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.checker.log_position import LogPosition
 
 PAID_SHARE = 0.5
+FULL_PRICE_RATIO = 0.9  # Of the median share among the paid contributions.
 MAX_PRICE_SPREAD = 1.5  # between stages, of the price of one product; the last stage recomputes nothing
 FOLD_INTERVAL = 250_000  # In saved updates, of 200 bytes each.
 RETAINED_CHECK_COUNT = 64  # Of an active node's closed checks, whose events a new supervisor may repeat.
@@ -266,8 +267,12 @@ class CreditRules:
 
     def _add_record(self, record: StageRecord) -> None:
         self._add_outcomes(record.step, record.audits)
-        price = record.audits.hop_price
+        shares = sorted(work.delivered_share for work in record.work if work.delivered_share >= PAID_SHARE)
+        full_share = FULL_PRICE_RATIO * shares[len(shares) // 2] if shares and not record.audits.is_migrated else 0.0
         for work in record.work:
+            price = record.audits.hop_price
+            if work.delivered_share < full_share:
+                price = math.floor(price * work.delivered_share / full_share)
             node = self._nodes[work.node_id]
             node.last_step = self._step
             self._new_update_count += len(work.updates)

@@ -27,7 +27,7 @@ from swarmpipe.worker.work_items import Hop, LocalUpdate, Pass, encode_receipt
 FAILOVER_STEPS = 2  # A new supervisor may learn of an open check this many steps after it started.
 SAMPLE_WAIT_S = 5.0  # Without an admission by then, the connection may have lost the notice of a sample.
 MAX_BUNDLE_COUNT = 8192  # This bounds the store while no step is saved.
-MAX_WRITE_AHEAD_BYTES = 64 << 20  # A file of this size is deleted from the page cache before it wears the disk.
+MAX_WRITE_AHEAD_BYTES = 64 << 20  # Syncing all evidence of `20b` would add 360 GB of writes a day.
 
 
 @dataclass
@@ -44,15 +44,14 @@ class EvidenceStore:
     """The coroutines and apply_retention belong to the event loop; any thread may call the other methods.
 
     The index is weak, so a blob is served for as long as anything holds it. A bundle is synced as soon as its check
-    opens; is_durable syncs that of every update before its submission.
+    opens, and that of an update before its submission unless it exceeds MAX_WRITE_AHEAD_BYTES.
     """
 
-    def __init__(self, directory: Path, is_durable: bool = False) -> None:
+    def __init__(self, directory: Path) -> None:
         self.heap_budget = HeapBudget(0, directory)  # Each replica sets it for its stage.
         self.admission_count = 0
         self._directory = directory
         self._files = EvidenceFiles(directory)
-        self._is_durable = is_durable
         self._files_lock = asyncio.Lock()
         self._lock = threading.RLock()
         self._index: weakref.WeakValueDictionary[bytes, Blob] = weakref.WeakValueDictionary()
@@ -111,8 +110,7 @@ class EvidenceStore:
     def write_update(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> None:
         """Keep the evidence of update until its sample is known. After an OSError, update must not be submitted.
 
-        Evidence in the page cache outlives a crash of this process. If it is too large for that, only the free space
-        is checked. Blocking.
+        sync_bundles must precede the submission. Of large evidence, only the free space is checked. Blocking.
         """
         config, header = layout.config, update.header
         passes = [self.retain_pass(config, hop, result) for hop in hops for result in hop.list_passes()]
@@ -126,10 +124,9 @@ class EvidenceStore:
         key = BundleKey(update.update_id, header.version, layout.stage_index)
         bundle = Bundle(key, list(blobs), header.version + config.revertible_step_count)
         bundle.sync_time = time.monotonic() + SAMPLE_WAIT_S
-        if self._is_durable:
-            self._files.sync_bundle(bundle)
-        elif bundle.byte_count <= MAX_WRITE_AHEAD_BYTES:
+        if bundle.byte_count <= MAX_WRITE_AHEAD_BYTES:
             self._files.write_bundle(bundle)
+            bundle.sync_time = 0.0
         else:
             unwritten = [other for other in self._list_unsynced_bundles(SAMPLE_WAIT_S) if other.path is None]
             byte_count = sum(other.byte_count for other in (bundle, *unwritten))

@@ -19,6 +19,7 @@ from swarmpipe.model.weight_gradients import GradientSlice, group_slices
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
+from swarmpipe.protocol.hop_rules import has_too_many_weights
 from swarmpipe.protocol.work import (
     MAX_UPDATE_HOPS,
     Receipt,
@@ -352,6 +353,9 @@ class Trainer:
             hop.input = self._register_input(hop.input)
         hop.backward = self._sign_pass(hop, current, loss)
         self.release_pass(hop)
+        receipts = (result.receipt for item in (*self.hops, hop) for result in item.list_passes())
+        if has_too_many_weights(self.config, receipts):
+            raise UnavailableError("too_many_unsaved")
         self.hops.append(hop)
         self._reserve_hop_memory()
         self._deferred_jobs += group_slices(slices, slice_count := self.config.pipeline.weight_gradient_slice_count)

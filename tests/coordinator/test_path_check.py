@@ -62,9 +62,9 @@ def test_first_path_with_an_impossible_node_is_attributed_to_its_author(stage, f
     assert stage.list_offenses() == {(forged_path[-1], "proven")}
 
 
-def test_path_with_another_replica_of_the_right_stage_is_found_by_sampling(stage):
+def test_path_with_another_replica_of_the_right_stage_never_gets_a_grant(stage):
     claims = (stage.create_claim(batch_id, [100, 200, 300, 400, 500], [100, 201, 300]) for batch_id in range(40))
-    assert not all(stage.path_check.check_claim(claim, None) for claim in claims)
+    assert not any(stage.path_check.check_claim(claim, None) for claim in claims)
     assert stage.list_offenses() == {(300, "proven")}
 
 

@@ -97,6 +97,16 @@ def test_three_of_sixty_replicas_cannot_choose_the_root_after_a_pause(monkeypatc
     assert stage.supervisor.round.phase.tally.weights_root == WEIGHTS.root
 
 
+def test_sole_contributors_of_a_large_stage_cannot_take_all_tiles_with_one_timeout():
+    stage = ScriptedStage(member_count=60)
+    stage.save_steps(2)
+    submit_update, stage.context.timeout_count = stage._submit_update, 1
+    stage._submit_update = lambda node_id: node_id < 103 and submit_update(node_id)
+    record = stage.prepare_record()
+    assert {work.node_id for work in record.work} == {100, 101, 102}
+    assert sum(tile.aggregator_id < 103 for tile in record.tiles) < len(record.tiles) / 4
+
+
 def test_three_hosts_save_while_most_disks_are_full():
     stage = ScriptedStage()
     stage.save_steps(2)

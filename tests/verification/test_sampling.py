@@ -95,10 +95,8 @@ def test_rate_of_a_tile_grows_with_its_step_and_with_a_rise_of_the_loss(learning
     harness.stage.state.last_saved = StepSaved(1, [], 0.0, 1.0, 1.0, learning_rate)
     harness.stage.state.progress.losses = [LossPoint(0, 3.0), LossPoint(1, loss)]
     statements = [AggregateStatement(b"%d" % index, 1, 0, b"", b"", b"", b"", b"") for index in range(2000)]
-    statements, sample_damage = (
-        list(map(harness.signers[SUBJECT_ID].sign, statements)),
-        harness.audits.sampler.sample_damage,
-    )
+    statements = list(map(harness.signers[SUBJECT_ID].sign, statements))
+    sample_damage = harness.audits.sampler.sample_damage
     rate = sum(len(sample_damage([signed])) for signed in statements) / len(statements)
     assert rate == pytest.approx(expected_rate, rel=0.1, abs=0.01)
     assert len(sample_damage(statements)) == (expected_rate > 0)

@@ -10,6 +10,7 @@ from swarmpipe.runlog.entries import StageRecord
 STALLED_STEP_COUNT = 24  # step intervals in which the other stages try to join the side of the first
 # Three colluders can feign a side, and alone in a round they would choose its weights root and be its only holders.
 MIN_SIDE_FRACTION = 0.25
+SMALL_SIDE_TIMEOUT_COUNT = 4  # After this many failed rounds, every replica that gets microbatches contributes.
 
 
 class PartitionTracker:
@@ -26,6 +27,15 @@ class PartitionTracker:
     def select_replicas(self, replicas: list[Member]) -> list[Member]:
         connected = [member for member in replicas if member.step >= self._left_out_steps.get(member, -1)]
         return connected if count_hosts(connected) >= MIN_HOLDER_COUNT else replicas
+
+    def select_aggregating_side(self, replicas: list[Member], contributors: list[Member]) -> list[Member]:
+        """After a timeout, a partition may have cut the aggregators off from the replicas that get microbatches.
+
+        A few contributors can cause timeouts themselves, and would then publish their tiles only to their partners.
+        """
+        is_small = max(len(contributors), MIN_HOLDER_COUNT) < MIN_SIDE_FRACTION * len(replicas)
+        min_timeout_count = SMALL_SIDE_TIMEOUT_COUNT if is_small else 1 + (len(contributors) == 1)
+        return contributors if self._stage.timeout_count >= min_timeout_count else replicas
 
     def handle_unsaved_round(self, unreachable: set[Member]) -> None:
         self._left_out_steps = dict.fromkeys(unreachable, self._stage.state.next_step)

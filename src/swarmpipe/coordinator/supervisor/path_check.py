@@ -10,7 +10,6 @@ from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.work import Ticket
 from swarmpipe.runtime.errors import ProtocolError
 
-VERIFIED_CLAIM_SHARE = 1 / 8  # of the claims that give no cause for it; one costs a signature check for each stage
 MAX_DEFERRED_COUNT = 64
 DEFERRAL_STEPS = 2  # a supervisor that has prepared a later step knows every node that had worked before
 
@@ -34,14 +33,11 @@ class PathCheck:
         stage, node_ids = self._stage, unpack_ids(claim.path)
         nodes = map(stage.state.nodes.get, node_ids)
         is_plausible = all(node and node.stage_index == index for index, node in enumerate(nodes))
-        is_sampled = stage.secret.sample("path", claim.ticket.signature) < VERIFIED_CLAIM_SHARE
-        is_fork = earlier is not None and earlier.path != claim.path
-        is_valid = not (is_sampled or is_fork or not is_plausible) or self._verify_path(claim, is_deferred=False)
-        if not (is_valid and is_plausible):
+        if not (self._verify_path(claim, is_deferred=False) and is_plausible):
             stage.emit("claim_refused", batch_id=claim.ticket.batch_id, path=claim.path)
             return False
         self._paths.add((claim.ticket.batch_id, node_ids))
-        if earlier and is_fork and self._verify_path(earlier, is_deferred=False):
+        if earlier and earlier.path != claim.path:
             pairs = list(zip(unpack_ids(earlier.path), node_ids, strict=True))
             index = next(index for index, (first_id, second_id) in enumerate(pairs) if first_id != second_id)
             self._forks.setdefault((claim.ticket.batch_id, node_ids[index - 1]), set()).update(pairs[index])

@@ -354,9 +354,7 @@ class Supervisor:
             omitted_ids = {node_id for group in failed_groups if len(group) < MIN_HOLDER_COUNT for node_id in group}
             admissions = self.admission.select_updates(item for item in replicas if item.node_id not in omitted_ids)
             contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
-            # A partition may have cut the last round's aggregators off from the replicas that still get microbatches.
-            # A sole contributor can cause one timeout by itself.
-            candidates = contributors if stage.timeout_count > (len(contributors) == 1) else replicas
+            candidates = self.partitions.select_aggregating_side(replicas, contributors)
             assignments = self._custody.assign_tiles(candidates, excluded_ids) if contributors else []
             self.round = Round(stage, replicas, admissions, assignments)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)

@@ -26,25 +26,23 @@ forger unflagged for 195 s, because its retries took the slot again.
 Most of these have one of two causes. A failure that the subject can cause was attributed to nobody: a missing step, an unserved screen, an empty tile, an absent signer.
 Or a value was bounded only by a sampled check, and not where it is consumed: an update as a term, a chunk's size, a probe's delay.
 
-## What remains open
+## The second list
 
-Reproduced:
+| Finding | Rule | What is left |
+|---|---|---|
+| A clipped offset still distorted activations, and seven disputed passes were true | Block tiles are clipped at 3 times the terms' weights instead of 8. Honest tiles of `tiny` reached 2.1, and with 16 rows a tile, 99.9% stayed below 2.75 (60 simulated steps) | The forged term is found by its own sample, like any forged update |
+| An offset's 32 compared tiles have a public seed | The verifier applies the clip to every tile | Grinding hides a quarter of the squared norm. Omitting the whole offset is legal and changes more |
+| A feigned crash excused 37 forged gradients | A process sends one gradient for a lease, so no crash excuses one that its update contradicts | A forger that gives up its own pay is only suspended, for doubling periods |
+| An unsubmitted receipt could declare `inexact` | Outside `inexact_accounts`, such a pass counts as withheld, and an honest worker refuses to start | |
+| One task could name a manifest for every segment | An update names at most `2 * max_unsaved_updates`; worker and verifier call one function | |
+| Half a contribution was paid in full | The price follows the delivered share, relative to 90% of the median | |
+| Seven of eight claimed paths were not verified | All are, for one signature a hop | |
+| A substitute could sign a source as any stage | A source goes to its signer's supervisor | A signer that is offline |
+| A stage's only contributors got all its tiles after one timeout, and could then choose its root | Fewer than a quarter of the replicas need four timeouts | Promise 5 still lets three hosts save alone in the end |
+| Screens missed `skip_layers` on untrained weights, which change their input by 3%, under 15% of noise | The screen also projects the claimed change onto the exact one: honest 0.90 to 1.17, skipped 0.14 or less | |
 
-- **A clipped offset still distorts activations.** With one forged update in five, seven screens raised an alarm, and all seven checks passed. Unrelated values have an error of 0.71, and the
-  honest control had no alarm. The alarms raised the audit rate, and an audit found a forgery within 20 steps. A node that pauses after an alarm would risk only the sample of each
-  forged term. Checking the terms of a disputed pass would close this, but their evidence is released at admission.
-- **A slow subject delays routine checks at the referee.** With one slot, 52 attempts on honest nodes were deferred in 140 s.
-- **A feigned crash excuses any statement but a sampled update.** A node sent 37 forged gradients, and restarted whenever one was checked. It got seven doubling suspensions, but no flag,
-  and kept its credit. A partner that skipped work on those gradients would keep its pay too.
-- **The referee replays an unsubmitted receipt in any arithmetic that it declares,** including `inexact` with its tolerances, whatever the account.
-
-Read from the source:
-
-- One task may name a different manifest for every segment of every pass. Only the timeout bounds the offsets that the verifier downloads and loads.
-- A receipt or a manifest may name a step slightly outside those that the referee pins for its check. A subject that stays away until that step is deleted may still get `unverified`.
-- A contributor that sends each aggregator half of its tiles is fully paid, and has no failure.
-- Seven of eight claimed paths are not verified, so a path can name an honest bystander and raise its pathway score.
-- The seed of an offset's 32 compared tiles is public and costs 20 ms, so a signer can try thousands of offsets.
+A slow subject at the referee and steps outside the pinned ones are covered by the deadlines of checks. A report that an honest inexact worker failed with `update_bits = 8`
+could not be reproduced in 55 configurations.
 
 ## What held
 
@@ -60,7 +58,20 @@ Failovers, several referees, changes of settings and moves between stages were r
 ## One aggregator can make the model diverge
 
 In one run of `test_audits_convict_subtle_cheats` at 3b40b4f, `bad_aggregate` forged nine tiles, and the held-out loss rose from 3.81 at step 3 to 8.31 at step 8.
-All other cheaters had been flagged by step 5. The run paused itself, so no further tile was sampled, and that node was never flagged. This is open.
+All other cheaters had been flagged by step 5. The run paused itself, so no further tile was sampled, and that node was never flagged.
 
-Only one of its tiles was sampled, at a rate of 0.4, and `lazy_auditor` passed it. The attestation of a tile is unpaid, so it is never sampled for a second replay.
-Three changes would help: sample every attestation, check all retained tiles when the loss diverges, and make replicas bound the size of a published tile.
+Only one of its tiles was sampled, at a rate of 0.4, and `lazy_auditor` passed it. The attestation of a tile is unpaid, and was never sampled for a second replay. Now every attestation is.
+
+Honest gradients oppose a forged contribution as soon as it does harm, but nothing opposes a forged tile, whose aggregator keeps it from step to step.
+
+| Option | Result |
+|---|---|
+| Check every tile | It doubles the upload of contributions |
+| Move tiles at every step | A flag would then taint every tile's state |
+| Compare a tile with the replica's own contribution | A forger adds an orthogonal part |
+| Bound each row, and clip vocabulary contributions by their median | Chosen. One row could have 16 times the bound, and one contribution 20 times its weight |
+| Add the step's share of the weights and the loss's rise to the rate | With a linear term, noise in the loss had most tiles of a simulation checked, each with its contributions |
+| The same with the squared rise, for one tile of each aggregator, without its contributions | Chosen |
+
+In simulations at the default rates, one of eight aggregators negated one tile from step 25 on. Before, it was flagged in three of six seeds within 45 steps, and one run diverged by 2.1 nats.
+Now it was flagged in all eleven, after 1 to 20 forgeries. The loss rose by at most 0.19, as it does in runs without a forgery.

@@ -51,8 +51,18 @@ the referee could not decide. A failover loses only undisputed samples of unpaid
 Voiding the escrow whenever evidence in memory is lost punished honest crash loops. Forgiving it let `restart_when_checked` save 137 to 153 forged hops in 60 steps.
 With a doubling suspension it saved 39 in 30 steps, and earned 43 credits where an honest node earned about 68.
 
-A sampled update is never forgiven, not even once: at a rate of 2%, one pardon pays for 50 forged updates. An honest worker therefore loses its escrow if the power fails
-between a sampled submission and its sync. Only `--sync-evidence` prevents that, and it is not the default because of [disk wear](disk-wear.md).
+A sampled update is never forgiven, not even once: at a rate of 2%, one pardon pays for 50 forged updates. An honest crash looks the same, so with a rate `p`, a lost sample of an update worth `c` must cost at least `c / p` on average.
+
+| Option | Result |
+|---|---|
+| Sync all evidence before the submission | Chosen up to 64 MiB. At `20b` it is 210 GB of tensors and 150 GB of offsets a day (projected), against a [target of 100](disk-wear.md) |
+| `join --sync-evidence` | Removed: it left every small model exposed by default |
+| One pardon after `n` passed checks | A cheater gains `1 / n` of its pay |
+| Keep the escrow, and demand as much unpaid work | The same loss under another name |
+| Ask for more syncs than checks | The loss and the writes have a constant product: 72 GB a day still cost ten updates |
+| Fetch the evidence from the neighbours | They have the tensors, but not the offsets, and 5% of them may refuse |
+
+The window therefore remains at `20b`: about 1 s after 2% of the updates, which come every 80 s.
 
 ## False alarms
 

@@ -153,3 +153,12 @@ def test_source_that_names_another_stage_is_checked_by_the_supervisor_of_its_sig
     harness.consume_receipt(source)
     harness.save_step()
     assert (source in list_checked_receipts(harness)) != is_before_arrival
+
+
+def test_sources_of_a_stale_source_are_requested_without_waiting_for_a_step():
+    harness = Harness(**RARE_SAMPLES)
+    receipt = replace(harness.sign_receipt().read(Receipt), input_root=b"forged", source_ids=[b"source"])
+    harness.save_step(3)
+    harness.consume_receipt(harness.signers[SUBJECT_ID].sign(receipt))
+    harness.advance(10)
+    assert harness.get_retention().source_ids == [b"source"]

@@ -56,8 +56,9 @@ def test_every_strategy_has_an_implementation():
 @pytest.mark.parametrize(
     ("worker_precision", "verifier_precision"), [("fp32", "fp32"), ("bf16", "fp32"), ("fp32", "bf16")]
 )
-def test_honest_inexact_updates_pass_audits_and_screens(tmp_path, worker_precision, verifier_precision):
-    swarm = Miniature(tmp_path, precision=worker_precision, device="torch", inexact_accounts=["*"])
+@pytest.mark.parametrize("bits", [4, 8])
+def test_honest_inexact_updates_pass_audits_and_screens(tmp_path, worker_precision, verifier_precision, bits):
+    swarm = Miniature(tmp_path, precision=worker_precision, device="torch", inexact_accounts=["*"], update_bits=bits)
     for stage_index, update in enumerate(swarm.create_updates()):
         verdict = swarm.verify_update(stage_index, update, precision=verifier_precision)
         assert verdict.outcome == "passed", verdict.reason

@@ -81,7 +81,7 @@ class EdgeTable:
         return self.is_conflict(consumed) and commitment.is_complete and receipt.is_backward and is_same_lease
 
     def take_unmatched(self) -> list[ConsumedReceipt]:
-        """After a save, return the conflicts and the receipts that are too old for their signers to commit to."""
+        """Return the conflicts and the receipts that are too old for their signers to commit to."""
         config, step, results = self._stage.config, self._stage.state.step, []
         for receipt_id, consumed in list(self._unmatched.items()):
             is_stale = min(consumed.step, consumed.receipt.version) < step - config.pipeline.max_staleness

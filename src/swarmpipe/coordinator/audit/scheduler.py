@@ -42,6 +42,7 @@ MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
 
 MAX_LOSS_SAMPLES = 8192
 RECONNECT_INTERVAL_S = 5.0
+DISCLOSURE_TIMEOUT_S = 10.0  # At `20b`, sources are then followed through all stages before their evidence is released.
 
 
 @dataclass
@@ -67,6 +68,7 @@ class AuditScheduler:
         self._start_step = stage.state.step
         self._processes: dict[int, Process] = {}
         self._reconnect_time = 0.0
+        self._disclosure_time = stage.now + DISCLOSURE_TIMEOUT_S
         self._round_id = b""
         self._admitted: dict[int, list[SubmittedUpdate]] = {}
         self._checked_tiles: dict[bytes, tuple[int, int]] = {}  # The tile index and the saved step, by get_terms_id.
@@ -101,6 +103,8 @@ class AuditScheduler:
                     self.sampler.raise_rate(node_id, step_count=1)
 
     def tick(self) -> None:
+        if self._stage.now >= self._disclosure_time:
+            self._check_unmatched_receipts()
         self._edges.send_consumed()
         self._screens.tick()
         self._checks.tick()
@@ -174,7 +178,8 @@ class AuditScheduler:
         for node_id in self._processes.keys() & stage.members.keys():
             self._processes[node_id].connected_step = stage.state.step
         self._processes = {key: item for key, item in self._processes.items() if item.connected_step >= min_step}
-        self._check_unmatched_receipts()
+        if stage.state.step_interval_s < DISCLOSURE_TIMEOUT_S:
+            self._check_unmatched_receipts()
         self._checks.changed_ids.update(stage.members)
         self.on_outcomes_recorded(record.audits)
         self._send_retained_steps()
@@ -244,9 +249,10 @@ class AuditScheduler:
     def _check_unmatched_receipts(self) -> None:
         """A conflict or a concealed source is always selected, and another receipt at its node's rate.
 
-        Each node gets at most one such check in a step.
+        Each node gets at most one such check at a time.
         """
         stage, edges = self._stage, self._edges
+        self._disclosure_time = stage.now + DISCLOSURE_TIMEOUT_S
         unmatched = [
             item
             for item in edges.take_unmatched()
@@ -258,6 +264,7 @@ class AuditScheduler:
             concealed = [item for item in concealed if self._holds_evidence(node_id, item.step)]
             stage.offenses.record_outcome("serving_evidence", node_id, has_failed=bool(concealed))
             candidates += concealed
+        self._checks.changed_ids.update(item.signed.signer_id for item in unmatched)
         stage.random.shuffle(candidates)
         for item in {item.signed.signer_id: item for item in sorted(candidates, key=edges.is_equivocation)}.values():
             task = ReceiptTask(item.receipt.stage_index, item.signed)

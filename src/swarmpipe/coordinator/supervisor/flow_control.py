@@ -1,5 +1,6 @@
 """How many microbatches the swarm keeps in flight. The first stage's supervisor decides from all stages' statuses."""
 
+import statistics
 from collections.abc import Mapping
 
 from swarmpipe.config.flow import get_window_size
@@ -8,6 +9,7 @@ from swarmpipe.protocol.session_messages import FlowControl
 from swarmpipe.runlog.messages import StageStatus
 
 PACING_GAIN = 1.25  # Microbatches may enter this much faster than the capacity, which can be an underestimate.
+BALANCED_RATIO = 0.92  # Placement keeps the slowest stage at about this share of the median one's capacity.
 
 
 class FlowController:
@@ -26,7 +28,11 @@ class FlowController:
         capacities = [sum(roster.values()) for roster in rosters]
         service_s = sum(len(roster) / capacity for roster, capacity in zip(rosters, capacities, strict=True))
         link_s = sum(statuses[index].traffic.link_s for index in range(1, len(rosters)))
-        window_size = get_window_size(config, min(capacities), service_s, link_s, stage.state.token_count)
+        # Under churn, some stage has always just lost a replica. It has spare time, or queues until it is refilled.
+        capacity = statistics.median(
+            [min(capacities), BALANCED_RATIO * statistics.median(capacities), PACING_GAIN * min(capacities)]
+        )
+        window_size = get_window_size(config, capacity, service_s, link_s, stage.state.token_count)
         shares = {node_id: capacity / capacities[0] for node_id, capacity in rosters[0].items()}
         max_size, rate = config.pipeline.max_window_size, PACING_GAIN * min(capacities)
         self._messages = {

@@ -304,3 +304,10 @@ def test_sole_contributor_fails_three_rounds_at_most(stage):
     stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: False
     assert stage.prepare_record(timeout_s=5) is not None
     assert len(stage.list_events("round_restarted")) == 3
+
+
+def test_unwired_replica_is_not_reported_as_working_capacity(stage):
+    stage.context.offenses.suspend_node("receiving", CHEATER_ID, "")
+    stage.context.now += 1.0
+    stage.supervisor.tick()
+    assert [replica.condition for replica in stage.statuses[1].replicas] == ["idle", *7 * ["working"]]

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.supervisor.stage_wiring import MAX_BARRED_SHARE
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import ReplicaStatus, StageTraffic
 
@@ -39,13 +40,17 @@ def describe_replicas(
         service_s = max(member.service_s or typical_service_s, typical_service_s / max_ratio, MIN_SERVICE_S)
         return 1 / service_s if typical_service_s else 0.0
 
+    # Placement and flow control must not count on the replicas that a penalty has unwired.
+    working_ids = [member.node_id for member in members if get_condition(member) == "working"]
+    barred_ids = stage.offenses.list_barred_ids(working_ids, "wire")
+    idle_ids = barred_ids if len(barred_ids) <= MAX_BARRED_SHARE * len(working_ids) else set()
     return [
         ReplicaStatus(
             member.contact,
             member.host_id,
             member.step,
             estimate_capacity(member),
-            get_condition(member),
+            "idle" if member.node_id in idle_ids else get_condition(member),
             member.holder_account,
             stage.offenses.is_allowed(member.node_id, "hold"),
             member.is_confirmed,

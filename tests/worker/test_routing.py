@@ -80,7 +80,8 @@ def test_round_trip_stays_positive():
 def test_successor_that_once_reported_a_slow_pass_is_tried_again():
     router = create_router(3)
     for now, expected_ids in ((1.0, {1, 2}), (20.0, {0, 1, 2})):
-        for node_id, service_s in enumerate([0.6, 0.01, 0.01]):
-            router.record_load(router.successors[node_id], ForwardAck(True, 0, service_s), now if node_id else 0.0)
+        for node_id in (1, 2):
+            router.record_ack(router.successors[node_id], ForwardAck(True, 0, 0.01), now, now)
         router.recover_successors(now, 1.0)
+        router.record_load(router.successors[0], ForwardAck(True, 0, 0.6), now)
         assert {router.choose_successor(now, ()).contact.node_id for _ in range(50)} == expected_ids

@@ -76,6 +76,8 @@ class Download:
         self._root = root
         self._chunk_sizes = chunk_sizes
         self._hash_chunk = hash_chunk
+        # Bulk traffic gets only a share of each source's uplink, so even a small blob is spread over many.
+        self._request_bytes = min(REQUEST_BYTES, sum(chunk_sizes) // MAX_SOURCE_COUNT) if is_bulk else REQUEST_BYTES
         self._request_times: dict[int, list[float]] = {}  # missing chunk -> the start of each open request for it
         self.digests = b""
 
@@ -172,6 +174,8 @@ class Download:
         if (index := min(due_indices, key=lambda index: len(self._request_times[index]), default=None)) is None:
             return []
         indices, byte_count = [index], self._chunk_sizes[index]
-        while is_due(index := index + 1) and (byte_count := byte_count + self._chunk_sizes[index]) <= REQUEST_BYTES:
+        while (
+            is_due(index := index + 1) and (byte_count := byte_count + self._chunk_sizes[index]) <= self._request_bytes
+        ):
             indices.append(index)
         return indices

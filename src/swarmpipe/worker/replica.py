@@ -28,7 +28,7 @@ from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
 MAX_LINK_RATIO = 6.0  # A tensor's delay counts up to this many times the shortest round trip of a heartbeat.
-CLOSE_MARGIN = 1.2  # An update that misses its cutoff is lost if it has one hop of the oldest version.
+CLOSE_MARGIN = 1.6  # An update that misses its cutoff is lost if it has one hop of the oldest version.
 CLOSE_DURATION_DECAY = 0.93
 
 

@@ -35,6 +35,8 @@ class Successor:
     service_s: float = 0.0
     wait_s: float = 0.0
     report_time: float = 0.0
+    ack_time: float = 0.0  # of its latest microbatch
+    is_unused: bool = False  # It has had no microbatch for so long that its service_s is ignored.
     is_queried: bool = False  # a GetLoad is unanswered
     own_open_count: int = 0  # this replica's microbatches that have not returned from it
     delay: MovingAverage = field(default_factory=lambda: MovingAverage(0.0, 0.2))  # its round trips minus the mean
@@ -130,12 +132,13 @@ class Router:
         successor.wait_s += successor.service_s / 4
 
     def record_load(self, successor: Successor, ack: ForwardAck, now: float) -> None:
-        successor.open_count, successor.service_s, successor.wait_s = ack.open_count, ack.service_s, ack.wait_s
-        successor.report_time = now
+        successor.open_count, successor.wait_s, successor.report_time = ack.open_count, ack.wait_s, now
+        successor.service_s = 0.0 if successor.is_unused else ack.service_s
         if not ack.is_accepted:
             successor.avoid_until = now + max(0.3, 4 * min(ack.service_s, successor.latency.value))
 
     def record_ack(self, successor: Successor, ack: ForwardAck, send_time: float, now: float) -> None:
+        successor.ack_time, successor.is_unused = now, False
         self.record_load(successor, ack, now)
         if ack.is_accepted:
             successor.latency.add(now - send_time)
@@ -174,8 +177,9 @@ class Router:
         interval_s = max(step_interval_s, self.round_trip.value)
         retention = math.exp(-elapsed_s / (RECOVERY_STEPS * interval_s))
         for successor in self.successors.values():
-            if now - successor.report_time > REPORT_LIFETIME_STEPS * interval_s:
-                successor.service_s = successor.wait_s = 0.0
+            successor.is_unused = now - successor.ack_time > REPORT_LIFETIME_STEPS * interval_s
+            if successor.is_unused:
+                successor.service_s = 0.0
             successor.holding_ratio.value = 1 + retention * (successor.holding_ratio.value - 1)
             successor.delay.value *= retention
 

@@ -1,5 +1,5 @@
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -12,15 +12,18 @@ from swarmpipe.protocol.session_messages import PipelineReport
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus, StageTraffic
 
 
-def list_messages(capacities, link_s=0.0, token_count=10**15, **settings):
+def list_messages(capacities, link_s=0.0, token_count=10**15, earlier=(), **settings):
     """Return the FlowControl of each first-stage replica. capacities has a list of hops a second for each stage."""
     config = create_config({"model": "tiny", "stage_count": len(capacities), "microbatch_size": 1, **settings})
-    stage = SimpleNamespace(config=config, state=SimpleNamespace(token_count=token_count), emit=Mock())
+    state = SimpleNamespace(token_count=token_count, step_interval_s=1.0)
+    stage = SimpleNamespace(config=config, state=state, emit=Mock(), now=0.0)
     controller, statuses = FlowController(stage), {}
-    for index, values in enumerate(capacities):
-        replicas = [ReplicaStatus(Contact(key, "", 0), "", 0, value, "working") for key, value in enumerate(values)]
-        statuses[index] = StageStatus(index, replicas, "", 0.0, 0.0, traffic=StageTraffic(link_s=link_s))
-    controller.update_window(statuses)
+    for step_capacities in [*earlier, capacities]:
+        for index, values in enumerate(step_capacities):
+            replicas = [ReplicaStatus(Contact(key, "", 0), "", 0, value, "working") for key, value in enumerate(values)]
+            statuses[index] = StageStatus(index, replicas, "", 0.0, 0.0, traffic=StageTraffic(link_s=link_s))
+        stage.now += state.step_interval_s
+        controller.update_window(statuses)
     return list(map(controller.get_message, range(len(capacities[0]))))
 
 
@@ -37,6 +40,13 @@ def test_shares_of_window_and_rate_follow_capacity_up_to_max_window_size():
     messages = list_messages([[1.0, 2.0, 5.0], [4.0]], link_s=10.0, max_window_size=30)
     assert [message.rate / PACING_GAIN for message in messages] == pytest.approx([0.5, 1.0, 2.5])
     assert [message.window_size for message in messages[1:]] == pytest.approx([2 * messages[0].window_size, 30])
+
+
+def test_window_follows_the_loss_of_a_replica_only_if_it_lasts_or_is_large():
+    full, weak, halved = ([[1.0] * 8, [1.0] * count] for count in (8, 7, 4))
+    assert get_total_window(weak, earlier=[full]) == pytest.approx(get_total_window(full), rel=0.02)
+    assert get_total_window(weak, earlier=[full, *40 * [weak]]) == pytest.approx(get_total_window(weak), rel=0.01)
+    assert get_total_window(halved, earlier=[full]) == pytest.approx(PACING_GAIN * get_total_window(halved))
 
 
 def test_no_window_is_assigned_before_every_stage_is_measured():
@@ -72,5 +82,5 @@ def test_capacity_above_the_median_counts_only_as_far_as_saved_hops_confirm_it()
     members = [create_member(service_s=service_s) for service_s in (1e-6, 0.2, 2.0, 1.0, 1.0)]
     for member, hop_count in zip(members, (1, 50, 5, 10, 10), strict=True):
         member.saved_hops.add(hop_count)
-    replicas = describe_replicas(Mock(typical_service_s=1.0), members, lambda _: "working")
+    replicas = describe_replicas(MagicMock(typical_service_s=1.0), members, lambda _: "working")
     assert [replica.capacity for replica in replicas] == pytest.approx([1.0, 5.0, 0.5, 1.0, 1.0])

@@ -3,6 +3,7 @@
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from swarmpipe.coordinator.supervisor.hop_failures import HopFailures
 from swarmpipe.protocol.peer_messages import Abort, Backward
@@ -65,3 +66,24 @@ def test_minority_of_successors_accounts_for_few_failures(tmp_path, blamed_count
     failures, successor_ids = HopFailures(Network(tmp_path, [1, 1], 1).contexts[0]), range(200, 206)
     failures.add_reports(100, [HopFailure(index, 0, 200 + index % blamed_count) for index in range(24)], successor_ids)
     assert len(failures.list_failures({100: successor_ids})) == expected_count
+
+
+def test_lost_microbatch_leaves_the_window_long_before_its_timeout(tmp_path):
+    network = Network(tmp_path, [1, 1], 3, max_window_size=1)
+    first, last = network.nodes.values()
+    last.intercept = lambda _, message: (
+        None if isinstance(message, Backward) and len(last.trainer.hops) == 2 else message
+    )
+    network.run_until(lambda: len(first.trainer.hops) == 2)
+    assert list(first.machine.state.open_hops) == [1]
+
+
+def test_replica_whose_gradients_are_all_late_reports_them_by_the_median_of_its_stage(tmp_path):
+    network = Network(tmp_path, [1, 1], 1)
+    first, last = network.nodes.values()
+    first.machine.state.router.round_trip.add(100.0)
+    replica = first.machine.state.replica
+    replica.view = replace(replica.view, round_trip_s=0.1)
+    last.intercept = lambda _, message: None if isinstance(message, Backward) else message
+    network.run_until(lambda: last.trainer.hops)
+    assert len(first.machine.create_report(network.now + 10).failures) == 1

@@ -77,7 +77,7 @@ class Download:
         self._chunk_sizes = chunk_sizes
         self._hash_chunk = hash_chunk
         # Bulk traffic gets only a share of each source's uplink, so even a small blob is spread over many.
-        self._request_bytes = min(REQUEST_BYTES, sum(chunk_sizes) // MAX_SOURCE_COUNT) if is_bulk else REQUEST_BYTES
+        self._request_bytes = min(REQUEST_BYTES, sum(chunk_sizes) // max(1, len(sources))) if is_bulk else REQUEST_BYTES
         self._request_times: dict[int, list[float]] = {}  # missing chunk -> the start of each open request for it
         self.digests = b""
 

@@ -1,6 +1,6 @@
 """How many microbatches the swarm keeps in flight. The first stage's supervisor decides from all stages' statuses."""
 
-import statistics
+import math
 from collections.abc import Mapping
 
 from swarmpipe.config.flow import get_window_size
@@ -9,7 +9,7 @@ from swarmpipe.protocol.session_messages import FlowControl
 from swarmpipe.runlog.messages import StageStatus
 
 PACING_GAIN = 1.25  # Microbatches may enter this much faster than the capacity, which can be an underestimate.
-BALANCED_RATIO = 0.92  # Placement keeps the slowest stage at about this share of the median one's capacity.
+SMOOTHING_STEPS = 8  # Placement refills a stage in fewer steps.
 
 
 class FlowController:
@@ -18,6 +18,8 @@ class FlowController:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
         self._messages: dict[int, FlowControl] = {}
+        self._mean_capacities: list[float] = []  # by stage index
+        self._update_time = stage.now
 
     def update_window(self, statuses: Mapping[int, StageStatus]) -> None:
         """Give each first-stage replica its share of the window and of the rate, which is that of its capacity."""
@@ -28,10 +30,7 @@ class FlowController:
         capacities = [sum(roster.values()) for roster in rosters]
         service_s = sum(len(roster) / capacity for roster, capacity in zip(rosters, capacities, strict=True))
         link_s = sum(statuses[index].traffic.link_s for index in range(1, len(rosters)))
-        # Under churn, some stage has always just lost a replica. It has spare time, or queues until it is refilled.
-        capacity = statistics.median(
-            [min(capacities), BALANCED_RATIO * statistics.median(capacities), PACING_GAIN * min(capacities)]
-        )
+        capacity = self._estimate_lasting_capacity(capacities)
         window_size = get_window_size(config, capacity, service_s, link_s, stage.state.token_count)
         shares = {node_id: capacity / capacities[0] for node_id, capacity in rosters[0].items()}
         max_size, rate = config.pipeline.max_window_size, PACING_GAIN * min(capacities)
@@ -48,6 +47,15 @@ class FlowController:
 
     def get_message(self, node_id: int) -> FlowControl | None:
         return self._messages.get(node_id)
+
+    def _estimate_lasting_capacity(self, capacities: list[float]) -> float:
+        """Under churn, some stage has always just lost a replica. It uses its spare time until it is refilled."""
+        stage = self._stage
+        retention = math.exp((self._update_time - stage.now) / (SMOOTHING_STEPS * stage.state.step_interval_s))
+        pairs = zip(capacities, self._mean_capacities or capacities, strict=True)
+        self._mean_capacities = [capacity + retention * (mean - capacity) for capacity, mean in pairs]
+        self._update_time = stage.now
+        return min(PACING_GAIN * min(capacities), *map(max, capacities, self._mean_capacities))
 
 
 def _get_capacities(status: StageStatus | None) -> dict[int, float]:

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.session_messages import MAX_REPORTED_FAILURES, HopFailure
 
-RETENTION_DELAYS = 3  # A report stays in the stage's status for this many times the delay of its evaluation.
+RETENTION_STEPS = 3  # A report stays in the stage's status for this many steps, or delays of its evaluation.
 
 
 @dataclass(slots=True)
@@ -39,14 +39,15 @@ class HopFailures:
     def evaluate_reports(self, downstream_failures: Iterable[tuple[int, int]]) -> None:
         """downstream_failures is the next stage's result of list_failures, which may lag this stage's reports."""
         stage, downstream = self._stage, set(downstream_failures)
-        delay_s = max(stage.state.step_interval_s, stage.config.membership.heartbeat_timeout_s)
+        delay_s = stage.config.membership.heartbeat_timeout_s
+        retention_s = RETENTION_STEPS * max(stage.state.step_interval_s, delay_s)
         for node_id, reports in list(self._reports.items()):
             for report in reports:
                 if not report.is_evaluated and stage.now >= report.arrival_time + delay_s:
                     report.is_evaluated, successor_id = True, report.failure.successor_id
                     if (successor_id, report.failure.batch_id) not in downstream:
                         stage.offenses.record_edge(node_id, successor_id, has_failed=True)
-            while reports and stage.now >= reports[0].arrival_time + RETENTION_DELAYS * delay_s:
+            while reports and stage.now >= reports[0].arrival_time + retention_s:
                 reports.popleft()
             if not reports:
                 del self._reports[node_id]

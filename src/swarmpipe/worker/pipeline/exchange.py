@@ -104,7 +104,7 @@ class Exchange:
         """is_harmful means that later stages lowered the version or sent a false notice, which counts as a loss."""
         for successor in open_hop.successors:
             if successor.contact.node_id == sender_id and not open_hop.is_repaired:
-                round_trip_s = self._state.now - open_hop.send_time
+                round_trip_s, self._router.timeout_count = self._state.now - open_hop.send_time, 0
                 if is_harmful or self._is_late(open_hop):
                     self._record_loss(open_hop, successor)
                     self._router.round_trip.add(max(round_trip_s, self._router.round_trip.value))
@@ -138,7 +138,7 @@ class Exchange:
                 state.drop_hop(open_hop, "no_substitute" if open_hop.is_repaired else "no_successor", is_lost=True)
             elif open_hop.phase is Phase.AWAITING:
                 self._record_loss(open_hop, open_hop.successors[-1])
-                self._router.round_trip.add(1.5 * self._router.round_trip.value)
+                self._router.timeout_count += 1
                 state.drop_hop(open_hop, "gradient_timeout", is_lost=True)
 
     def return_gradient(self, open_hop: OpenHop) -> None:

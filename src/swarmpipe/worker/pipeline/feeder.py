@@ -19,6 +19,8 @@ from swarmpipe.worker.work_items import Hop
 
 MAX_LOCAL_QUEUE = 2  # microbatches, so that a slow first-stage replica does not fill its window with its own queue
 MIN_BUFFER_STEPS = 0.15  # bounds the supervisor's requests a step from each replica
+OVERDUE_RATIO = 1.5  # A microbatch leaves the window after this many round trips.
+MAX_OPEN_WINDOWS = 3  # With the overdue ones, which bounds the work that a stalled stage wastes.
 LEASE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.95  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
@@ -113,14 +115,23 @@ class Feeder:
     def _can_start(self) -> bool:
         state = self._state
         max_queued_count = MAX_LOCAL_QUEUE if state.statistics.forward_time.sample_count else 1
-        has_slot = len(state.open_hops) < self.window_size and len(state.queued_hops) < max_queued_count
-        if not (has_slot and self._leases and state.router.successors):
+        has_slot = len(state.queued_hops) < max_queued_count
+        if not (has_slot and self._leases and state.router.successors) or self._is_window_full():
             return False
         excess_s = state.replica.get_upload_backlog_s() - max(0.02, MAX_LOCAL_QUEUE * state.service_s)
         excess_s = max(excess_s, self._release_time + self._get_release_interval_s() - state.now)
         if excess_s > 0:
             state.request_tick(state.now + max(0.001, excess_s))
         return excess_s <= 0
+
+    def _is_window_full(self) -> bool:
+        """An overdue microbatch is probably lost, and would occupy its slot for several round trips."""
+        state, max_age_s = self._state, OVERDUE_RATIO * (self.round_trip.value or math.inf)
+        due_times = [time for item in state.open_hops.values() if (time := item.start_time + max_age_s) > state.now]
+        if len(due_times) >= self.window_size:
+            state.request_tick(min(due_times, default=math.inf))
+            return True
+        return len(state.open_hops) >= MAX_OPEN_WINDOWS * math.ceil(self.window_size)
 
     def _count_needed_leases(self) -> int:
         """Buffer only what covers the supervisor's round trip, because a lease ages the gradient like a weight does."""

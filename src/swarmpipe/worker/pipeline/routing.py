@@ -75,13 +75,14 @@ class Router:
     def __init__(self, generator: random.Random, initial_latency_s: float, initial_round_trip_s: float) -> None:
         self.successors: dict[int, Successor] = {}
         self.round_trip = DurationAverage(initial_round_trip_s)  # from sending an activation to its gradient
+        self.timeout_count = 0  # since the latest gradient; the timeout may be too short for any
         self._random = generator
         self._initial_latency_s = initial_latency_s
         self._recovery_time: float | None = None
 
     @property
     def gradient_timeout_s(self) -> float:
-        return 2.0 + 3 * self.round_trip.value
+        return (2.0 + 3 * self.round_trip.value) * (1 + self.timeout_count / 10)
 
     def set_successors(self, contacts: Sequence[Contact]) -> None:
         previous, self.successors = self.successors, {}

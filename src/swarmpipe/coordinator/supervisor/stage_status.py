@@ -72,7 +72,7 @@ def describe_traffic(members: Collection[Member]) -> StageTraffic:
         queue_s=statistics.fmean([min(report.queue_s, max_queue_s) for report in reports] or [0.0]),
         service_s=_get_median(report.busy_s for report in reports),
         link_s=get_reported_median([member.pipeline.link_s for member in members]),
-        round_trip_s=_get_median(report.round_trip_s for report in reports),
+        round_trip_s=get_reported_median([member.pipeline.round_trip_s for member in members]),
         step_upload_s=get_reported_median([member.pipeline.step_upload_s for member in members]),
         submit_margin_s=get_reported_median([member.pipeline.submit_margin_s for member in members]),
         core_shares=average_core_shares([member.core_shares for member in members if member.core_shares]),

@@ -74,14 +74,14 @@ class PipelineMachine:
         return self._advance()
 
     def create_report(self, now: float) -> PipelineReport:
-        state, feeder = self.state, self.feeder
+        state, round_trip = self.state, (self.feeder or self.state.router).round_trip
         state.now = now
         state.router.recover_successors(now, state.replica.view.step_interval_s)
         self.hops.forget_stale_batches()
         return PipelineReport(
             queue_s=state.statistics.queue_time.value,
             busy_s=state.statistics.cpu_time.value and max(state.statistics.cpu_time.value, state.upload_s),
-            round_trip_s=(feeder or state.router).round_trip.value,
+            round_trip_s=round_trip.value if round_trip.sample_count else 0.0,
             failures=self.exchange.take_failures(),
             upload_rate=min(state.replica.get_upload_rate(), 1e15),
             false_receipts=self._rejections.take_false_receipts(),

@@ -35,6 +35,7 @@ A check of 2 of an update's 14 matrices is cheaper, but finds a forged matrix on
 Offsets are the exception. At `20b`, all terms of one offset are about 2.5 GB, or 10 Mbps of each uplink. A bound on the offset's size is too loose alone, but it is needed: without it, one unsampled update that was scaled by 10,000 made all later passes true.
 The bound is a clip and not a verdict, because the 1-bit quantizer enlarges an honest sparse row by up to the square root of its length.
 The check compares 32 tiles, which are drawn by their energy with a slow hash of the offset's root, and every term must be an admitted update.
+In a small stage, those were all tiles, and 448 of the 829 MB that checks downloaded in `upload_bound.toml`. The check's secret seed now draws an eighth of them.
 
 ## Who checks the auditor
 

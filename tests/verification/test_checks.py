@@ -652,3 +652,11 @@ def test_unserved_attempts_of_different_checks_add_up(harness):
         harness.report("unanswered")
         harness.advance(0)
         assert harness.audits.excluded_ids == expected_ids
+
+
+def test_slow_node_is_not_suspended_as_absent_for_its_other_checks(small_harness):
+    small_harness.submit()
+    open_tile_check(small_harness)
+    small_harness.save_step(small_harness.stage.config.revertible_step_count + 1)
+    small_harness.report("unanswered")
+    assert small_harness.is_allowed("wire")

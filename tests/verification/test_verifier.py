@@ -397,7 +397,7 @@ def test_evidence_file_replays_alone_and_detects_tampering(tmp_path):
     task, materials = UpdateTask(1, swarm.create_updates()[1].signed_header), swarm.create_materials(1)
     verdict, path = asyncio.run(verify_task(task, SEED, materials)), tmp_path / "node.evidence"
     steps = {0: create_tile_reader(swarm.trainers[1].saved.read_weights(0))}
-    evidence_id = write_evidence(path, task, [], 101, verdict.reason, materials, steps)
+    evidence_id = write_evidence(path, task, SEED, [], 101, verdict.reason, materials, steps)
     replay = replay_evidence(path)
     assert replay.is_confirmed and replay.evidence_id == evidence_id
     assert verdict.reason in str(replay)

@@ -101,7 +101,7 @@ class AuditAssignment(Message, frozen=True):
     task_id: bytes
     stage_index: int  # This is the supervisor's stage, which differs from the task's if the subject has moved.
     task: Task
-    seed: bytes  # It selects the tokens and the tile of a screen.
+    seed: bytes  # It selects the tokens and the tile of a screen, and the compared tiles of an offset.
     contact: Contact  # of the subject
     public_keys: dict[int, bytes]  # It is empty for the referee, which has them all.
     timeout_s: float

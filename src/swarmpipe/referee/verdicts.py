@@ -267,7 +267,7 @@ class VerdictService:
         attempt = verify_task(assignment.task, assignment.seed, materials, deadline - time.monotonic())
         verdict = await self._subjects.observe_attempt(assignment, fetcher, attempt)
         materials, flags = dataclasses.replace(materials, layout=replayer.layout), []
-        task, attestations = assignment.task, assignment.attestations
+        task, seed, attestations = assignment.task, assignment.seed, assignment.attestations
         for node_id, reason in list_convictions(task, attestations, verdict).items():
             async with self._flag_lock:
                 if node_id in self.state.flags:
@@ -275,7 +275,7 @@ class VerdictService:
                 if node_id not in self.pending_flags or not self.state.accepts_flag(self.pending_flags[node_id]):
                     path = get_evidence_path(self._directory, node_id)
                     evidence_id = await asyncio.to_thread(
-                        write_evidence, path, task, attestations, node_id, reason, materials, replayer.steps
+                        write_evidence, path, task, seed, attestations, node_id, reason, materials, replayer.steps
                     )
                     flag = Flag(node_id, reason, evidence_id, assignment.entry_count)
                     await asyncio.to_thread(retain_evidence, self._directory, flag)

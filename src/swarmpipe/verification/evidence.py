@@ -56,6 +56,7 @@ class EarlierEvidenceError(UserError):
 class EvidenceHeader(msgspec.Struct, frozen=True):
     config: RunConfig
     task: Task
+    seed: bytes
     attestations: list[Signed]
     node_id: int  # This is the convicted node: the task's subject, or the signer of an attestation.
     reason: str
@@ -69,6 +70,7 @@ class EvidenceHeader(msgspec.Struct, frozen=True):
 def write_evidence(
     path: Path,
     task: Task,
+    seed: bytes,
     attestations: list[Signed],
     node_id: int,
     reason: str,
@@ -85,6 +87,7 @@ def write_evidence(
     header = EvidenceHeader(
         layout.config,
         task,
+        seed,
         attestations,
         node_id,
         reason,
@@ -181,7 +184,7 @@ def replay_evidence(path: Path) -> EvidenceReplay:
         fetcher, replayer = ChunkFetcher(request_chunks, header.config, directory), LocalReplayer(layout, steps)
         keys = header.public_keys
         materials = Materials(layout, fetcher, replayer, keys, header.grant_public_key, "fp32", True)
-        return await verify_task(header.task, b"", materials)
+        return await verify_task(header.task, header.seed, materials)
 
     with tempfile.TemporaryDirectory() as directory:
         return EvidenceReplay(hash_bytes(encoded), header, asyncio.run(verify(Path(directory))))

@@ -6,6 +6,7 @@ tokens, and neither uses the subject's local weights; hence an alarm is never a 
 
 import contextlib
 import math
+import random
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -81,8 +82,9 @@ class Screen:
         self._context = context
         self._task = task
         context.select_settings(self._select_step((task.forward or task.backward[0]).read(Receipt)))
-        self._sequence_index = context.random.randrange(context.config.pipeline.microbatch_size)
-        self._tile = context.random.choice(list_screened_tiles(context.layout))
+        generator = random.Random(context.seed)
+        self._sequence_index = generator.randrange(context.config.pipeline.microbatch_size)
+        self._tile = generator.choice(list_screened_tiles(context.layout))
 
     async def check(self) -> None:
         await gather_in_order([self._check_forward(), self._check_backward()])

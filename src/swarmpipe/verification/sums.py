@@ -2,10 +2,11 @@
 
 import hashlib
 import itertools
+import math
 import random
 from collections.abc import Sequence
 
-from swarmpipe.model.layout import StageLayout, Tile
+from swarmpipe.model.layout import StageLayout
 from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.local import combine_updates, get_max_offset_rms, measure_offset_rms
 from swarmpipe.protocol.audit_messages import ContributionTask
@@ -18,26 +19,26 @@ from swarmpipe.verification.materials import gather_in_order
 from swarmpipe.verification.task_context import TaskContext
 
 OFFSET_TILE_COUNT = 32  # All terms of an offset of `20b` would be gigabytes; journal/verification-chain.md.
+COMPARED_TILE_SHARE = 1 / 8  # of a smaller stage, whose terms would otherwise be most of a check's downloads
 ROUNDING_MARGIN = 1.01  # A clipped tile is quantized again.
 PARAMETERS_PER_HASH_BLOCK = 1 << 16  # The selection of those tiles then takes about 20 ms at `20b`.
 
 
+def count_compared_tiles(layout: StageLayout) -> int:
+    return min(OFFSET_TILE_COUNT, math.ceil(COMPARED_TILE_SHARE * len(layout.tiles)))
+
+
 def select_offset_tiles(layout: StageLayout, offset_root: bytes, offset: Sequence[Chunk]) -> list[int]:
-    """Return the indices of the tiles at which an offset is compared with its terms.
+    """Return the indices of the tiles whose terms the signer of an offset must keep.
 
-    Tiles are drawn by their squared norm, so a large forgery cannot hide in few tiles. The seed is a slow hash of the
-    offset, so that its signer cannot try many offsets.
+    The seed is a slow hash of the offset, so that its signer cannot try many offsets.
     """
+    indices = list(range(len(layout.tiles)))
+    if len(indices) <= OFFSET_TILE_COUNT:
+        return indices
     block_count = 1 << max(1, (layout.parameter_count // PARAMETERS_PER_HASH_BLOCK).bit_length() - 1)
-    generator = random.Random(
-        hashlib.scrypt(offset_root, salt=b"offset tiles", n=block_count, r=8, p=1, maxmem=1 << 30)
-    )
-
-    def draw_priority(tile: Tile) -> float:
-        rms = measure_offset_rms(tile, offset[tile.index], layout.config.optimizer.offset_bits)
-        return rms * rms * tile.size / (1 - generator.random())
-
-    return sorted(tile.index for tile in sorted(layout.tiles, key=draw_priority)[-OFFSET_TILE_COUNT:])
+    seed = hashlib.scrypt(offset_root, salt=b"offset tiles", n=block_count, r=8, p=1, maxmem=1 << 30)
+    return _draw_tiles(layout, offset, indices, OFFSET_TILE_COUNT, seed)
 
 
 async def check_offset(context: TaskContext, manifest: WeightsManifest, offset: Sequence[Chunk]) -> None:
@@ -48,7 +49,12 @@ async def check_offset(context: TaskContext, manifest: WeightsManifest, offset: 
     headers = await gather_in_order(_fetch_header(context, update_id) for update_id in update_ids)
     if manifest.step - (version := min(header.version for header in headers)) > config.pipeline.max_staleness:
         raise ProtocolError(f"the weights of step {manifest.step} include an update of {version=}")
-    indices = await context.replayer.compute(lambda: select_offset_tiles(layout, manifest.offset_root, offset))
+
+    def select_compared_tiles() -> list[int]:
+        kept_indices = select_offset_tiles(layout, manifest.offset_root, offset)
+        return _draw_tiles(layout, offset, kept_indices, count_compared_tiles(layout), context.seed)
+
+    indices = await context.replayer.compute(select_compared_tiles)
     terms = await gather_in_order(_fetch_tiles(context, header, indices) for header in headers)
     hop_counts = [len(header.batch_ids) for header in headers]
 
@@ -75,6 +81,17 @@ async def verify_contribution(context: TaskContext, task: ContributionTask) -> N
     payload = await context.replayer.compute(lambda: encode_contribution(context.config, tile, payloads, hop_counts))
     if hash_bytes(payload) != statement.payload_digest:
         raise ProtocolError(f"the contribution to tile {tile.index} differs from its replay")
+
+
+def _draw_tiles(layout: StageLayout, offset: Sequence[Chunk], indices: list[int], count: int, seed: bytes) -> list[int]:
+    """Draw count of indices by their squared norm, so that a large forgery cannot hide in few tiles."""
+    generator = random.Random(seed)
+
+    def draw_priority(index: int) -> float:
+        rms = measure_offset_rms(tile := layout.tiles[index], offset[index], layout.config.optimizer.offset_bits)
+        return rms * rms * tile.size / generator.expovariate(1.0)
+
+    return sorted(sorted(indices, key=draw_priority)[-count:])
 
 
 async def _fetch_header(context: TaskContext, update_id: bytes) -> UpdateHeader:

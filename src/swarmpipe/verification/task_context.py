@@ -6,7 +6,6 @@ that this statement is false.
 
 import asyncio
 import math
-import random
 from collections.abc import Awaitable, Callable, Sequence
 
 from blake3 import blake3
@@ -27,7 +26,7 @@ class TaskContext:
         self.config = materials.layout.config
         self.fetcher = materials.fetcher
         self.replayer = materials.replayer
-        self.random = random.Random(seed)
+        self.seed = seed
         self.errors: Errors = {}
         self.witness = blake3()
         self.contributions: list[Signed] = []

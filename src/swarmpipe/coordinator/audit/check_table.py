@@ -331,7 +331,7 @@ class CheckTable:
         for check in list(self._checks_by_node[node_id]):
             if check.check_id not in self.checks:  # An expired check closes the others of its subject.
                 continue
-            progress = check.progress
+            progress, is_old = check.progress, state.step - check.opened.step > state.config.revertible_step_count
             progress.unanswered_s += elapsed_s
             progress.settlement_s += elapsed_s if can_end_settlement and state.has_training_ended else 0.0
             if progress.unanswered_s > state.config.verification.audit_deadline_s:
@@ -339,7 +339,7 @@ class CheckTable:
             elif progress.settlement_s > get_settlement_deadline_s(state.step_interval_s):
                 is_evasion = progress.is_disputed and node_id in self._stage.members
                 self._close_unserved(check, "expired" if is_evasion else "unverified", "the settlement has ended")
-            elif not check.is_durable and state.step - check.opened.step > state.config.revertible_step_count:
+            elif is_old and not (check.is_durable or node_id in self._stage.members):
                 self._cancel_check(check, is_lost=True)
 
     def _update_exclusions(self) -> None:

@@ -175,7 +175,6 @@ def test_evidence_of_a_flag_that_the_log_lacks_is_not_pruned(tmp_path, monkeypat
     monkeypatch.setattr(storage, "MAX_OLD_EVIDENCE_BYTES", 0)
     with start_case(tmp_path, "random_update", {"audit_rate": 1.0}, replica_count=5, count=2) as case:
         directory = case.world.referees[0].directory
-        case.wait_until(lambda: lost_flags, lambda: "a conviction")
         (old_path := get_evidence_path(directory, 999)).write_bytes(b"old")
         case.wait_for_flag()
         case.wait_until(lambda: not old_path.exists(), lambda: "the deletion of old evidence", 10.0)

@@ -61,8 +61,7 @@ def combine_updates(
 
     It is clipped, or one forged update that escapes sampling would justify any local weights.
     """
-    min_count = config.optimizer.min_offset_hop_count
-    weighted_counts = [min(max(count, min_count), MAX_OFFSET_HOP_COUNT) for count in hop_counts]
+    weighted_counts = _clamp_hop_counts(config, hop_counts)
     payload = encode_tile(values := sum_updates(config, tile, payloads, weighted_counts), bits)
     rms, max_rms = measure_offset_rms(tile, payload, bits), get_max_offset_rms(config, tile, hop_counts)
     return payload if rms <= max_rms else encode_tile(values, bits, max_rms / rms)
@@ -73,8 +72,12 @@ def measure_offset_rms(tile: Tile, payload: Payload, bits: int) -> float:
 
 
 def get_max_offset_rms(config: RunConfig, tile: Tile, hop_counts: Sequence[int]) -> float:
-    weights = (get_update_weight(max(count, config.optimizer.min_offset_hop_count)) for count in hop_counts)
-    return (MAX_BLOCK_OFFSET_RMS if tile.kind == "block" else MAX_OFFSET_RMS) * math.fsum(weights)
+    weight = math.fsum(map(get_update_weight, _clamp_hop_counts(config, hop_counts)))
+    return (MAX_BLOCK_OFFSET_RMS if tile.kind == "block" else MAX_OFFSET_RMS) * weight
+
+
+def _clamp_hop_counts(config: RunConfig, hop_counts: Sequence[int]) -> list[int]:
+    return [min(max(count, config.optimizer.min_offset_hop_count), MAX_OFFSET_HOP_COUNT) for count in hop_counts]
 
 
 def compute_local_tile(

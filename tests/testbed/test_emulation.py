@@ -7,7 +7,8 @@ from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.model.layout import create_layout, get_quantized_size
 from swarmpipe.optimization.contribution_format import get_contribution_size, get_tile_contribution_size
 from swarmpipe.protocol.encoding import encode
-from swarmpipe.protocol.peer_messages import Chunks, Publish
+from swarmpipe.protocol.peer_messages import Chunks, Contribute, Publish
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.emulation.costs import compute_stage_costs
 from swarmpipe.testbed.emulation.link import EmulatedLink
@@ -90,10 +91,10 @@ def test_end_stage_is_charged_at_the_size_of_the_emulated_end_stage(scenario):
 def test_contributions_are_charged_at_the_emulated_size(scenario):
     real, emulated = scenario.create_run_config(), scenario.emulation.create_config(24)
     messages = [
-        msgspec.convert([b"", 0, b"\x01" * get_tile_contribution_size(real, tile)], Publish)
+        Contribute(Signed(100, b"", bytes(64)), b"\x01" * get_tile_contribution_size(real, tile))
         for tile in create_layout(real, 1).tiles
     ]
-    charged_size = sum(get_charged_size(scenario, REQUEST, b"Publish", message) for message in messages)
+    charged_size = sum(get_charged_size(scenario, REQUEST, b"Contribute", message) for message in messages)
     assert charged_size == pytest.approx(get_contribution_size(create_layout(emulated, 1)), rel=0.01)
 
 

@@ -11,7 +11,7 @@ from swarmpipe.config.run import RUN_KEYS, RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.protocol.encoding import decode
-from swarmpipe.protocol.peer_messages import Chunks, Message
+from swarmpipe.protocol.peer_messages import Chunks, Contribute, Message
 from swarmpipe.protocol.work import AggregateInput
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.scenario import Scenario
@@ -49,6 +49,7 @@ class EmulatedLink(ShapedLink):
         # Updates are sent only as the terms of an offset, of which a check reads a smaller share in a larger model.
         real_share, emulated_share = (count_compared_tiles(layout) / len(layout.tiles) for layout in (real, emulated))
         weights[0] *= emulated_share / real_share
+        self._contribution_weight, real_sizes = weights.pop(), real_sizes[:-1]  # Its size can be that of an update.
         self._tile_weights = {size: weight for sizes, weight in zip(real_sizes, weights, strict=True) for size in sizes}
 
     def set_upload_mbps(self, value: float | None) -> None:
@@ -71,6 +72,8 @@ class EmulatedLink(ShapedLink):
                 decode_tensor(self._config, message.chunks)
                 return (self.tensor_weight - 1) * sum(map(len, message.chunks))
             return sum(map(self._count_extra_chunk_bytes, message.chunks))
+        if isinstance(message, Contribute | AggregateInput):
+            return (self._contribution_weight - 1) * len(message.payload)
         byte_count = 0.0
         for name in message.__struct_fields__:
             value = getattr(message, name)

@@ -30,7 +30,9 @@ def parse_arguments() -> argparse.Namespace:
     coordinator.add_argument("--departure-times-s", type=float, nargs="*", default=[10.0, 30.0, 50.0])
     coordinator.add_argument("--upload-mbps", type=float, default=40.0, help="0 leaves shaping to the network")
     coordinator.add_argument("--download-mbps", type=float, default=200.0)
-    coordinator.add_argument("--rtt-ms", type=float, nargs=2, default=[50.0, 200.0])
+    coordinator.add_argument(
+        "--rtt-ms", type=float, nargs=2, default=[50.0, 200.0], help="0 0 uses that of the network"
+    )
     coordinator.add_argument("--slow-fraction", type=float, default=0.0, help="of replicas with half the upload rate")
     coordinator.add_argument("--limited-fraction", type=float, default=0.0, help="of replicas with 200 connections")
     coordinator.add_argument("--busy", action="store_true", help="each replica also multiplies matrices throughout")

@@ -5,6 +5,7 @@ import json
 import random
 import statistics
 import time
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -76,6 +77,8 @@ class Observations:
     cutoff_time: float
     lab_bytes: int = 0
     collected: dict[int, tuple[float, Collected]] = field(default_factory=dict)
+    upload_rates: list[float] = field(default_factory=list)  # of every heartbeat
+    report_times_s: list[int] = field(default_factory=list)  # of the aggregators
     departed_ids: set[int] = field(default_factory=set)
 
     def list_finished_ids(self) -> set[int]:
@@ -138,6 +141,7 @@ class Driver:
                 stage.state.batches.open_lease(0, batch_ids)
                 header = UpdateHeader(STAGE_INDEX, sequence, 0, batch_ids, b"", b"", b"", stage.config.model.arithmetic)
                 member.submitted[sequence] = SubmittedUpdate(node_id, update_id, header)
+        self.observations.upload_rates.append(message.upload_rate)
         if node_id in stage.members:
             stage.members[node_id].heard_time = time.monotonic()
         if self.round and message.is_reconnected:
@@ -152,6 +156,7 @@ class Driver:
         self.stage.now = time.monotonic()
         if isinstance(message, TilesAggregated):
             current.handle_aggregates(node_id, message)
+            observations.report_times_s.append(round(self.stage.now - observations.cutoff_time))
         elif isinstance(message, TilesMissing):
             current.handle_storage(node_id, message)
         elif isinstance(message, DocumentMissing):
@@ -225,11 +230,13 @@ class Driver:
             "remaining_count": len(self.stage.members),
             "aggregator_count": len({duty.aggregator_id for duty in current.plan.tiles}),
             "result_s": round(current.phase_times.get("result_s", 0.0), 1),
+            "report_counts_by_s": Counter(observations.report_times_s),
             "tile_count": len(layout.tiles),
             "round_mb": round((get_contribution_size(layout) + published_bytes) / 1e6, 1),
             "lab_mb": round(observations.lab_bytes / 1e6, 2),
             "tile_share": round(sum(sizes) / layout.parameter_count, 4),
             "contribution_share": round(applied_size / layout.parameter_count / len(current.admitted), 4),
+            "upload_limit_mbps": [round(rate / 125_000, 1) for rate in statistics.quantiles(observations.upload_rates)],
             "collected_count": len(observations.collected),
             "unfinished_count": len(current.replicas.keys() - observations.list_finished_ids()),
         }
@@ -238,6 +245,7 @@ class Driver:
             summary |= {
                 "first_s": round(collected[0][0], 1),
                 "median_s": round(collected[len(collected) // 2][0], 1),
+                "p95_s": round(collected[len(collected) * 95 // 100][0], 1),
                 "last_s": round(collected[-1][0], 1),
                 "distinct_root_count": len({report.update_root for report in reports}),
                 "mean_cpu_s": _average_fields([report.cpu_s for report in reports], 1),
@@ -271,7 +279,9 @@ def _average_fields(rows: list[dict[str, float]], unit: float) -> dict[str, floa
 async def run_coordinator(experiment: Experiment, port: int, authority: Path, directory: Path) -> None:
     credentials = issue_credentials(authority, directory, FIRST_COORDINATOR_ID, "coordinator")
     link_settings = LinkSettings("lab", None, None, statistics.fmean(experiment.rtt_range_ms), is_lab=True)
-    endpoint = Endpoint(credentials, link=ShapedLink(link_settings) if experiment.upload_mbps else None)
+    endpoint = Endpoint(
+        credentials, link=ShapedLink(link_settings) if experiment.upload_mbps and link_settings.rtt_ms else None
+    )
     driver = Driver(experiment, endpoint)
     await endpoint.listen("0.0.0.0", port)
     try:

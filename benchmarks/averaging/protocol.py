@@ -24,7 +24,7 @@ class Setup(msgspec.Struct, frozen=True):
     config: RunConfig
     upload_mbps: float | None  # None: the link is not shaped by the benchmark
     download_mbps: float | None
-    rtt_ms: float
+    rtt_ms: float  # 0: the network supplies delay and loss, and upload_mbps is only the endpoint's cap
     is_busy: bool
     hop_interval_s: float  # 0: no hop traffic
     max_connection_count: int

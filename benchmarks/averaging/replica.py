@@ -120,8 +120,9 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
     setup = await request_setup(enrolment, coordinator, port)
     await enrolment.close()
     link_settings = LinkSettings(str(node_id), setup.upload_mbps, setup.download_mbps, setup.rtt_ms)
-    link = ShapedLink(link_settings) if setup.upload_mbps else None
-    endpoint = Endpoint(credentials, link=link, max_connections=setup.max_connection_count)
+    link = ShapedLink(link_settings) if setup.upload_mbps and setup.rtt_ms else None
+    cap_mbps = None if link else setup.upload_mbps
+    endpoint = Endpoint(credentials, link=link, upload_mbps=cap_mbps, max_connections=setup.max_connection_count)
     await endpoint.listen("0.0.0.0", port)
     session = Session(endpoint, [coordinator], 0)
     session.supervisor = coordinator
@@ -150,7 +151,8 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
 
     def report_update(effect: StoreStep) -> None:
         result, cpu_s = effect.result, {**context.compute.cpu_seconds, "event_loop": time.thread_time()}
-        usage = endpoint.connection_count, cpu_s, dict(endpoint.sent_bytes - averager.initial_bytes)
+        socket_count = sum(1 + connection.stream.subflow_count for connection in endpoint._node.connections)
+        usage = socket_count, cpu_s, dict(endpoint.sent_bytes - averager.initial_bytes)
         session.send(Collected(result.round_id, result.revision, effect.update.root, *usage, hop_delays_s.copy()))
         hop_delays_s.clear()
 

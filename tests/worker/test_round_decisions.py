@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import numpy as np
@@ -29,8 +30,10 @@ from swarmpipe.protocol.session_messages import (
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.transport.errors import RefusedError
 from swarmpipe.worker.averaging.backups import MAX_ROUND_COUNT, BackupPermits
 from swarmpipe.worker.averaging.machine import FetchTile, RoundMachine, ValidateTiles
+from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
 from swarmpipe.worker.averaging.tile_states import RETAINED_PLAN_COUNT, TileStates
 
 CONFIG = create_config({"model": "tiny", "stage_count": 3})
@@ -70,6 +73,25 @@ def test_deadline_follows_the_schedule_or_a_late_quorum_up_to_the_timeout(quorum
     assert list_contributor_ids(machine.take_effects(machine.wake_time)) == [100, 101, 102, 103]
     with pytest.raises(UnavailableError, match="closed"):
         add_input(machine, 104, 200.0)
+
+
+def test_first_tile_of_an_aggregator_closes_without_the_margin():
+    machine = RoundMachine(LAYOUT, 100, msgspec.structs.replace(PLAN, tiles=[TileDuty(100)] * 2 + DUTIES[2:]), 0.0)
+    machine.phase.deadline.record_progress(8.0, 8, 2)
+    assert [effect.tile_index for effect in machine.take_effects(10 + GRACE_S)] == [0]
+    assert machine.wake_time == 12 + GRACE_S
+
+
+@pytest.mark.parametrize(
+    ("errors", "expected_positions"),
+    [([UnavailableError], [0, 0, 1]), ([RefusedError], [0, 1]), ([UnavailableError] * 2, [0, 0])],
+)
+def test_transfer_survives_one_failed_dial_and_a_refused_tile(errors, expected_positions):
+    endpoint = Mock(get_upload_rate=lambda: 1.0, call=AsyncMock(side_effect=[*errors, None, None]))
+    sizes = {"peer_count": 1, "message_count": 2, "mean_message_bytes": 1 << 20}
+    transfer = Transfer(contact=CONTACTS[1], phase=Phase.CONTRIBUTE, create_message=AsyncMock(side_effect=int), **sizes)
+    asyncio.run(TileSender(endpoint, 1.0).send(transfer))
+    assert [call.args[1] for call in endpoint.call.call_args_list] == expected_positions
 
 
 def test_tile_closes_once_every_remaining_contributor_has_delivered():

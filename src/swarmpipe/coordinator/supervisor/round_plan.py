@@ -31,8 +31,13 @@ MAX_TIMEOUT_DOUBLING_COUNT = 4
 PEER_TIMEOUT_S = 0.02  # an aggregator's time for the handshake and the messages of one replica
 ROUND_UPLINK_SHARE = 0.85  # the schedule leaves the rest of an uplink to headers and other traffic
 MIN_AWAITED_UPLOAD_RATIO = 0.5  # of the median uplink; waiting for a slower one costs more than its late tiles do
-RELAY_LEVEL_COUNT = 3  # of the tree of a stage with 777 replicas and three seeds
+RELAY_LEVEL_COUNT = 4  # of the tree of a stage with 777 replicas, its three seeds included
 FIRST_RECEIVER_FRACTION = 0.6  # of the replicas: a majority, and spares for dishonest ones
+
+
+def _get_slow_rate(replicas: Collection[Member]) -> float:
+    median_rate = get_reported_median([member.pipeline.upload_rate for member in replicas]) or math.inf
+    return min(SLOW_LINK_RATE, SLOW_LINK_SHARE * median_rate)
 
 
 def create_schedule(
@@ -51,7 +56,7 @@ def create_schedule(
         BASE_TIMEOUT_HEARTBEATS * config.membership.heartbeat_timeout_s
         + PEER_TIMEOUT_S * len(replicas)
         + layout.parameter_count / SLOW_COMPUTE_RATE
-        + (contribution_bytes + publication_bytes) / min(SLOW_LINK_RATE, SLOW_LINK_SHARE * median_rate)
+        + (contribution_bytes + publication_bytes) / _get_slow_rate(replicas)
     )
     # A partition causes timeouts too, and needs up to three attempts with other aggregators but no more time.
     timeout_s *= 2 ** min(max(0, stage.timeout_count - 2), MAX_TIMEOUT_DOUBLING_COUNT)
@@ -119,7 +124,8 @@ class DocumentSender:
         self._documents[type(document)] = document
         self._served_ids.clear()
         data = encode(document)
-        timeout_s = RELAY_LEVEL_COUNT * (GRACE_S + 2 * RELAY_FANOUT * len(data) / SLOW_LINK_RATE)
+        slow_rate = _get_slow_rate(self._stage.members.values())
+        timeout_s = RELAY_LEVEL_COUNT * (GRACE_S + 2 * RELAY_FANOUT * len(data) / slow_rate)
         notice = RoundNotice(document.round_id, hash_bytes(data), isinstance(document, RoundPlan), timeout_s)
         seed_count = count_seeds(len(data)) if RoundPlan in self._documents else math.inf  # relays need the plan
         for index, node_id in enumerate(self._replica_ids):

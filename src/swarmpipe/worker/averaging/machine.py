@@ -10,7 +10,13 @@ from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.blobs import Blob, get_digest, hash_bytes
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.round_schedule import GRACE_S, Deadline, list_publication_groups, select_first_receiver
+from swarmpipe.protocol.round_schedule import (
+    GRACE_S,
+    MARGIN_RATIO,
+    Deadline,
+    list_publication_groups,
+    select_first_receiver,
+)
 from swarmpipe.protocol.session_messages import RoundPlan, RoundResult, TilesMissing
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput
@@ -197,12 +203,18 @@ class RoundMachine:
 
     def _advance_gathering(self, phase: Gathering, now: float) -> list[Effect]:
         phase.deadline.record_progress(now, phase.input_count, sum(map(len, phase.awaited_ids.values())))
-        close_time = phase.deadline.get_time()
         effects: list[Effect] = []
-        for index in [index for index, node_ids in phase.awaited_ids.items() if not node_ids or now >= close_time]:
-            del phase.awaited_ids[index]
-            effects.append(AggregateTile(index, [item for _, item in sorted(phase.inputs.pop(index).items())]))
-        self.wake_time = close_time if phase.inputs else math.inf
+        for position, index in enumerate(self.own_indices):
+            if index not in phase.inputs:
+                continue
+            # Tiles arrive in order. The first ones need no margin, and are published while the last ones use theirs.
+            later_share = (len(self.own_indices) - 1 - position) / max(1, len(self.own_indices) - 1)
+            close_time = phase.deadline.get_time(MARGIN_RATIO - later_share * (MARGIN_RATIO - 1))
+            if phase.awaited_ids[index] and now < close_time:
+                self.wake_time = min(self.wake_time, close_time)
+            else:
+                del phase.awaited_ids[index]
+                effects.append(AggregateTile(index, [item for _, item in sorted(phase.inputs.pop(index).items())]))
         return effects
 
     def _advance_collecting(self, phase: Collecting, now: float) -> list[Effect]:

@@ -13,6 +13,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message, Publish
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint, Priority
+from swarmpipe.transport.errors import RefusedError
 
 WINDOW_S = 1.0  # of the uplink; a connection in slow start needs about four round trips of 200 ms for a large tile
 MIN_WINDOW_BYTES = 1 << 19
@@ -54,8 +55,8 @@ class TileSender:
         self._waiter_numbers = itertools.count()
 
     async def send(self, transfer: Transfer) -> None:
-        """Send the messages in order, with an equal share of the window. A peer that fails one gets no more."""
-        positions, timeout_s = iter(range(transfer.message_count)), transfer.timeout_s or self._timeout_s
+        """Send the messages in order, with an equal share of the window. An unreachable peer gets no more."""
+        positions = iter(range(transfer.message_count))
 
         async def send_remaining() -> None:
             with contextlib.suppress(UnavailableError):
@@ -63,11 +64,21 @@ class TileSender:
                     if transfer.wait_until_ready:
                         await transfer.wait_until_ready(position)
                     async with self._reserve_window(transfer.phase, transfer.mean_message_bytes):
-                        message = await transfer.create_message(position)
-                        await self._endpoint.call(transfer.contact, message, type(None), timeout_s, transfer.priority)
+                        await self._deliver_message(transfer, await transfer.create_message(position))
 
         concurrency = math.ceil(self._window_bytes / (transfer.peer_count * transfer.mean_message_bytes))
         await asyncio.gather(*(send_remaining() for _ in range(min(concurrency, transfer.message_count))))
+
+    async def _deliver_message(self, transfer: Transfer, message: Message) -> None:
+        """Try twice, because one failed dial would make an aggregator wait for its deadline."""
+        arguments = transfer.contact, message, type(None), transfer.timeout_s or self._timeout_s, transfer.priority
+        with contextlib.suppress(RefusedError):  # Later tiles may still be open.
+            try:
+                await self._endpoint.call(*arguments)
+            except UnavailableError as error:
+                if isinstance(error, RefusedError) or transfer.phase is Phase.BACK_UP:
+                    raise
+                await self._endpoint.call(*arguments)
 
     async def relay_publication(self, contact: Contact, message: Publish) -> None:
         with contextlib.suppress(UnavailableError):

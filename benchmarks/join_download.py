@@ -97,6 +97,12 @@ async def send_averaging(source: Endpoint, sink: Contact, commit_time: float) ->
         await asyncio.sleep(0.2)
 
 
+async def print_progress(endpoint: Endpoint, start_time: float) -> None:
+    while True:
+        await asyncio.sleep(10)
+        print(f"{time.monotonic() - start_time:.0f} s: {endpoint.received_byte_count / 1e9:.2f} GB", flush=True)
+
+
 async def measure_join(network: Network, arguments: argparse.Namespace) -> None:
     join_step = SNAPSHOT_STEPS + (arguments.absent_steps or SNAPSHOT_STEPS // 2)
     history, blobs = create_steps(join_step)
@@ -114,7 +120,7 @@ async def measure_join(network: Network, arguments: argparse.Namespace) -> None:
             REPLY_PRIORITIES[FetchChunks],
         )
     await asyncio.gather(*(source.connect(sink) for source in sources))
-    endpoint = await network.start_node(98, link=ShapedLink(LinkSettings("joiner", 40, 200, 125)))
+    endpoint = await network.start_node(98, link=ShapedLink(LinkSettings("joiner", 40, arguments.download_mbps, 125)))
     joiner = catch_up.StageFollower(endpoint, SavedWeights(LAYOUT), checkpoints)
     start_time = time.monotonic()
     commit_time = start_time - arguments.phase_s
@@ -125,6 +131,7 @@ async def measure_join(network: Network, arguments: argparse.Namespace) -> None:
             asyncio.create_task(send_load(source, sink, TILE_BYTES, OTHER_BULK_MBPS, Priority.BULK)),
             asyncio.create_task(send_averaging(source, sink, commit_time)),
         ]
+    loads.append(asyncio.create_task(print_progress(endpoint, start_time)))
     while joiner.durable_step < (step := join_step + int((time.monotonic() - commit_time) / STEP_INTERVAL_S)):
         assert step <= history[-1].step, f"the join takes more than {MAX_JOIN_STEP_COUNT} steps"
         committed = [summary for summary in history if summary.step <= step][-HISTORY_LENGTH:]
@@ -141,6 +148,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--absent-steps", type=int, default=0, help="the age of the joiner's snapshot; 0 is a newcomer")
     parser.add_argument("--phase-s", type=float, default=0.0, help="the seconds from the latest commit to the join")
+    parser.add_argument("--download-mbps", type=float, default=200.0, help="what the pacer leaves of the downlink")
     parser.add_argument("--source-count", type=int, default=catch_up.JOIN_SOURCE_COUNT)
     arguments = parser.parse_args()
     catch_up.JOIN_SOURCE_COUNT = arguments.source_count

@@ -17,7 +17,7 @@ from swarmpipe.storage.files import delete_file
 from swarmpipe.transport.endpoint import Endpoint
 
 MAX_PREFETCH_BYTES = 64 << 20
-JOIN_SOURCE_COUNT = 48  # During averaging, a 40 Mbps source gives a joiner about 2 Mbps; journal/join-time.md.
+JOIN_SOURCE_COUNT = 128  # During averaging, a 40 Mbps source gives a joiner about 1.3 Mbps; journal/join-time.md.
 
 
 class StageFollower:

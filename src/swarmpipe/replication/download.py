@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import operator
 import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
@@ -17,6 +18,7 @@ from swarmpipe.transport.endpoint import Endpoint, Priority
 MAX_REPLY_BYTES = 4 << 20
 REQUEST_BYTES = 1 << 19
 MAX_SOURCE_COUNT = 16
+MAX_OPEN_REQUEST_BYTES = 384 << 20  # The transport closes a connection when 512 MiB of all replies are incomplete.
 MIN_SOURCE_RATE = 50_000  # bytes a second
 BASE_TIMEOUT_S = 60.0  # the transport closes the connection to a dead peer much earlier
 DIGESTS_TIMEOUT_S = 5.0
@@ -80,6 +82,7 @@ class Download:
         self._request_bytes = min(REQUEST_BYTES, sum(chunk_sizes) // max(1, len(sources))) if is_bulk else REQUEST_BYTES
         self._request_times: dict[int, list[float]] = {}  # missing chunk -> the start of each open request for it
         self.digests = b""
+        self._open_bytes = 0
 
     async def fetch_digests(self, wave_size: int = 3) -> None:
         """Ask wave_size more sources whenever the earlier ones have failed or are slow."""
@@ -109,12 +112,24 @@ class Download:
         store: Callable[[int, bytes], Awaitable[None]],
         source_count: int = MAX_SOURCE_COUNT,
     ) -> None:
-        """Pass each of these chunks to store once, verified. The largest come first, which shortens the end."""
+        """Pass each of these chunks to store once, verified. The largest come first, which shortens the end.
+
+        Sources beyond MAX_SOURCE_COUNT are added only while the downlink leaves each twice MIN_SOURCE_RATE.
+        """
         order = sorted(indices, key=lambda index: (-max(REQUEST_BYTES, self._chunk_sizes[index]), index))
         self._request_times = {index: [] for index in order}
         remaining, stored_indices = iter(self._sources), set[int]()
 
-        async def drain_sources() -> None:
+        async def wait_for_rate(rate: float) -> None:
+            start_time, start_bytes = time.monotonic(), self._endpoint.received_byte_count
+            while operator.length_hint(remaining):
+                await asyncio.sleep(MIN_DURATION_S)
+                if self._endpoint.received_byte_count - start_bytes > rate * (time.monotonic() - start_time):
+                    return
+
+        async def drain_sources(slot_index: int) -> None:
+            if slot_index >= MAX_SOURCE_COUNT:
+                await wait_for_rate(2 * MIN_SOURCE_RATE * slot_index)
             for source in remaining:
                 with contextlib.suppress(UnavailableError, ProtocolError):
                     while self._request_times:
@@ -123,7 +138,7 @@ class Download:
                             stored_indices.add(index)
                     return
 
-        tasks = {asyncio.create_task(drain_sources()) for _ in range(min(source_count, len(self._sources)))}
+        tasks = {asyncio.create_task(drain_sources(index)) for index in range(min(source_count, len(self._sources)))}
         try:
             while tasks and len(stored_indices) < len(order):
                 finished, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -139,16 +154,18 @@ class Download:
         """Return the chunks that source delivers first, or none after a short wait if it has nothing to do."""
         async with source.lock:
             start_time = time.monotonic()
-            if indices := self._select_range(source, start_time):
+            if self._open_bytes < MAX_OPEN_REQUEST_BYTES and (indices := self._select_range(source, start_time)):
                 request_lists = [self._request_times[index] for index in indices]
                 for request_times in request_lists:
                     request_times.append(start_time)
                 byte_count = sum(self._chunk_sizes[index] for index in indices)
                 request = FetchChunks(self._root, indices[0], indices[-1] + 1, False, self._is_bulk)
+                self._open_bytes += byte_count
                 try:
                     timeout_s = BASE_TIMEOUT_S + byte_count / MIN_SOURCE_RATE
                     reply = await self._endpoint.call(source.contact, request, Chunks, timeout_s, Priority.CONTROL)
                 finally:
+                    self._open_bytes -= byte_count
                     for request_times in request_lists:
                         request_times.remove(start_time)
                 source.duration_s, source.byte_count = max(MIN_DURATION_S, time.monotonic() - start_time), byte_count

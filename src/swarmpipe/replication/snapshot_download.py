@@ -12,8 +12,6 @@ from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.files import delete_file, open_shared
 from swarmpipe.transport.endpoint import Endpoint
 
-MAX_OPEN_REQUEST_BYTES = 384 << 20  # The transport closes a connection when 512 MiB of all replies are incomplete.
-
 
 class SnapshotDownload:
     """path is named PURPOSE-ROOT. The files of other roots with the same purpose are deleted."""
@@ -30,12 +28,12 @@ class SnapshotDownload:
         self.path = path
         self._tiles = layout.tiles
         tile_sizes = [4 * tile.size for tile in self._tiles]
-        self._source_count = min(source_count, max(MAX_SOURCE_COUNT, MAX_OPEN_REQUEST_BYTES // max(tile_sizes)))
+        self._source_count = source_count
         self._download = Download(endpoint, sources, root, tile_sizes, hash_weight_tile)
 
     async def fetch_snapshot(self, report_fraction: Callable[[float], None] = lambda fraction: None) -> Blob:
         """Return a view of the file at path, which the caller deletes."""
-        await self._download.fetch_digests(self._source_count)  # which also dials all of them at once
+        await self._download.fetch_digests(MAX_SOURCE_COUNT)  # which also dials the first sources at once
         missing = await asyncio.to_thread(self._find_missing_tiles)
 
         async def store_tile(index: int, chunk: bytes) -> None:

@@ -48,7 +48,7 @@ from swarmpipe.transport.endpoint import Connection, Endpoint
 TICK_INTERVAL_S = 0.02
 STALL_THRESHOLD_S = 0.5
 LEASE_TIMEOUT_S = 2.0
-MAX_SOURCE_COUNT = 64  # A joiner uses 48 at a time, and the others replace those that fail.
+MAX_SOURCE_COUNT = 144  # A joiner uses up to 128 at a time, and the others replace those that fail.
 EMPTY_QUOTA_STEPS = 10
 
 

@@ -27,8 +27,8 @@ from swarmpipe.worker.uplink_meter import UplinkMeter
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
-MAX_LINK_RATIO = 6.0  # A tensor's delay counts up to this many times the shortest round trip of a heartbeat.
 CLOSE_MARGIN = 1.6  # An update that misses its cutoff is lost if it has one hop of the oldest version.
+MAX_LINK_RATIO = 10.0  # A link's delay counts up to this many times the shortest round trip of a heartbeat.
 CLOSE_DURATION_DECAY = 0.93
 
 
@@ -190,9 +190,12 @@ class Replica:
         self.context.session.send(update.create_submission())
 
     def _estimate_link_s(self) -> float:
-        """Tensors also wait for retransmissions. The limit keeps a peer's overload from enlarging the window."""
+        """The activation waits for retransmissions as long as the gradient does, whose delay link_time measures.
+
+        The limit keeps a peer's overload from enlarging the window.
+        """
         min_s = min(self.context.session.round_trips, default=0.0)
-        return min(max(min_s, self.pipeline.state.statistics.link_time.value), MAX_LINK_RATIO * min_s)
+        return min(max(min_s, 2 * self.pipeline.state.statistics.link_time.value - min_s), MAX_LINK_RATIO * min_s)
 
     def _measure_step_upload_s(self) -> float:
         """Other uploads cost hops only as far as hops need the uplink."""

@@ -215,7 +215,8 @@ class Leader:
         )
         save_s = now - self._cutoff_time
         if state.step < STARTUP_STEPS:  # smoothing alone needs ten steps to reach a deep pipeline's interval
-            interval_s = max(interval_s, return_s / config.pipeline.max_staleness)
+            min_interval_s = min(save_s, MAX_RETURN_INTERVALS * config.optimizer.step_interval_s)
+            interval_s = max(interval_s, min_interval_s, return_s / config.pipeline.max_staleness)
         # Spreading the wait over K steps keeps the intervals even.
         cutoff_time = max(
             cutoff_time, self._cutoff_time + min(interval_s, (return_s + save_s) / config.pipeline.max_staleness)

@@ -5,12 +5,14 @@
 Host 0 sends tensors to its peers, and 100 small UDP packets a second to a meter. In the middle third of the run, a
 video call sends a constant --call-mbps as well. The first WARMUP_S are reported separately. yield_s is the last time in
 the first 10 s of the call at which the median of 25 packets exceeds MAX_DELAY_MS.
+With --download-mbps, all traffic has the other direction: host 0 fetches tiles, as in a join, and runs the meter.
 """
 
 import argparse
 import asyncio
 import contextlib
 import json
+import math
 import socket
 import statistics
 import struct
@@ -27,34 +29,40 @@ from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 from swarmpipe.transport.endpoint import Endpoint, Priority
 from tests.transport.network import Note, issue_credentials
 
-PORT, TENSOR_BYTES = 7000, 500_000
+PORT, TENSOR_BYTES, TILE_BYTES = 7000, 500_000, 3_000_000
+DIGESTS_BYTES = 30_720  # which a joiner first requests from each source
 WARMUP_S, MAX_DELAY_MS = 30, 50
 TIMESTAMP = struct.Struct("!d")
 
 
 async def run_node(arguments):
     endpoint = Endpoint(Credentials.load(arguments.directory / f"node-{100 + arguments.host_index}"))
-    endpoint.register(Note, lambda *_: None, ["worker"])
+    is_download = math.isfinite(arguments.download_mbps)
+    request = Note(TILE_BYTES) if is_download else Note(0, bytes(TENSOR_BYTES))
+    call_bytes, priority = (TILE_BYTES, Priority.CONTROL) if is_download else (TENSOR_BYTES, Priority.TENSOR)
+    endpoint.register(Note, lambda _, note: bytes(note.index), ["worker"], Priority.BULK)
     await endpoint.listen("0.0.0.0", PORT)
     start_time, completion_times = time.monotonic(), []
     await asyncio.sleep(3600 if arguments.host_index else 2)
 
     async def send_tensors(index):
+        contact = Contact(100 + index, get_address(index), PORT)
+        with contextlib.suppress(UnavailableError):
+            await endpoint.call(contact, Note(DIGESTS_BYTES * is_download), bytes, 120)
         while True:
             with contextlib.suppress(UnavailableError):
-                contact = Contact(100 + index, get_address(index), PORT)
-                await endpoint.call(contact, Note(0, bytes(TENSOR_BYTES)), type(None), 60, Priority.TENSOR)
+                await endpoint.call(contact, request, bytes, 120, priority)
                 completion_times.append(time.monotonic() - start_time)
 
-    for index in 2 * list(range(1, arguments.peer_count + 1)):
+    for index in (1 if is_download else 2) * list(range(1, arguments.peer_count + 1)):
         endpoint.start_task(send_tensors(index))
     start_cpu_s = time.process_time()
     await asyncio.sleep(arguments.duration_s)
     result = {
-        name: round(sum(start <= time < stop for time in completion_times) * TENSOR_BYTES / 125_000 / (stop - start), 1)
+        name: round(sum(start <= time < stop for time in completion_times) * call_bytes / 125_000 / (stop - start), 1)
         for name, (start, stop) in list_periods(arguments.duration_s).items()
     }
-    cpu_ms = 1e9 * (time.process_time() - start_cpu_s) / len(completion_times) / TENSOR_BYTES
+    cpu_ms = 1e9 * (time.process_time() - start_cpu_s) / len(completion_times) / call_bytes
     print(json.dumps({"mbps": result, "cpu_ms_per_mb": round(cpu_ms)}))
 
 
@@ -82,8 +90,9 @@ def run_meter(arguments):
     base_s, result = min(delay_s for _, delay_s in samples), {}
     samples = [(sent_at - samples[0][0], 1000 * (delay_s - base_s)) for sent_at, delay_s in samples]
     for name, (start, stop) in list_periods(arguments.duration_s).items():
-        percentiles = statistics.quantiles([delay for time, delay in samples if start <= time < stop], n=100)
-        result[name] = {f"p{rank}_ms": round(percentiles[rank - 1]) for rank in (50, 95, 99)}
+        delays = [delay for time, delay in samples if start <= time < stop]
+        percentiles = [*statistics.quantiles(delays, n=100), max(delays)]
+        result[name] = {f"p{rank}_ms": round(percentiles[rank - 1]) for rank in (50, 95, 100)}
     call_start = arguments.duration_s / 3
     delays = [delay for time, delay in samples if 0 < time - call_start < 10]
     late_times = [
@@ -111,8 +120,11 @@ def main():
         for index in range(arguments.peer_count + 1):
             issue_credentials(authority, Path(directory), 100 + index)
             nodes.append(start_process(index, *command, "node", "--host-index", index))
-        start_process(0, "nice", "-n", -15, *command, "caller", "--host-index", arguments.peer_count + 1)
-        start_process(arguments.peer_count + 1, "nice", "-n", -15, *command, "meter").wait()
+        caller_index, meter_index = sorted(
+            (0, arguments.peer_count + 1), reverse=math.isfinite(arguments.download_mbps)
+        )
+        start_process(caller_index, "nice", "-n", -15, *command, "caller", "--host-index", meter_index)
+        start_process(meter_index, "nice", "-n", -15, *command, "meter").wait()
         nodes[0].wait()
 
 

@@ -1,6 +1,7 @@
 /* Forwards IPv4 packets between one TUN device in each namespace, as home links would.
  * The last byte of the destination address is the index of the destination namespace. A host's packets pass its modem,
  * which has a rate and a FIFO buffer, and are then lost at random or delayed. Jitter keeps a pair's packets in order.
+ * The destination's downlink has a rate and a buffer too.
  * The round trips of the hosts are spread evenly over a range, and that of a pair is the mean of the two. */
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -16,14 +17,21 @@
 #include <unistd.h>
 
 enum { MTU_BYTES = 1500, MAX_HOST_COUNT = 254, READ_BATCH_SIZE = 32, SLOTS_PER_SECOND = 2000, SLOT_COUNT = 32768 };
-struct packet { struct packet *next; int length; unsigned char data[MTU_BYTES]; };
+struct packet { struct packet *next; int length, has_passed_downlink; unsigned char data[MTU_BYTES]; };
 static struct { struct packet *first, *last; } slots[SLOT_COUNT]; /* a timing wheel */
-static double modem_free_times[256], arrival_times[256][256], round_trips[256];
+static double modem_free_times[256], downlink_free_times[256], arrival_times[256][256], round_trips[256];
 
 static double get_time(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
     return now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+static void schedule_packet(struct packet *packet, double due_time) {
+    int slot = (long)(due_time * SLOTS_PER_SECOND) % SLOT_COUNT;
+    packet->next = NULL;
+    *(slots[slot].first ? &slots[slot].last->next : &slots[slot].first) = packet;
+    slots[slot].last = packet;
 }
 
 static int open_tun_device(const char *prefix, int host_index) {
@@ -41,16 +49,17 @@ static int open_tun_device(const char *prefix, int host_index) {
 }
 
 int main(int argc, char **argv) {
-    int host_count = argc == 4 || argc == 9 ? atoi(argv[2]) : 0;
+    int host_count = argc == 4 || argc == 10 ? atoi(argv[2]) : 0;
     if (host_count < 1 || host_count > MAX_HOST_COUNT) {
         fprintf(stderr, "usage: link_emulator NAMESPACE_PREFIX HOST_COUNT(1-254) RTT_MS"
-                        " [MAX_RTT_MS JITTER_MS LOSS_PERCENT UPLOAD_MBPS BUFFER_MS]\n");
+                        " [MAX_RTT_MS JITTER_MS LOSS_PERCENT UPLOAD_MBPS BUFFER_MS DOWNLOAD_MBPS]\n");
         return 2;
     }
     double min_rtt = atof(argv[3]) / 1000, max_rtt = min_rtt, jitter = 0, loss = 0, rate = INFINITY, buffer = 1;
-    if (argc == 9) {
+    double download_rate = INFINITY;
+    if (argc == 10) {
         max_rtt = atof(argv[4]) / 1000, jitter = atof(argv[5]) / 1000, loss = atof(argv[6]) / 100;
-        rate = atof(argv[7]) * 125000, buffer = atof(argv[8]) / 1000;
+        rate = atof(argv[7]) * 125000, buffer = atof(argv[8]) / 1000, download_rate = atof(argv[9]) * 125000;
     }
     int tun_fds[MAX_HOST_COUNT + 1], epoll_fd = epoll_create1(0);
     for (int index = 1; index <= host_count; index++) {
@@ -75,16 +84,22 @@ int main(int argc, char **argv) {
                 if (drand48() < loss) continue;
                 double delay = (round_trips[source] + round_trips[target]) / 4 + drand48() * jitter / 2;
                 arrival_times[source][target] = fmax(arrival_times[source][target], modem_free_times[source] + delay);
-                int slot = (long)(arrival_times[source][target] * SLOTS_PER_SECOND) % SLOT_COUNT;
-                packet->next = NULL;
-                *(slots[slot].first ? &slots[slot].last->next : &slots[slot].first) = packet;
-                slots[slot].last = packet;
+                packet->has_passed_downlink = isinf(download_rate);
+                schedule_packet(packet, arrival_times[source][target]);
                 packet = malloc(sizeof *packet);
             }
         for (; next_slot < (long)(now * SLOTS_PER_SECOND); next_slot++)
-            for (struct packet *due, **first = &slots[next_slot % SLOT_COUNT].first; (due = *first); free(due)) {
-                if (write(tun_fds[due->data[19]], due->data, due->length) < 0) perror("write");
+            for (struct packet *due, **first = &slots[next_slot % SLOT_COUNT].first; (due = *first);) {
+                double *free_time = &downlink_free_times[due->data[19]];
                 *first = due->next;
+                if (due->has_passed_downlink) {
+                    if (write(tun_fds[due->data[19]], due->data, due->length) < 0) perror("write");
+                } else if (*free_time <= now + buffer) {
+                    due->has_passed_downlink = 1;
+                    schedule_packet(due, *free_time = fmax(*free_time, now) + due->length / download_rate);
+                    continue;
+                }
+                free(due);
             }
     }
 }

@@ -14,6 +14,7 @@ def add_link_arguments(parser):
     parser.add_argument("--jitter-ms", type=float, default=0)
     parser.add_argument("--loss-percent", type=float, default=0, help="in each direction")
     parser.add_argument("--upload-mbps", type=float, default=40)
+    parser.add_argument("--download-mbps", type=float, default=float("inf"))
     parser.add_argument("--buffer-ms", type=float, default=100, help="of each modem")
     parser.add_argument("--congestion-control", default="cubic", help="the default of TCP")
 
@@ -46,5 +47,5 @@ def open_network(host_count, links):
             )
             subprocess.run(["ip", "-n", name, "-batch", "-"], input=commands, text=True, check=True)
         settings = *links.rtt_ms, links.jitter_ms, links.loss_percent, links.upload_mbps, links.buffer_ms
-        start_process(None, "nice", "-n", -20, emulator, prefix, host_count, *settings)
+        start_process(None, "nice", "-n", -20, emulator, prefix, host_count, *settings, links.download_mbps)
         yield start_process

@@ -46,7 +46,7 @@ class NatSwarm:
         self.relay = Relay(credentials, rate_mbps)
         loop = stack.enter_context(contextlib.closing(NamespaceLoop(topology.internet)))
         loop.run(self.relay.listen(INTERNET_ADDRESS, RELAY_CONTACT.port))
-        stack.callback(lambda: loop.run(self.relay.close()))
+        stack.callback(lambda: loop.run(self.relay.endpoint.close()))
 
     def start_nodes(self, kinds: list[str | Home], link_mbps: float | None = None, **options: Any) -> list[Any]:
         """Return one endpoint for each home or kind of home, with the extra attributes home, loop and contact."""

@@ -104,7 +104,7 @@ def _run_in_topology(run: NatRun, topology: Topology, homes: dict[str, Home]) ->
     ):
         relay_loop.run(relay.listen(*relay_address))
         asyncio.run(run_scenario())
-        relay_loop.run(relay.close())
+        relay_loop.run(relay.endpoint.close())
         report = report_run(directory)
     relay_counts = {
         "byte_count": relay.switch.forwarded_bytes.total(),

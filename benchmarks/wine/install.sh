@@ -15,7 +15,7 @@ if [ ! -e "$directory/python" ]; then
     python -c 'import tomllib; print(*tomllib.load(open("pyproject.toml", "rb"))["project"]["dependencies"], sep="\n")' |
         grep -v win32 > "$directory/requirements.txt"
     python -m pip install --quiet --target "$packages" --platform win_amd64 --python-version 3.11 --only-binary :all: \
-        --requirement "$directory/requirements.txt" pytest pytest-timeout colorama hypothesis
+        --requirement "$directory/requirements.txt" pytest pytest-timeout colorama hypothesis greenlet
     # Rust wheels need ProcessPrng, which Wine 8 lacks.
     x86_64-w64-mingw32-gcc -shared -o "$prefix/bcryptprimitives.dll" -x c - -ladvapi32 <<SOURCE
 unsigned char SystemFunction036(void *buffer, unsigned long size);

@@ -124,7 +124,7 @@ def test_invalid_requests_and_replies_name_their_cause_and_keep_the_connection(n
             (mistyped_note, "malformed Note: Expected `int`, got `str`"),
             (Echo(bytes(150_000)), "exceeding max_frame_bytes=100000"),
             (Echo(bytes(250_000)), "exceeding max_frame_bytes=200000"),
-            (Echo(), "malformed reply"),
+            (Echo(), "malformed Note"),
         ]
         for message, expected in cases:
             with pytest.raises(UnavailableError, match=expected):

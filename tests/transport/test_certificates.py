@@ -1,5 +1,7 @@
 import datetime
 import os
+import re
+import sys
 
 import pytest
 from cryptography import x509
@@ -26,7 +28,8 @@ def test_saved_authority_issues_credentials_that_load_again(tmp_path):
     loaded = Credentials.load(issued.directory)
     assert loaded.seed == issued.seed
     assert loaded.peer == Peer(123, "worker", bytes(SigningKey(issued.seed).verify_key))
-    assert [path.stat().st_mode & 0o077 for path in tmp_path.rglob("*.key")] == [0, 0]
+    if sys.platform != "win32":  # There, files inherit the access control list of their directory.
+        assert [path.stat().st_mode & 0o077 for path in tmp_path.rglob("*.key")] == [0, 0]
 
 
 def test_validity_covers_any_clock_setting(tmp_path):
@@ -48,7 +51,7 @@ def test_damaged_credentials_are_a_user_error(tmp_path, file_name, damage):
         path.write_bytes(
             path.read_bytes()[:40] if damage == "truncated" else (foreign.directory / file_name).read_bytes()
         )
-    with pytest.raises(UserError, match=str(credentials.directory)):
+    with pytest.raises(UserError, match=re.escape(str(credentials.directory))):
         Credentials.load(credentials.directory)
 
 

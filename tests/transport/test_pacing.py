@@ -3,6 +3,8 @@
 import heapq
 import random
 import statistics
+from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
@@ -56,6 +58,11 @@ def test_sender_gives_way_to_a_video_call_within_two_seconds(rate):
     assert utilization > 0.9 and max(queues_s[round(2 / TICK_S) :]) < 0.05
 
 
+@pytest.mark.parametrize("rate", [RATE / 4, RATE])
+def test_first_increase_keeps_the_queue_short(rate):
+    assert max(Modem().run(30, rate)[1]) < 0.08
+
+
 def test_sender_yields_to_a_full_modem_and_recovers():
     modem = Modem()
     modem.run(30, RATE, foreign_rate=RATE)
@@ -75,6 +82,13 @@ def test_burst_of_withheld_false_replies_does_not_lower_the_rate():
         assert pacer.rate >= RATE
 
 
+def test_sources_that_send_little_do_not_lower_the_limit_of_the_others():
+    sources = [Mock() for _ in range(100)]
+    node = Mock(fetched_bytes=Counter(dict.fromkeys(sources, 10) | dict.fromkeys(sources[:2], 1_000_000)))
+    uplink_control._limit_sources(node, RATE)
+    sources[0].limit_peer_rate.assert_called_once_with(pytest.approx(RATE / 2, rel=0.01))
+
+
 def test_base_delay_follows_a_drifting_clock():
     base_delay = BaseDelay()
     queues_s = [base_delay.measure_queue_s(time, 7000 + 50e-6 * time) for time in range(10 * int(BASE_WINDOW_S))]
@@ -91,5 +105,18 @@ def test_worker_probes_its_peers_while_it_sends(network, monkeypatch):
         client.send(server.contact, Note(0, bytes(20_000_000)), Priority.TENSOR)
         await wait_until(lambda: len(samples) > 3)
         assert min(samples) >= 0 and client.get_upload_rate() == 1e6
+
+    network.run(run_case)
+
+
+def test_fetching_worker_passes_its_download_limit_to_the_source(network, monkeypatch):
+    monkeypatch.setattr(uplink_control, "LOOPBACK_PREFIXES", ())
+    monkeypatch.setattr(uplink_control, "INITIAL_DOWNLOAD_RATE", MIN_RATE)
+
+    async def run_case():
+        client, server = await network.start_node(100), await network.start_node(101, upload_mbps=8)
+        server.register(Note, lambda *_: bytes(30_000_000), ["worker"], Priority.BULK)
+        client.start_task(client.call(server.contact, Note(0), bytes, 60))
+        await wait_until(lambda: (connection := server.get_connection(100)) and connection.stream.is_paced)
 
     network.run(run_case)

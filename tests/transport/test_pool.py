@@ -1,5 +1,6 @@
 import asyncio
 import gc
+import sys
 import time
 import weakref
 from types import SimpleNamespace
@@ -78,6 +79,7 @@ def test_least_recently_used_connection_is_evicted(network):
         servers = [await network.start_node(101 + index) for index in range(3)]
         for index in (0, 1, 0, 2):
             await client.call(servers[index].contact, Echo(), Echo, 30)
+            time.sleep(2 * time.get_clock_info("monotonic").resolution)  # 16 ms on Windows
         await wait_until(lambda: [server.connection_count for server in servers] == [1, 0, 1])
 
     network.run(run_case)
@@ -129,7 +131,7 @@ def test_silent_connection_is_replaced(network, fast_sweeps, blocked):
     network.run(run_case)
 
 
-@pytest.mark.parametrize("is_shaped", [False, True])
+@pytest.mark.parametrize("is_shaped", [False] if sys.platform == "win32" else [False, True])  # The testbed needs POSIX.
 def test_closed_connection_frees_its_tls_state_without_the_garbage_collector(network, is_shaped):
     async def run_case():
         links = [create_link(name) if is_shaped else None for name in "ab"]

@@ -20,7 +20,7 @@ from tests.transport.network import Echo, Note, issue_credentials, wait_until
 
 async def start_relay(network, port=0, rate_mbps=None):
     relay = Relay(issue_credentials(network.authority, network.directory, 30, "relay"), rate_mbps)
-    network.endpoints.append(relay)
+    network.endpoints.append(relay.endpoint)
     relay.contact = Contact(30, "127.0.0.1", await relay.listen("127.0.0.1", port))
     return relay
 
@@ -40,7 +40,7 @@ def test_repeated_discovery_skips_the_probe_and_survives_an_outage_of_the_relay(
         probe_byte_count = node.sent_bytes["ProbeReachability"]
         assert await node.discover_contact(0, [relay.contact], "") == contact
         assert node.sent_bytes["ProbeReachability"] == probe_byte_count
-        await relay.close()
+        await relay.endpoint.close()
         assert await node.discover_contact(0, [relay.contact], "") == msgspec.structs.replace(contact, host="")
 
     network.run(run_case)
@@ -97,7 +97,7 @@ def test_nodes_reattach_after_a_relay_restart(network):
         relay = await start_relay(network)
         client, server = [await start_hidden_node(network, node_id, relay) for node_id in (100, 101)]
         circuit = await client.connect(server.contact)
-        await relay.close()
+        await relay.endpoint.close()
         await wait_until(lambda: circuit.is_closed)
         relay = await start_relay(network, relay.contact.port)
         await wait_until(lambda: relay.endpoint.get_connection(101))

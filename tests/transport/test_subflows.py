@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import os
 import random
 from types import SimpleNamespace
@@ -8,8 +9,8 @@ import pytest
 
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.event_loop import run_event_loop
-from swarmpipe.transport import subflow_dialer
-from swarmpipe.transport.parallel import MAX_BUFFERED_BYTES, SEGMENT_BYTES, SubflowGroup
+from swarmpipe.transport import parallel, subflow_dialer
+from swarmpipe.transport.parallel import MAX_BUFFERED_BYTES, SEGMENT_BYTES, Subflow, SubflowGroup
 from tests.transport.network import Echo, Note, add_subflows, call_until_success, wait_until
 
 
@@ -19,7 +20,7 @@ def test_messages_keep_their_order_while_either_end_adds_subflows(network, run_l
         client, server = await network.start_node(100), await network.start_node(101)
         await client.call(server.contact, Echo(), Echo, 30)
         ends, notes = [(client, client.get_connection(101)), (server, server.get_connection(100))], []
-        for index, expected_count in enumerate((1, 9, 18, 32)):
+        for index, expected_count in enumerate((8, 16, 32)):
             notes += [Note(len(notes), os.urandom(size)) for size in (0, 3_000_000, 10, 50_000)]
             for _, connection in ends:
                 for note in notes[-4:]:
@@ -85,7 +86,7 @@ def test_subflows_that_never_connect_are_released(network, monkeypatch):
 
 
 def create_group():
-    receiver = SimpleNamespace(parts=[], reasons=[])
+    receiver = SimpleNamespace(parts=[], reasons=[], update_writability=Mock())
     receiver.receive_bytes, receiver.receive_close = receiver.parts.append, receiver.reasons.append
     return SubflowGroup(receiver, 0), receiver
 
@@ -93,18 +94,70 @@ def create_group():
 def test_segments_wait_for_the_last_bytes_of_the_first_connection():
     group, receiver = create_group()
     for offset in random.Random(0).sample(range(2, 50), 48):
-        group.receive_segment(Mock(latest_offset=-1), offset, bytes([offset]))
+        group.receive_segment(offset, bytes([offset]))
     assert receiver.parts == []
     group.receive_prefix(bytes([0, 1]))
     assert b"".join(receiver.parts) == bytes(range(50))
 
 
-def test_segments_behind_a_gap_pause_their_subflow_and_are_bounded():
-    (group, receiver), subflow = create_group(), Mock(latest_offset=-1)
+def test_segments_behind_a_gap_are_bounded():
+    group, receiver = create_group()
     for offset in range(1, MAX_BUFFERED_BYTES, SEGMENT_BYTES):
-        group.receive_segment(subflow, offset, bytes(SEGMENT_BYTES))
-    subflow.transport.pause_reading.assert_called_once()
+        group.receive_segment(offset, bytes(SEGMENT_BYTES))
     assert "wait for offset=0" in receiver.reasons[0]
+
+
+class SubflowPair:
+    """Both ends of a subflow, whose bytes move only in exchange_bytes."""
+
+    def __init__(self, *groups):
+        self.ends = [Subflow(group, b"preamble") for group in groups]
+        self.buffers = bytearray(), bytearray()
+        for group, end, buffer in zip(groups, self.ends, self.buffers, strict=True):
+            group.reserved_count += 1
+            end.connection_made(Mock(write=buffer.extend, is_closing=lambda: False, get_write_buffer_size=lambda: 0))
+        self.exchange_bytes()
+
+    def exchange_bytes(self):
+        for end, buffer in zip(reversed(self.ends), self.buffers, strict=True):
+            data = bytes(buffer)
+            buffer.clear()
+            end.data_received(data)
+
+
+def test_sender_avoids_a_late_subflow_and_stops_before_the_receiver_overflows(monkeypatch):
+    clock = SimpleNamespace(now=0.0, perf_counter=lambda: clock.now, perf_counter_ns=lambda: 0)
+    monkeypatch.setattr(parallel, "time", clock)
+    (sender, _), (group, receiver) = create_group(), create_group()
+    _, late_pair, prompt_pair = (SubflowPair(sender, group) for _ in range(3))
+    offset = 0
+    while not sender.is_full:
+        sender.write(offset, data := bytes(2 * SEGMENT_BYTES))
+        offset += len(data)
+        prompt_pair.exchange_bytes()
+        clock.now += 1
+        assert receiver.reasons == receiver.parts == [] and len(late_pair.buffers[0]) < 2 * SEGMENT_BYTES
+    late_pair.exchange_bytes()
+    assert sum(map(len, receiver.parts)) == offset and not sender.is_full
+
+
+def test_false_acknowledgement_closes_the_subflow():
+    subflow = SubflowPair(create_group()[0], create_group()[0]).ends[0]
+    payload = parallel.ACKNOWLEDGEMENT.pack(1, 0, 0)
+    subflow.data_received(parallel.SEGMENT_HEADER.pack(parallel.ACKNOWLEDGEMENT_OFFSET, len(payload)) + payload)
+    subflow.transport.close.assert_called_once()
+
+
+def test_idle_connection_gives_up_its_subflows_to_a_busy_one(network):
+    async def run_case():
+        node = await network.start_node(100, max_connections=64)
+        idle, busy = [await node.connect((await network.start_node(node_id)).contact) for node_id in (101, 102)]
+        await add_subflows(node, idle, 23)
+        busy.recent_bytes = 1e9
+        await add_subflows(node, busy, 16)
+        assert idle.close_reason in ("retired", "the peer closed the connection")
+
+    network.run(run_case)
 
 
 def test_listener_that_the_event_loop_closed_is_reopened(network, fast_sweeps):
@@ -113,7 +166,8 @@ def test_listener_that_the_event_loop_closed_is_reopened(network, fast_sweeps):
         await asyncio.sleep(0)
         listener = server._server._sockets[0]
         server._server._sockets = []
-        asyncio.get_running_loop().remove_reader(listener)
+        with contextlib.suppress(NotImplementedError):  # the event loop of Windows
+            asyncio.get_running_loop().remove_reader(listener)
         listener.close()
         assert await call_until_success(client, server.contact) == Echo()
 

@@ -58,11 +58,13 @@ def test_invalid_option_installs_nothing(calls_path):
     assert not calls_path.exists()
 
 
+@pytest.mark.skipif(sys.platform == "win32", reason="needs a POSIX shell")
 def test_systemd_unit_escapes_the_directory(tmp_path):
     location = autostart.SystemdService(tmp_path / "100% $free").install()
     assert f'"{tmp_path}/100%% $$free"\n' in (tmp_path / location).read_text()
 
 
+@pytest.mark.skipif(sys.platform == "win32", reason="needs a POSIX shell")
 def test_launch_agent_runs_at_login_and_after_a_failure(tmp_path, calls_path):
     service = autostart.LaunchdService(tmp_path / "a & b")
     path = tmp_path / service.install()

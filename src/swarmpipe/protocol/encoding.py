@@ -42,7 +42,7 @@ def get_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(value_type, dec_hook=_decode_config)
 
 
-def decode(data: Chunk, value_type: type[T]) -> T:
+def decode(data: Chunk | bytearray, value_type: type[T]) -> T:
     try:
         value: T = get_decoder(value_type).decode(data)  # type: ignore[arg-type]
     except (msgspec.DecodeError, ValueError, OverflowError, RecursionError) as error:

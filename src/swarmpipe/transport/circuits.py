@@ -44,7 +44,7 @@ class _CircuitEnd(asyncio.BufferedProtocol):
         self.transport = transport
         self.other: _CircuitEnd | None = None
         self.early_data = data
-        self.is_throttled = False
+        self.throttle_count = 0  # of reads that exceeded the cap; on Windows, another can follow the pause
         self.is_full = False
         self._switch = switch
         self._circuit = circuit
@@ -52,7 +52,7 @@ class _CircuitEnd(asyncio.BufferedProtocol):
         self._is_reading = True
 
     def update_reading(self) -> None:
-        should_read = self.other is not None and not (self.other.is_full or self.is_throttled)
+        should_read = self.other is not None and not (self.other.is_full or self.throttle_count)
         if should_read != self._is_reading and not self.transport.is_closing():
             self._is_reading = should_read
             (self.transport.resume_reading if should_read else self.transport.pause_reading)()
@@ -200,7 +200,7 @@ class CircuitSwitch:
         self._free_at = max(self._free_at, now) + get_wire_size(byte_count) / rate
         resume_at = self._free_at - BURST_S
         if resume_at > now:
-            end.is_throttled = True
+            end.throttle_count += 1
             if not self._waiting_ends:
                 asyncio.get_running_loop().call_later(resume_at - now, self._resume_ends)
             self._waiting_ends.append((resume_at, end))
@@ -209,7 +209,7 @@ class CircuitSwitch:
         now = time.monotonic()
         while self._waiting_ends and self._waiting_ends[0][0] <= now + 0.001:
             end = self._waiting_ends.popleft()[1]
-            end.is_throttled = False
+            end.throttle_count -= 1
             end.update_reading()
         if self._waiting_ends:
             asyncio.get_running_loop().call_later(self._waiting_ends[0][0] - now, self._resume_ends)

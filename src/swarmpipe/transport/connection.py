@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from swarmpipe.protocol.contact import Contact, Role
-from swarmpipe.protocol.encoding import encode, get_decoder
+from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.certificates import Peer
 from swarmpipe.transport.errors import FULL_QUEUE_REASON, CallTimeoutError, RefusedError
@@ -50,11 +50,12 @@ ACKNOWLEDGE_SWEEP_COUNT = 2
 PING_SWEEP_COUNT = 3
 STALE_SWEEP_COUNT = 5
 DEAD_SWEEP_COUNT = 12
+RECENT_BYTES_DECAY = 0.9
 
 
 class Registration(NamedTuple):
     name: str
-    message_type: type
+    message_type: type[Any]
     handler: Handler
     is_async: bool
     roles: frozenset[Role]
@@ -69,6 +70,7 @@ class NodeState:
     max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES
     registrations: dict[bytes, Registration] = field(default_factory=dict)
     connections: set["Connection"] = field(default_factory=set)
+    fetched_bytes: Counter["Connection"] = field(default_factory=Counter)  # recently, in large replies
     tasks: set[asyncio.Task[Any]] = field(default_factory=set)
     sent_bytes: Counter[str] = field(default_factory=Counter)
     received_byte_count: int = 0
@@ -85,13 +87,6 @@ class NodeState:
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
         return task
-
-
-def _decode_body(body: bytes | bytearray, value_type: Any, description: str) -> Any:
-    try:
-        return get_decoder(value_type).decode(body)
-    except (msgspec.DecodeError, ValueError, OverflowError, RecursionError) as error:
-        raise ProtocolError(f"malformed {description}: {error}") from error
 
 
 def _encode_reason(reason: str) -> bytes:
@@ -116,7 +111,7 @@ class Connection:
         self.contacts: tuple[Contact, ...] = ()  # the contacts for which the pool returns this connection
         self.used_at = self._received_at = time.monotonic()
         self.held_bytes = 0  # in reassembly, or in messages whose handlers have not finished
-        self.stall_s = 0.0  # how long its full sockets have recently left the uplink idle
+        self.recent_bytes = 0.0  # in both directions, over about ten sweeps
         self._node = node
         self._on_close = on_close
         self._loop = asyncio.get_running_loop()
@@ -130,7 +125,6 @@ class Connection:
         self._deferral_count = 0  # callbacks in the loop's ready queue that a later handler must not overtake
         self._silent_sweep_count: int | None = None  # None while no byte is expected from the peer
         self._unacknowledged_sweep_count: int | None = None  # None while the peer expects no byte
-        self._swept_written_bytes = 0
         self._has_sent_retire = self._has_received_retire = self._has_logged_rejection = False
         stream.listener = self
         node.connections.add(self)
@@ -173,7 +167,7 @@ class Connection:
         future = self._calls[call_id] = self._loop.create_future()
         timer = self._loop.call_later(timeout_s, self._expire_call, future, name, timeout_s, priority)
         try:
-            reply: Reply = _decode_body(await future, reply_type, "reply")
+            return decode(await future, reply_type)
         except ProtocolError as error:
             raise UnavailableError(f"{name} to {self} failed: {error}") from error
         finally:
@@ -181,7 +175,6 @@ class Connection:
             del self._calls[call_id], future  # an exception would form a reference cycle with its future
             if frame is not None:
                 self._node.scheduler.cancel_frame(frame)
-        return reply
 
     def close(self, reason: str = "closed locally") -> None:
         """Close at once. Of the queued frames, only small CONTROL frames are still sent."""
@@ -201,11 +194,14 @@ class Connection:
         if self._has_received_retire:
             self.close("retired")
 
+    def limit_peer_rate(self, rate: float) -> None:
+        if self.stream.is_writable:
+            self._send_signal(Signal.LIMIT_RATE, int(rate).to_bytes(8))
+
     def check_liveness(self) -> None:
         """Acknowledge received data, and close the connection if the peer does not. Called once a sweep."""
-        if self._outbox.written_bytes != self._swept_written_bytes:
-            self._count_relayed_bytes(self._outbox.written_bytes - self._swept_written_bytes)
-            self._swept_written_bytes = self._outbox.written_bytes
+        self.recent_bytes *= RECENT_BYTES_DECAY
+        self._count_written_bytes()
         if self._outbox.deferred_frames:
             self._expect_bytes()
         if self._unacknowledged_sweep_count is not None:
@@ -327,7 +323,9 @@ class Connection:
                 self._silent_sweep_count = PING_SWEEP_COUNT - 1
                 self._send_signal(Signal.PING)
 
-    def _count_relayed_bytes(self, byte_count: int) -> None:
+    def _count_written_bytes(self) -> None:
+        byte_count, self._outbox.written_bytes = self._outbox.written_bytes, 0
+        self.recent_bytes += byte_count
         if self.stream.is_relayed:
             self._node.relayed_byte_count += byte_count
 
@@ -337,6 +335,7 @@ class Connection:
         self._received_at = time.monotonic()
         self._silent_sweep_count = None
         self._node.received_byte_count += len(data)
+        self.recent_bytes += len(data)
         decoder = self._decoder
         buffered_bytes = decoder.buffered_bytes
         try:
@@ -348,6 +347,8 @@ class Connection:
             self._hold_bytes(decoder.buffered_bytes - buffered_bytes)
         if decoder.has_partial_frame:
             self._schedule_acknowledgement()
+            if self._node.scheduler.pacer and decoder.has_partial_fetch:
+                self._node.fetched_bytes[self] += len(data)
 
     def resume_sending(self) -> None:
         self._node.scheduler.resume_outbox(self._outbox)
@@ -357,7 +358,7 @@ class Connection:
         self.close_reason = reason
         self._node.connections.discard(self)
         self._node.scheduler.discard_outbox(self._outbox)
-        self._count_relayed_bytes(self._outbox.written_bytes - self._swept_written_bytes)
+        self._count_written_bytes()
         for future in self._calls.values():
             if not future.done():
                 future.set_exception(UnavailableError(f"the connection to {self} closed: {reason}"))
@@ -451,6 +452,8 @@ class Connection:
             self._has_received_retire = True
             self._schedule_acknowledgement()
             self.retire()
+        elif signal is Signal.LIMIT_RATE:
+            self.stream.limit_rate(int.from_bytes(payload[:8]))
         elif signal is Signal.FAIL:
             self.stream.close(f"the peer reported: {_decode_reason(payload)}")
 
@@ -469,7 +472,7 @@ class Connection:
         try:
             if self._handler_count >= self._max_handler_count:
                 raise UnavailableError(f"{self._handler_count} handlers are already running for this connection")
-            message = _decode_body(body, registration.message_type, registration.name)
+            message = decode(body, registration.message_type)
             result = registration.handler(self, message)
         except Exception as error:
             self._report_error(call_id, registration, error)

@@ -80,6 +80,7 @@ class Endpoint:
         self._subflows = SubflowDialer(self._node, max_connections)
         self._session_id = os.urandom(8)
         self._server: asyncio.Server | None = None
+        self._listening_sockets: Sequence[socket.socket] = ()
         self._sweep_timer: asyncio.TimerHandle | None = None
         self._inbound_handshakes: dict[Stream, None] = {}
         self._pacer = HandshakePacer()
@@ -88,9 +89,9 @@ class Endpoint:
         self._min_generations: dict[int, int] = {}
         self._attachment = RelayAttachment(self, credentials.peer.node_id, maps_port, forwards_traffic)
         self._traversal = NatTraversal(self, self._attachment)
-        self._switch: CircuitSwitch | None = None
+        self.switch: CircuitSwitch | None = None
         if forwards_traffic:
-            switch = self._switch = CircuitSwitch(
+            switch = self.switch = CircuitSwitch(
                 self.accept_stream,
                 MAX_FORWARDED_CIRCUIT_COUNT,
                 lambda: FORWARDING_UPLINK_SHARE * self.get_upload_rate(),
@@ -189,32 +190,26 @@ class Endpoint:
         assert self._node.handler_error is not None
         raise self._node.handler_error
 
-    async def listen(self, host: str, port: int, protocol_factory: Callable[[], asyncio.Protocol] | None = None) -> int:
-        """Return the bound port. A protocol_factory must hand swarmpipe streams over to accept_stream."""
-        if self._switch is not None:
-            protocol_factory = self._switch.create_protocol
+    async def listen(self, host: str, port: int) -> int:
+        """Return the bound port."""
         try:
             self._server = await asyncio.get_running_loop().create_server(
-                protocol_factory or self.accept_stream, host, port, backlog=LISTEN_BACKLOG
+                self.switch.create_protocol if self.switch else self.accept_stream, host, port, backlog=LISTEN_BACKLOG
             )
         except (OSError, OverflowError) as error:
             raise UserError(f"cannot listen on {host}:{port}: {error}") from error
         bound_port: int = self._server.sockets[0].getsockname()[1]
         self.listen_address = (host, bound_port)
-        self.start_task(self._reopen_listener(self._server, host, bound_port, protocol_factory))
+        self._listening_sockets = self._server.sockets
+        self._start_timers()
         return bound_port
 
-    async def _reopen_listener(
-        self, server: asyncio.Server, host: str, port: int, protocol_factory: Callable[[], asyncio.Protocol] | None
-    ) -> None:
+    async def _reopen_listener(self) -> None:
         """On Windows, asyncio closes the listening socket when one inbound connection is aborted."""
-        sockets = server.sockets
-        while self._server is server and not self._is_closed:
-            if any(listener.fileno() < 0 for listener in sockets):
-                server.close()
-                with contextlib.suppress(UserError):
-                    await self.listen(host, port, protocol_factory)
-            await asyncio.sleep(SWEEP_INTERVAL_S)
+        assert self._server is not None and self.listen_address is not None
+        self._server.close()
+        with contextlib.suppress(UserError):
+            await self.listen(*self.listen_address)
 
     async def connect(self, contact: Contact, timeout_s: float = DIAL_TIMEOUT_S) -> Connection:
         connection = self._pool.find_connection(contact)
@@ -263,8 +258,8 @@ class Endpoint:
         self.on_close = None
         if self._server is not None:
             self._server.close()
-        if self._switch is not None:
-            self._switch.close()
+        if self.switch is not None:
+            self.switch.close()
         deadline = time.monotonic() + CLOSE_TIMEOUT_S
         while self._node.scheduler.queued_bytes and time.monotonic() < deadline:
             await asyncio.sleep(0.01)
@@ -318,11 +313,14 @@ class Endpoint:
     def _server_context(self) -> ssl.SSLContext:
         return self.credentials.create_context(is_server=True)
 
-    def _create_stream(self, is_client: bool, on_handshake: HandshakeCallback) -> Stream:
+    def _start_timers(self) -> None:
         if self._sweep_timer is None:
             self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._run_sweep)
             if self._link is None and self.credentials.peer.role == "worker":
                 self._node.start_task(control_uplink(self._node, self._subflows))
+
+    def _create_stream(self, is_client: bool, on_handshake: HandshakeCallback) -> Stream:
+        self._start_timers()
         context = self._client_context if is_client else self._server_context
         return Stream(
             context, is_client, self._session_id, self._link, self._node.scheduler.reserve_uplink, on_handshake
@@ -420,6 +418,8 @@ class Endpoint:
         deadline = time.monotonic() - HANDSHAKE_TIMEOUT_S
         for stream in [stream for stream in self._inbound_handshakes if stream.created_at < deadline]:
             stream.close(f"the handshake took more than {HANDSHAKE_TIMEOUT_S:.0f} s")
+        if not self._is_closed and any(listener.fileno() < 0 for listener in self._listening_sockets):
+            self.start_task(self._reopen_listener())
         self._pool.sweep_connections()
         self._node.scheduler.update_rate_estimate()
 

@@ -44,6 +44,7 @@ class Signal(IntEnum):
     RETIRE = 2  # the sender starts nothing new on this connection
     ABORT = 3  # discards the unfinished frame of the priority in the payload
     FAIL = 4  # the sender closes the connection for the reason in the payload
+    LIMIT_RATE = 5  # the sender's downlink has room for the bytes a second in the payload
 
 
 PRIORITY_COUNT = len(Priority)
@@ -97,6 +98,10 @@ class FrameDecoder:
     @property
     def has_partial_frame(self) -> bool:
         return bool(self._partial_frames)
+
+    @property
+    def has_partial_fetch(self) -> bool:
+        return Priority.BULK in self._partial_frames or Priority.URGENT_FETCH in self._partial_frames
 
     def feed_bytes(self, data: bytes) -> None:
         if self._remainder:

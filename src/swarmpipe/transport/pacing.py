@@ -1,4 +1,4 @@
-"""Limits a worker's upload to the rate at which the modem's queue stays short, whoever fills it.
+"""Limits a worker's upload or download to the rate at which the modem's queue stays short, whoever fills it.
 
 The worker's own queue then forms in the scheduler, where priorities hold, and other traffic of the household takes
 precedence. Like LEDBAT (RFC 6817), the limit follows one-way delays, which peers measure, so it needs nothing from the
@@ -6,17 +6,21 @@ operating system. TCP still controls each connection's congestion. No I/O or clo
 """
 
 import math
+import statistics
 from collections import deque
+from dataclasses import dataclass
 
-TICK_S = 0.1
-PROBES_PER_TICK = 3
-SAMPLE_COUNT = 6
+TICK_S = 0.05
+PROBES_PER_TICK = 2
+SAMPLE_COUNT = 8
 BASE_WINDOW_S = 120.0  # Clocks that differ by 50 ppm drift by 12 ms in two windows.
 MAX_QUEUE_S = 0.025
-INITIAL_RATE, MIN_RATE = 1e6, 1.25e5  # bytes a second
-PEAK_TICK_COUNT = 20  # a decrease starts from the highest rate that was sent in these
-MIN_UTILIZATION = 0.3  # of a tick; a rate that is hardly used is not tested, so it does not rise
-DRAIN_S = 0.4  # a decrease also removes the measured queue within this time
+INITIAL_RATE, INITIAL_DOWNLOAD_RATE, MIN_RATE = 1e6, 2e6, 1.25e5  # bytes a second
+PEAK_TICK_COUNT = 40  # a decrease starts from the highest rate that was sent in these
+MIN_UTILIZATION, UTILIZATION_TICK_COUNT = 0.6, 3  # A rate that is hardly used is not tested, so it does not rise
+DRAIN_S = 0.4  # a queue that outlasts a decrease by this time causes another
+MIN_FACTOR = 0.5  # of one decrease
+DRAIN_EXPONENT = 4  # A decrease applies this many times until the queue is short again.
 MIN_GROWTH, MAX_GROWTH = 0.01, 0.25  # relative increases a second; the first applies after a decrease
 GROWTH_DOUBLING_S = 3.0
 
@@ -39,38 +43,52 @@ class BaseDelay:
         return None if is_first else delay_s - min(self._minimums)
 
 
+@dataclass
+class _Decrease:
+    start_time: float
+    initial_rate: float
+    factor: float = 1.0
+
+    def get_rate(self, exponent: int) -> float:
+        return max(MIN_RATE, self.initial_rate * self.factor**exponent)
+
+
 class Pacer:
     def __init__(self, rate: float = INITIAL_RATE) -> None:
         self.rate = rate
         self._growth = MAX_GROWTH
         self._samples: list[tuple[float, float]] = []
-        self._drained_at = -math.inf  # Earlier probes measured a queue that the latest decrease has answered.
         self._has_new_sample = False
-        self._sent_rates: deque[float] = deque(maxlen=PEAK_TICK_COUNT)
-        self._steady_rate = 0.0  # applies from then on
+        self._recent_rates: deque[float] = deque(maxlen=PEAK_TICK_COUNT)
+        self._decrease: _Decrease | None = None
 
     def add_sample(self, sent_at: float, queue_s: float) -> None:
         """Keep the probes that were sent last, so that no peer can displace the others' by delaying its replies."""
-        if sent_at >= self._drained_at:
-            self._samples = sorted([*self._samples, (sent_at, min(queue_s, DRAIN_S))])[-SAMPLE_COUNT:]
-            self._has_new_sample = True
+        self._samples = sorted([*self._samples, (sent_at, queue_s)])[-SAMPLE_COUNT:]
+        self._has_new_sample = True
 
-    def update_rate(self, now: float, sent_rate: float) -> None:
-        """Call it once a tick, with the bytes a second that were sent in that tick."""
-        self._sent_rates.append(sent_rate)
-        if self._steady_rate and now >= self._drained_at:
-            self.rate, self._steady_rate = self._steady_rate, 0.0
+    def update_rate(self, now: float, used_rate: float) -> None:
+        """Call it once a tick, with the bytes a second that were transferred in that tick."""
+        self._recent_rates.append(used_rate)
         if len(self._samples) < SAMPLE_COUNT or not self._has_new_sample:
             return
         self._has_new_sample = False
         # Retransmissions and busy peers delay single probes, and the modem all but those within the house.
         queue_s = sorted(queue_s for _, queue_s in self._samples)[1]
         if queue_s > MAX_QUEUE_S:
-            factor = 1 / (1 + queue_s / DRAIN_S)
-            self._steady_rate = max(MIN_RATE, min(self.rate, max(self._sent_rates)) * factor)
-            self.rate = max(MIN_RATE, self._steady_rate * factor**4)  # The queue has grown since the probes left.
-            self._drained_at, self._growth = now + DRAIN_S, MIN_GROWTH
-            self._samples.clear()
-        elif sent_rate > MIN_UTILIZATION * self.rate:
-            self.rate *= 1 + self._growth * TICK_S
+            self._drain_queue(now, queue_s)
+        elif self._decrease:
+            self.rate, self._decrease = self._decrease.get_rate(1), None
+        elif statistics.fmean(list(self._recent_rates)[-UTILIZATION_TICK_COUNT:]) > MIN_UTILIZATION * self.rate:
+            self.rate *= 1 + self._growth * TICK_S * (1 - queue_s / MAX_QUEUE_S)
             self._growth = min(MAX_GROWTH, self._growth * 2 ** (TICK_S / GROWTH_DOUBLING_S))
+
+    def _drain_queue(self, now: float, queue_s: float) -> None:
+        """The queue grows until a decrease takes effect, so its peak tells by how much the rate was too high."""
+        decrease = self._decrease
+        if decrease is None:
+            decrease = _Decrease(now, min(self.rate, max(self._recent_rates)))
+        elif self._samples[0][0] > decrease.start_time + DRAIN_S:
+            decrease = _Decrease(now, decrease.get_rate(1))
+        decrease.factor = min(decrease.factor, max(MIN_FACTOR, 1 - (queue_s - MAX_QUEUE_S / 2) / DRAIN_S))
+        self.rate, self._growth, self._decrease = decrease.get_rate(DRAIN_EXPONENT), MIN_GROWTH, decrease

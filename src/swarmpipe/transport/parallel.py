@@ -5,64 +5,67 @@ A subflow has no TLS session of its own. Both ends open it with a preamble that 
 then send segments, each with its offset in the ciphertext. The stream's first connection carries the bytes
 from offset 0 until the sender has a subflow for data.
 
-Each end keeps its first subflow free of data, and measures the one-way delay on it for pacing.py.
+The receiver acknowledges each segment, because no portable socket option tells how much a kernel has yet to send.
+Every byte waits for all earlier ones, so the sender avoids a subflow that is late.
+Each end keeps its first subflow free of data, and measures both one-way delays on it for pacing.py.
 """
 
 import asyncio
+import math
 import os
 import struct
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Sequence
 from typing import cast
 
 from swarmpipe.transport.link import StreamReceiver
-from swarmpipe.transport.pacing import BaseDelay
+from swarmpipe.transport.pacing import BaseDelay, Pacer
 from swarmpipe.transport.sockets import close_transport, configure_transport
 
 TOKEN_BYTES = 16
 SEGMENT_HEADER = struct.Struct("!QH")  # offset and length
-PROBE_OFFSET = 2**64 - 1  # marks a probe, which holds one TIMESTAMP, and its reply, which adds that of the receiver
-TIMESTAMP = struct.Struct("!q")  # microseconds
+ACKNOWLEDGEMENT_OFFSET = 2**64 - 1
+ACKNOWLEDGEMENT = struct.Struct("!IQq")  # the count of new segments, the first missing offset, and microseconds
+PROBE = SEGMENT_HEADER.pack(0, 0)
+LATE_ROUND_TRIPS = 1.5  # of the shortest one; a segment that is unacknowledged for longer was lost or is still unsent
+MIN_LATE_S = 0.1  # On a short path, the peer's event loop causes most of the delay.
 SEGMENT_BYTES = 5600  # four packets, which is about a congestion window at 2% loss
 MAX_SUBFLOW_COUNT = 32
+MAX_OPEN_PROBE_COUNT = 32
+INITIAL_SEGMENT_COUNT = 3  # TCP restarts with about this window after a pause, and would send more in a later burst.
 MAX_PREAMBLE_BYTES = 512  # a listener sends its hello before it can recognize a subflow
-PAUSE_BYTES = 4 << 20  # of segments behind a gap; beyond it, only the subflows that can fill the gap are read
-MAX_BUFFERED_BYTES = 16 << 20  # more than one last read of each subflow adds to that
-SEGMENT_OVERHEAD_BYTES = 128  # counted for each buffered segment, so that both limits also bound their number
+MAX_BUFFERED_BYTES = 16 << 20  # of segments behind a gap; the sender stays within half of it
+SEGMENT_OVERHEAD_BYTES = 128  # counted for each buffered segment, so that the limit also bounds their number
 CLOSE_DELAY_S = 1.0  # from the close of one subflow until the last bytes on the others have arrived
 
 
 class Subflow(asyncio.Protocol):
     def __init__(self, group: "SubflowGroup", preamble: bytes) -> None:
-        self.latest_offset = -1  # of the segments received
         self.is_confirmed = False  # whether the peer's preamble has arrived
+        self.max_segment_count = INITIAL_SEGMENT_COUNT  # of those unacknowledged
         self._group = group
         self._preamble = preamble
         self._remainder = b""
-        self._base_delay = BaseDelay()
-        self._probes: deque[bytes] = deque(maxlen=32)  # the unanswered ones
-        self._on_sample: Callable[[float, float], None] | None = None
+        # The time.perf_counter of each write, since time.monotonic is coarse on Windows.
+        self.unacknowledged: deque[float] = deque()
 
-    def probe_delay(self, on_sample: Callable[[float, float], None]) -> None:
-        """on_sample receives the time.perf_counter of a probe, and the seconds that it spent in queues."""
-        self._on_sample = on_sample
-        self._probes.append(self._write_probe(b""))
+    def write_segment(self, segment: bytes) -> None:
+        if not self.unacknowledged:
+            self.max_segment_count = INITIAL_SEGMENT_COUNT
+        self.unacknowledged.append(time.perf_counter())
+        if not self.transport.is_closing():
+            self.transport.write(segment)
 
-    def _write_probe(self, prefix: bytes) -> bytes:
-        payload = prefix + TIMESTAMP.pack(time.perf_counter_ns() // 1000)  # time.monotonic is coarse on Windows
-        if not self.transport.is_closing() and self.transport.get_write_buffer_size() < 2 * SEGMENT_BYTES:
-            self.transport.write(SEGMENT_HEADER.pack(PROBE_OFFSET, len(payload)) + payload)
-        return payload
-
-    def _receive_probe(self, payload: bytes) -> None:
-        if len(payload) == TIMESTAMP.size:
-            self._write_probe(payload)
-        elif len(payload) == 2 * TIMESTAMP.size and payload[: TIMESTAMP.size] in self._probes and self._on_sample:
-            self._probes.remove(payload[: TIMESTAMP.size])
-            sent_at, received_at = (value / 1e6 for (value,) in TIMESTAMP.iter_unpack(payload))
-            if (queue_s := self._base_delay.measure_queue_s(sent_at, received_at - sent_at)) is not None:
-                self._on_sample(sent_at, queue_s)
+    def _receive_acknowledgement(self, payload: bytes) -> None:
+        count, missing_offset, peer_time_us = ACKNOWLEDGEMENT.unpack(payload)
+        if not 0 < count <= len(self.unacknowledged):
+            self.transport.close()
+            return
+        self.max_segment_count += count
+        for _ in range(count):
+            sent_at = self.unacknowledged.popleft()
+        self._group.record_acknowledgement(self, missing_offset, sent_at, peer_time_us / 1e6)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -74,7 +77,7 @@ class Subflow(asyncio.Protocol):
         self.transport.write(self._preamble)
 
     def data_received(self, data: bytes) -> None:
-        data, start = self._remainder + data, 0
+        data, start, segment_count = self._remainder + data, 0, 0
         if not self.is_confirmed:
             if (index := data.find(self._preamble)) < 0 or self not in self._group.subflows:
                 self._remainder = data
@@ -88,12 +91,18 @@ class Subflow(asyncio.Protocol):
             offset, length = SEGMENT_HEADER.unpack_from(data, start)
             if (stop := start + SEGMENT_HEADER.size + length) > len(data):
                 break
-            if offset == PROBE_OFFSET:
-                self._receive_probe(data[stop - length : stop])
+            if offset == ACKNOWLEDGEMENT_OFFSET and length == ACKNOWLEDGEMENT.size:
+                self._receive_acknowledgement(data[stop - length : stop])
             else:
-                self._group.receive_segment(self, offset, data[stop - length : stop])
+                segment_count += 1
+                self._group.receive_segment(offset, data[stop - length : stop])
             start = stop
         self._remainder = data[start:]
+        if segment_count and not self.transport.is_closing():
+            payload = ACKNOWLEDGEMENT.pack(segment_count, self._group.next_offset, time.perf_counter_ns() // 1000)
+            self.transport.write(SEGMENT_HEADER.pack(ACKNOWLEDGEMENT_OFFSET, len(payload)) + payload)
+            if self.transport.get_write_buffer_size() > MAX_BUFFERED_BYTES / MAX_SUBFLOW_COUNT:
+                self.transport.abort()  # The peer sends without reading.
 
     def pause_writing(self) -> None:
         self._group.set_writable(self, False)
@@ -114,19 +123,38 @@ class SubflowGroup:
         self.subflows: set[Subflow] = set()
         self.probe_subflow: Subflow | None = None
         self.is_sending = False  # once true, the first connection carries no more of this end's bytes
-        self.is_closed = False
+        self.is_closed = self.is_full = False
         self._receiver = receiver
         self._release_timer: asyncio.TimerHandle | None = None
-        self._next_offset = received_byte_count
+        self.next_offset = received_byte_count
         self._segments: dict[int, bytes] = {}
         self._buffered_bytes = 0
         self._writable: deque[Subflow] = deque()
-        self._paused: set[Subflow] = set()
         self._unsent: deque[bytes] = deque()
+        self._written_offset = self._acknowledged_offset = 0
+        self._late_s = math.inf
+        self._base_delays = BaseDelay(), BaseDelay()  # to the peer and from it
+        self._pacers: Sequence[Pacer] = ()
 
-    @property
-    def is_full(self) -> bool:
-        return not self._writable
+    def probe_delays(self, upload_pacer: Pacer, download_pacer: Pacer) -> None:
+        self._pacers = upload_pacer, download_pacer
+        subflow = self.probe_subflow
+        if subflow and len(subflow.unacknowledged) < MAX_OPEN_PROBE_COUNT:
+            subflow.write_segment(PROBE)
+
+    def record_acknowledgement(self, subflow: Subflow, missing_offset: int, sent_at: float, peer_time: float) -> None:
+        now = time.perf_counter()
+        self._late_s = min(self._late_s, max(MIN_LATE_S, LATE_ROUND_TRIPS * (now - sent_at)))
+        self._acknowledged_offset = max(self._acknowledged_offset, missing_offset)
+        if subflow is self.probe_subflow:
+            delays_s = peer_time - sent_at, now - peer_time
+            for pacer, base, delay_s in zip(self._pacers, self._base_delays, delays_s, strict=False):
+                if (queue_s := base.measure_queue_s(sent_at, delay_s)) is not None:
+                    pacer.add_sample(sent_at, queue_s)
+        if self.is_full:
+            self._send_segments()
+        if self.is_full and not any(other.unacknowledged for other in self.subflows):
+            subflow.write_segment(PROBE)  # The gap is on the first connection, whose bytes cause no acknowledgement.
 
     def reserve_subflows(self, count: int, timeout_s: float) -> None:
         """Admit count more subflows. Those that have not connected after timeout_s are released."""
@@ -143,42 +171,37 @@ class SubflowGroup:
         for start in range(0, len(ciphertext), SEGMENT_BYTES):
             segment = ciphertext[start : start + SEGMENT_BYTES]
             self._unsent.append(SEGMENT_HEADER.pack(offset + start, len(segment)) + segment)
+        if not self._written_offset:  # The first connection's bytes are not acknowledged.
+            self._acknowledged_offset = offset
+        self._written_offset = offset + len(ciphertext)
         self._send_segments()
 
     def set_writable(self, subflow: Subflow, is_writable: bool) -> None:
-        was_full = self.is_full
         if subflow in self._writable:
             self._writable.remove(subflow)
         if is_writable:
             self.is_sending = True
             self._writable.append(subflow)
             self._send_segments()
-        if self.is_full or was_full:
-            self._receiver.update_writability()
 
     def receive_prefix(self, data: bytes) -> None:
         """Take bytes from the stream's first connection."""
-        self._next_offset += len(data)
+        self.next_offset += len(data)
         self._receiver.receive_bytes(data)
         self._deliver_segments()
 
-    def receive_segment(self, subflow: Subflow, offset: int, data: bytes) -> None:
-        if offset < self._next_offset or offset <= subflow.latest_offset or not 0 < len(data) <= SEGMENT_BYTES:
-            self._receiver.receive_close(f"malformed segment: offset={offset}, length={len(data)}")
+    def receive_segment(self, offset: int, data: bytes) -> None:
+        if not data or offset < self.next_offset or offset in self._segments:  # a probe, or malformed
             return
-        subflow.latest_offset, self._segments[offset] = offset, data
+        self._segments[offset] = data
         self._buffered_bytes += len(data) + SEGMENT_OVERHEAD_BYTES
-        if offset == self._next_offset:
+        if offset == self.next_offset:
             self._deliver_segments()
         elif self._buffered_bytes > MAX_BUFFERED_BYTES:
-            self._receiver.receive_close(f"{len(self._segments)} segments wait for offset={self._next_offset}")
-        elif self._buffered_bytes > PAUSE_BYTES and subflow not in self._paused:
-            self._paused.add(subflow)
-            subflow.transport.pause_reading()
+            self._receiver.receive_close(f"{len(self._segments)} segments wait for offset={self.next_offset}")
 
     def remove_subflow(self, subflow: Subflow) -> None:
         self.subflows.discard(subflow)
-        self._paused.discard(subflow)
         self.set_writable(subflow, False)
         if subflow.is_confirmed:
             self.receive_close("the peer closed the connection")
@@ -197,19 +220,30 @@ class SubflowGroup:
         self._segments.clear()
 
     def _send_segments(self) -> None:
-        while self._unsent and self._writable:
-            if (transport := self._writable[0].transport).is_closing():
-                self._writable.popleft()
-            else:
-                self._writable.rotate(-1)
-                transport.write(self._unsent.popleft())
+        """Give each segment to the subflow with the fewest unacknowledged ones, among those that are not late."""
+        late_time = time.perf_counter() - self._late_s
+        while self._unsent and (subflow := self._select_subflow(late_time)):
+            subflow.write_segment(self._unsent.popleft())
+        is_full = bool(self._unsent) or self._written_offset - self._acknowledged_offset > MAX_BUFFERED_BYTES / 2
+        if is_full != self.is_full:
+            self.is_full = is_full
+            self._receiver.update_writability()
+
+    def _select_subflow(self, late_time: float) -> Subflow | None:
+        selected = None
+        for _ in range(len(self._writable)):
+            self._writable.rotate(-1)
+            if (subflow := self._writable[-1]).transport.is_closing():
+                continue
+            if not (pending := subflow.unacknowledged):
+                return subflow
+            has_room = pending[0] > late_time and len(pending) < subflow.max_segment_count
+            if has_room and (selected is None or len(pending) < len(selected.unacknowledged)):
+                selected = subflow
+        return selected
 
     def _deliver_segments(self) -> None:
-        while (data := self._segments.pop(self._next_offset, None)) is not None:
+        while (data := self._segments.pop(self.next_offset, None)) is not None:
             self._buffered_bytes -= len(data) + SEGMENT_OVERHEAD_BYTES
-            self._next_offset += len(data)
+            self.next_offset += len(data)
             self._receiver.receive_bytes(data)
-        for subflow in [subflow for subflow in self._paused if subflow.latest_offset < self._next_offset]:
-            self._paused.remove(subflow)
-            if not subflow.transport.is_closing():
-                subflow.transport.resume_reading()

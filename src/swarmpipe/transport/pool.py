@@ -96,7 +96,7 @@ class ConnectionPool:
         siblings.insert(len(siblings) - (is_simultaneous and not is_from_lower_id), connection)
 
     def _evict_connection(self, newest: Connection) -> None:
-        """Retire the least recently used connection; at twice the limit, close it without waiting for the peer."""
+        """Retire the least recently used connection, preferably one with subflows. At twice the limit, close it."""
         active = [other for other in self._connections if not (other.is_closed or other.is_retiring)]
         is_overloaded = len(self._connections) > 2 * self._max_connections
         candidates = [
@@ -105,7 +105,15 @@ class ConnectionPool:
             if other is not newest and not other.is_pinned and not other.is_closed
         ]
         if candidates and (is_overloaded or _count_sockets(active) > self._max_connections):
-            evicted = min(candidates, key=lambda other: (other.peer.role != "anonymous", other.is_busy, other.used_at))
+            evicted = min(
+                candidates,
+                key=lambda other: (
+                    other.peer.role != "anonymous",
+                    other.is_busy,
+                    not other.stream.subflow_count,
+                    other.used_at,
+                ),
+            )
             evicted.retire()
             if is_overloaded:
                 evicted.close(f"more than twice max_connections={self._max_connections} are open")

@@ -51,6 +51,7 @@ class Relay:
             credentials, link=link, max_frame_bytes=MAX_FRAME_BYTES, max_connections=MAX_CONNECTION_COUNT
         )
         self.switch = CircuitSwitch(self.endpoint.accept_stream, MAX_CIRCUIT_COUNT, lambda: rate)
+        self.endpoint.switch = self.switch
         self.forwarders = ForwarderTable(random.SystemRandom())
         self.introduction_counts: Counter[str] = Counter()  # by method
         self._own_circuit_count = int((rate_mbps or UNCAPPED_RATE_MBPS) / CIRCUIT_MBPS)
@@ -60,13 +61,9 @@ class Relay:
         self.endpoint.register(CircuitFailed, self._record_failure, NODE_ROLES)
 
     async def listen(self, host: str, port: int) -> int:
-        bound_port = await self.endpoint.listen(host, port, self.switch.create_protocol)
+        bound_port = await self.endpoint.listen(host, port)
         self.endpoint.start_task(self._log_usage())
         return bound_port
-
-    async def close(self) -> None:
-        await self.endpoint.close()
-        self.switch.close()
 
     def _record_offer(self, connection: Connection, message: KeepAttached) -> None:
         if message.forwarding_port:
@@ -138,4 +135,4 @@ async def run_relay(credentials: Credentials, host: str, port: int, rate_mbps: f
         await relay.listen(host, port)
         await relay.endpoint.watch_handlers()
     finally:
-        await relay.close()
+        await relay.endpoint.close()

@@ -48,7 +48,7 @@ class Outbox:
         self.frames: dict[Frame, None] = {}  # every unfinished frame, in order of submission
         self.deferred_frames: list[Frame] = []  # those taken out of the queues while the stream is not writable
         self.queued_bytes = 0
-        self.written_bytes = 0
+        self.written_bytes = 0  # since its connection last counted them
 
 
 class Frame:
@@ -123,10 +123,6 @@ class Scheduler:
         if throughput > self._rate_estimate or (had_backlog and self.queued_bytes and throughput > 0):
             self._rate_estimate = max(MIN_RATE_ESTIMATE, (self._rate_estimate + throughput) / 2)
         self._sample = (now, self.written_bytes, self.queued_bytes > 0)
-
-    def list_limiting_streams(self) -> list[Stream]:
-        """Return the streams that are not writable, if no other stream has a frame for the uplink."""
-        return [] if any(self._queues) else [outbox.stream for outbox in self.stalled_outboxes]
 
     def reserve_uplink(self, byte_count: int) -> float:
         """Charge bytes that bypass the queues, and return the time at which they have left."""

@@ -29,6 +29,8 @@ MIN_VERSION = struct.Struct("!H")
 
 CIPHERTEXT_SLICE_BYTES = TLS_RECORD_BYTES + 256  # a MemoryBIO never shrinks, so it gets one record at a time
 HANDSHAKE_BUDGET_S = 0.02
+PEER_LIMIT_S, PEER_BURST_S = 1.0, 0.02
+MIN_PEER_RATE = 32_000  # bytes a second; a tile of the weights then still arrives within its timeout
 
 Route = Literal["dialled", "accepted", "punched", "relayed"]
 
@@ -87,7 +89,7 @@ class Stream(asyncio.Protocol):
     ) -> None:
         self.is_client = is_client
         self.is_writable = True
-        self.is_closed = False
+        self.is_closed = self.is_paced = False
         self.route: Route = "accepted"
         self.subflow_group: SubflowGroup | None = None
         self.accept_subflow: Callable[[bytes], Subflow | None] | None = None  # by its token
@@ -102,6 +104,7 @@ class Stream(asyncio.Protocol):
         self._on_handshake = on_handshake
         self._hello: bytes | None = b""
         self._is_socket_full = False
+        self._peer_limit = self._peer_limit_expiry = self._paced_until = 0.0
         self._sent_byte_count = self._received_byte_count = 0  # of ciphertext; the latter on the first socket
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
@@ -126,6 +129,19 @@ class Stream(asyncio.Protocol):
             self.subflow_group.write(offset, ciphertext)
         elif self._transport is not None and not self._transport.is_closing():
             self._transport.write(ciphertext)
+        if sent_at < self._peer_limit_expiry:
+            self._paced_until = max(self._paced_until, sent_at - PEER_BURST_S) + len(ciphertext) / self._peer_limit
+            if self._paced_until > sent_at and not self.is_paced:
+                self._set_paced(True)
+                asyncio.get_running_loop().call_later(self._paced_until - sent_at, self._set_paced, False)
+
+    def limit_rate(self, rate: float) -> None:
+        """Send at most rate bytes a second for the next PEER_LIMIT_S, to spare the peer's downlink."""
+        self._peer_limit, self._peer_limit_expiry = max(MIN_PEER_RATE, rate), time.monotonic() + PEER_LIMIT_S
+
+    def _set_paced(self, is_paced: bool) -> None:
+        self.is_paced = is_paced
+        self.update_writability()
 
     def write_immediately(self, ciphertext: bytes) -> None:
         """Write without queueing in the scheduler, which still charges the bytes to the uplink."""
@@ -226,7 +242,7 @@ class Stream(asyncio.Protocol):
         is_full = self._is_socket_full or (self._link_stream is not None and self._link_stream.is_full)
         if self.subflow_group is not None and self.subflow_group.is_sending:
             is_full = self.subflow_group.is_full
-        self.is_writable = not (self.is_closed or is_full)
+        self.is_writable = not (self.is_closed or self.is_paced or is_full)
         if self.is_writable and self.listener is not None:
             asyncio.get_running_loop().call_soon(self.listener.resume_sending)  # the scheduler is not reentrant
 

@@ -1,4 +1,4 @@
-"""Adds subflows to the connections that leave the uplink idle, within a share of the node's sockets.
+"""Adds subflows to the connections with much traffic, within a share of the node's sockets.
 
 Both ends agree on them over the connection itself, and open them as its first socket was opened: by dialling the same
 listener, or by a TCP simultaneous open. No relay takes part, and a circuit gets no subflows.
@@ -6,7 +6,6 @@ listener, or by a TCP simultaneous open. No relay takes part, and a circuit gets
 
 import asyncio
 import contextlib
-import math
 import socket
 from typing import Annotated
 
@@ -22,9 +21,12 @@ MIN_ADDED_COUNT = 8
 # This share of the subflows is for peers that this node calls.
 # The rest is for those that only call it, such as verifiers, so that neither kind can starve the other.
 ADDRESSED_SHARE = 0.75
+MAX_SOCKET_SHARE = 0.95  # of max_connections; the rest is for new connections while the pool retires others
 CONNECT_TIMEOUT_S = 5.0
-STALL_DECAY_S = 30.0  # the time constant of Connection.stall_s
-STALL_S_PER_SUBFLOW = 0.02  # the stall that justifies one subflow
+# Of a connection's recent and queued bytes. That is a tenth of what a subflow can carry at 2% loss, so a burst finds
+# idle subflows. The tiles of a large stage's round stay below it, because they are spread over many connections.
+
+BYTES_PER_SUBFLOW = 100_000
 
 
 class AddSubflows(msgspec.Struct, frozen=True):
@@ -40,15 +42,11 @@ class SubflowDialer:
         self._max_connections = max_connections
         self._requesting: set[Connection] = set()
 
-    def count_stalls(self, elapsed_s: float) -> None:
-        """Divide elapsed_s among the connections whose full sockets leave the uplink without a frame to send."""
-        stalled_streams = self._node.scheduler.list_limiting_streams()
-        for connection in self._node.connections:
-            connection.stall_s *= math.exp(-elapsed_s / STALL_DECAY_S)
-            if connection.stream in stalled_streams:
-                connection.stall_s += elapsed_s / len(stalled_streams)
-                if connection.stall_s > STALL_S_PER_SUBFLOW * (connection.stream.subflow_count + MIN_ADDED_COUNT):
-                    self.request_subflows(connection)
+    def follow_traffic(self, connections: list[Connection]) -> None:
+        for connection in connections:
+            stream = connection.stream
+            if not stream.is_paced and _count_justified(connection) > max(MIN_ADDED_COUNT, stream.subflow_count):
+                self.request_subflows(connection)
 
     def request_subflows(self, connection: Connection) -> None:
         if connection not in self._requesting and self._count_addable(connection):
@@ -73,15 +71,18 @@ class SubflowDialer:
         return next((_create_subflow(group) for group in groups if group and group.token == token), None)
 
     def _count_addable(self, connection: Connection) -> int:
-        """The first request adds the subflow for probes, and later ones double the count, within the node's limit."""
+        """Each request doubles the count, within the node's limit."""
         if not connection.stream.supports_subflows:
             return 0
         connections, is_addressed = self._node.connections, bool(connection.contacts)
-        used_count = sum(other.stream.subflow_count for other in connections if bool(other.contacts) == is_addressed)
-        max_count = self._max_connections - max(self._max_connections // 2, len(connections))
-        free_count = int(max_count * (ADDRESSED_SHARE if is_addressed else 1 - ADDRESSED_SHARE)) - used_count
+        users = [other for other in connections if bool(other.contacts) == is_addressed and other.stream.subflow_count]
+        max_count = min(self._max_connections / 2, MAX_SOCKET_SHARE * self._max_connections - len(connections))
+        free_count = int(max_count * (ADDRESSED_SHARE if is_addressed else 1 - ADDRESSED_SHARE))
+        free_count -= sum(other.stream.subflow_count for other in users)
+        if free_count < 2 * MIN_ADDED_COUNT and _count_justified(connection) > MIN_ADDED_COUNT:
+            _retire_underused(users)
         count = connection.stream.subflow_count
-        return max(0, min(max(MIN_ADDED_COUNT, count) if count else 1, MAX_SUBFLOW_COUNT - count, free_count // 2))
+        return max(0, min(max(MIN_ADDED_COUNT, count), MAX_SUBFLOW_COUNT - count, free_count // 2))
 
     async def _send_request(self, connection: Connection) -> None:
         stream = connection.stream
@@ -94,9 +95,20 @@ class SubflowDialer:
             if count and (group := stream.subflow_group):
                 ports = reply.ports[: min(count, self._count_addable(connection))]
                 group.reserve_subflows(len(ports), CONNECT_TIMEOUT_S)
-                await _connect_subflows(stream, group, sockets, ports)
-        connection.stall_s = 0.0
+                self._node.start_task(_connect_subflows(stream, group, sockets, ports))
         self._requesting.remove(connection)
+
+
+def _count_justified(connection: Connection) -> float:
+    return (connection.recent_bytes + connection.queued_bytes) / BYTES_PER_SUBFLOW
+
+
+def _retire_underused(connections: list[Connection]) -> None:
+    """Subflows last as long as their connection, which is dialled again without them when it is next needed."""
+    for connection in connections:
+        is_underused = connection.stream.subflow_count > MIN_ADDED_COUNT * _count_justified(connection)
+        if is_underused and connection.peer.role != "coordinator":  # A session would end with its connection.
+            connection.retire()
 
 
 def _bind_sockets(stack: contextlib.ExitStack, stream: Stream, count: int) -> list[socket.socket]:

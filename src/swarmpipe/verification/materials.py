@@ -26,7 +26,7 @@ from swarmpipe.transport.errors import FULL_QUEUE_REASON, RefusedError
 
 T = TypeVar("T")
 
-MAX_CONCURRENT_REQUESTS = 8
+MAX_CONCURRENT_REQUESTS = 16
 MAX_REQUEST_CHUNKS = 64
 CHUNK_OVERHEAD_BYTES = 4096
 # A subject's replies share one queue. With this much of a routine task in it, a small check waits for seconds behind a
@@ -81,7 +81,8 @@ class ChunkFetcher:
     ) -> None:
         queued_chunk_count = max(2, MAX_QUEUED_BYTES // (ACTIVATION_CHUNK_ROWS * config.model.width))
         self._request_chunk_count = min(MAX_REQUEST_CHUNKS, queued_chunk_count // 2)
-        bulk_request_count = min(MAX_CONCURRENT_REQUESTS, queued_chunk_count // self._request_chunk_count)
+        typical_chunk_count = min(self._request_chunk_count, -(-config.microbatch_tokens // ACTIVATION_CHUNK_ROWS))
+        bulk_request_count = min(MAX_CONCURRENT_REQUESTS, queued_chunk_count // typical_chunk_count)
         self._default_chunk_bytes = max(MAX_STATEMENT_BYTES, 5 * ACTIVATION_CHUNK_ROWS * config.model.width)
         self._budget = budget
         self.digests: dict[bytes, bytes] = {}

@@ -2,7 +2,7 @@
 
     python -m benchmarks.home_links.latency --loss-percent 2 --jitter-ms 30
 
-Only the second half of the run counts. The overhead is that of TLS and of repeated segments.
+Only the second half of the run counts.
 """
 
 import argparse
@@ -14,11 +14,13 @@ import tempfile
 import time
 from pathlib import Path
 
+from benchmarks.alternatives.redundant_segments import VARIANTS
 from benchmarks.home_links.network import add_link_arguments, get_address, open_network
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 from swarmpipe.transport.endpoint import Endpoint, Priority
+from swarmpipe.transport.parallel import Subflow
 from tests.transport.network import Note, issue_credentials
 
 PORT = 7000
@@ -40,7 +42,7 @@ async def run_node(arguments):
     scheduler = endpoint._node.scheduler
     for _ in range(2):
         durations_s.clear()
-        start_time, start_cpu_s, start_bytes = time.monotonic(), time.process_time(), scheduler.written_bytes
+        start_time, start_cpu_s = time.monotonic(), time.process_time()
         for tick in range(int(period_s / interval_s)):
             await asyncio.sleep(start_time + tick * interval_s - time.monotonic())
             if scheduler.queued_bytes < 8 * arguments.tensor_bytes:
@@ -49,7 +51,6 @@ async def run_node(arguments):
     result = {
         "mbps": 8 * megabytes / period_s,
         "limit_mbps": endpoint.get_upload_rate() / 125_000,
-        "overhead": (scheduler.written_bytes - start_bytes) / 1e6 / megabytes - 1,
         "cpu_ms_per_mb": 1000 * (time.process_time() - start_cpu_s) / megabytes,
         "subflow_count": sum(connection.stream.subflow_count for connection in endpoint._node.connections),
         **{f"p{rank}_s": percentiles[rank - 1] for rank in (50, 95, 99)},
@@ -63,11 +64,13 @@ def main():
     parser.add_argument("--peer-count", type=int, default=4)
     parser.add_argument("--offered-mbps", type=float, default=28)
     parser.add_argument("--tensor-bytes", type=int, default=131_072)
+    parser.add_argument("--redundancy", choices=VARIANTS, default="none")
     for name, value_type in {"--host-index": int, "--directory": Path}.items():
         parser.add_argument(name, type=value_type, help=argparse.SUPPRESS)
     add_link_arguments(parser)
     arguments = parser.parse_args()
     if arguments.directory:
+        Subflow.write_segment = VARIANTS[arguments.redundancy]
         return run_event_loop(run_node(arguments))
     with tempfile.TemporaryDirectory() as directory, open_network(arguments.peer_count + 1, arguments) as start_process:
         command = sys.executable, "-m", __spec__.name, *sys.argv[1:], "--directory", directory, "--host-index"

@@ -64,6 +64,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [coordination](coordination.md): fencing, soft supervisors, and what travels with a microbatch
 - [log](log.md): the ordered log on SQLite and etcd
 - [failure-detection](failure-detection.md): timeouts and recovery times
+- [deadlines](deadlines.md): when a check's deadline runs, and what a settlement waits for
 - [lab-faults](lab-faults.md): broken links, resent commands, wrong clocks, and a restore that keeps the volunteers
 - [scheduled-saves](scheduled-saves.md): deadlines instead of restarts, partitions among workers, and one plan for all replicas
 - [save-time](save-time.md): where the time from a cutoff to its commit goes

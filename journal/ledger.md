@@ -154,5 +154,6 @@ is then in neither file, until that period is exported again.
 ## Spreadsheets
 
 Excel decodes a CSV file without a byte order mark in the locale's code page, and converts `007`, `mar1` and 18-digit ids. Adding the mark to
-`--format csv` would rename the column `account` for every script that decodes plain UTF-8. The format `excel` is therefore separate, and `csv`
-says on standard error when it contains a name that a spreadsheet would change.
+`--format csv` would rename the column `account` for every script that decodes plain UTF-8. A separate format `excel` avoided that, but left the default wrong.
+The default now escapes such names, with the apostrophe that 0.3.0 already used for formulas. It has the mark only if a name is not ASCII, and then repeats
+`account` as its last column, so that scripts find the name both by position and by header.

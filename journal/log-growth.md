@@ -35,12 +35,19 @@ with two AMD EPYC cores. Each cell lists all of its runs.
 | The same | 2 million | 14.3, 10.5, 9.3 | 0.25, 0.22, 0.25 | 1.53 |
 | With records hidden from the garbage collector | 2 million | 12.7, 12.4, 10.1, 13.4 | 0.22, 0.34, 0.50, 0.30 | 1.52 to 1.81 |
 
-The delay no longer depends much on the departed nodes, but **it misses the goal of 0.2 s**. In a profiled run, applying a step took at most 0.15 s, and releasing its
-escrow 0.12 s. Encoding a snapshot took up to 0.22 s, and one garbage collection added 0.21 s to a release. Both visit the 400,000 or more pending updates of the working nodes. I expected
-hiding the records from the collector to help, and it gained nothing measurable. Packing each node's pending updates into one byte array should shorten both. It was not built, because it
-would complicate the code that decides pay, and the delay is 5% of the timeout at worst. The cause of the one delay of 0.50 s is unknown.
+That missed the goal of 0.2 s. Three changes followed, which were profiled on a shared machine at 44,000 nodes unless the row says otherwise.
 
-No worker was connected, so the figures omit the messages that supervisors send after a step. Rare events were timed separately, once each:
+| Cause | Before, s | Change | After, s |
+|---|---|---|---|
+| A snapshot encoded 400,000 pending updates as objects | 0.12 to 0.20 | Each node's are packed in one buffer | 0.03 to 0.08 |
+| The first garbage collection scanned all imported modules. I had blamed the pending updates, but packing them left it unchanged | 0.19 | The modules are frozen at the start | No collection was timed again |
+| The end of the run settled 38,000 nodes at once | 0.44 | Parts of 500 nodes. Parts of 4,000 took 0.16 to 0.25 s, since one held all working nodes | 0.03 to 0.05 at 2 million nodes |
+
+At 2 million nodes, the longest delay of three runs is now 0.13, 0.18 and 0.11 s, during steps. That virtual machine was faster than the earlier one:
+alternating on it, the old version had 0.095, 0.099 and 0.083 s during steps, and the packed one 0.092, 0.099 and 0.085 s. Applying a step, at up to 0.09 s, is now the largest part.
+The first start after a change of the snapshot's fields replays the whole log, which took 336 and 395 s.
+
+No worker was connected, so the figures omit the messages that supervisors send after a step. Before those changes, rare events were timed separately, once each:
 
 | Event at 2 million nodes | Delay, s |
 |---|---|

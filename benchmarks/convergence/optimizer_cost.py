@@ -9,6 +9,7 @@ import numpy as np
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import Tile, create_layout
 from swarmpipe.model.stage import configure_process
+from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile, validate_published_tile
@@ -27,17 +28,20 @@ def main() -> None:
     hop_counts = [1] * config.optimizer.local_steps
 
     def combine_tile(tile: Tile) -> bytes:
-        return combine_updates(
-            config, tile, [updates[tile.index]] * len(hop_counts), hop_counts, config.optimizer.offset_bits
-        )
+        return combine_updates(config, tile, [updates[tile.index]] * len(hop_counts))
+
+    def contribute_tile(tile: Tile) -> bytes:
+        return encode_contribution(config, tile, [updates[tile.index]] * len(hop_counts), hop_counts)
 
     sums = {tile: combine_tile(tile) for tile in layout.tiles}
-    results = {tile: aggregate_tile(config, tile, [(sums[tile], hop_counts)], None) for tile in layout.tiles}
+    contributions = {tile: (contribute_tile(tile), hop_counts) for tile in layout.tiles}
+    results = {tile: aggregate_tile(config, tile, [contributions[tile]], None) for tile in layout.tiles}
     operations: dict[str, Callable[[Tile], object]] = {
         "combine_updates": combine_tile,
+        "encode_contribution": contribute_tile,
         "compute_local_tile": lambda tile: compute_local_tile(config, tile, values[: tile.size], sums[tile], 1.0),
         "aggregate_tile": lambda tile: aggregate_tile(
-            config, tile, [(sums[tile], hop_counts)] * REPLICA_COUNT, results[tile][1]
+            config, tile, [contributions[tile]] * REPLICA_COUNT, results[tile][1]
         ),
         "validate_published_tile": lambda tile: validate_published_tile(config, tile, results[tile][0]),
         "apply_published_tile": lambda tile: apply_published_tile(

@@ -49,11 +49,11 @@ class Replica:
 
     def load_executor(self, saved: Floats, rate_factor: float) -> StageExecutor:
         if not self._is_loaded:
-            config, hop_counts = self._layout.config, [update.hop_count for update in self._updates]
+            config = self._layout.config
             for matrix in self._layout.tiles:
                 offset = None
                 if payloads := [update.payloads[matrix.index] for update in self._updates]:
-                    offset = combine_updates(config, matrix, payloads, hop_counts, config.optimizer.offset_bits)
+                    offset = combine_updates(config, matrix, payloads)
                 values = compute_local_tile(config, matrix, saved[matrix.start : matrix.stop], offset, rate_factor)
                 self._executor.load_tile(matrix, values)
             self._is_loaded = True

@@ -18,7 +18,7 @@ from swarmpipe.optimization.contributions import (
     encode_contribution,
     quantize_contribution,
 )
-from swarmpipe.optimization.local import combine_updates
+from swarmpipe.optimization.local import sum_updates
 from swarmpipe.optimization.outer import sum_contributions
 from swarmpipe.runtime.errors import ProtocolError, UserError
 
@@ -140,12 +140,14 @@ def test_contributions_are_identical_on_every_machine_and_have_the_planned_size(
 
 def test_run_stored_without_the_key_keeps_its_contributions_and_encoding():
     stored = create_config({**SETTINGS, "published_bits": 1}).get_values()
-    del stored["whiten_contributions"], stored["min_offset_hop_count"]
+    del stored["whiten_contributions"]
     config = RunConfig(migrate_values(stored))
     assert msgspec.json.encode(config.optimizer.published_bits) == b"1"
     for tile in create_layout(config, 1).tiles:
         payloads = [encode_tile(create_matrix(tile.row_count, tile.column_count, 1), config.optimizer.update_bits)]
-        assert encode_contribution(config, tile, payloads, [2]) == combine_updates(config, tile, payloads, [2], 1)
+        assert encode_contribution(config, tile, payloads, [2]) == encode_tile(
+            sum_updates(config, tile, payloads, [2]), 1
+        )
 
 
 @pytest.mark.parametrize("bits", [0, 0.25, 3, 16, float("nan")])

@@ -106,17 +106,14 @@ def test_large_run_without_an_end_gets_the_rates_of_a_long_run():
 
 
 def test_explicit_rates_are_used_unchanged():
-    config = create_tiny_config(stage_count=24, width=128, learning_rate=0.01, lookahead=0, published_bits=1)
-    assert (config.optimizer.learning_rate, config.optimizer.lookahead) == (0.01, 0)
+    config = create_tiny_config(stage_count=24, width=128, learning_rate=0.01, weight_decay=0)
+    assert (config.optimizer.learning_rate, config.optimizer.weight_decay) == (0.01, 0)
 
 
 def test_run_stored_without_the_new_keys_keeps_its_weights_and_outer_rates():
     values = create_tiny_config(stage_count=24).get_values()
-    new_keys = [
-        key for key in values if key.startswith("initial_") or key in ("depth_rate_ratio", "min_offset_hop_count")
-    ]
+    new_keys = [key for key in values if key.startswith("initial_") or key == "depth_rate_ratio"]
     stored = RunConfig(migrate_values({key: value for key, value in values.items() if key not in new_keys}))
-    assert stored.optimizer.min_offset_hop_count == 1
     layout = create_layout(stored, 0)
     weights = create_initial_weights(layout)
     for tile in layout.tiles:

@@ -54,15 +54,13 @@ def test_non_finite_accumulator_fails_before_the_first_payload(value):
         next(encode_local_update(LAYOUT, accumulator))
 
 
-@pytest.mark.parametrize(("min_offset_hop_count", "first_weight"), [(1, 1), (4, 2)])
-def test_local_weights_subtract_the_weighted_sum_of_updates(min_offset_hop_count, first_weight):
-    config = CONFIG.replace_values(min_offset_hop_count=min_offset_hop_count)
+def test_local_weights_subtract_the_sum_of_updates():
     first, second, saved = create_values(1), create_values(2), create_values(3).ravel()
-    offset = combine_updates(config, BLOCK_TILE, [encode_tile(first, 8), encode_tile(second, 8)], [1, 9], 8)
+    offset = combine_updates(CONFIG, BLOCK_TILE, [encode_tile(first, 8), encode_tile(second, 8)])
     actual = (saved - compute_local_tile(CONFIG, BLOCK_TILE, saved, offset, 0.25)) / (
         0.5 * CONFIG.optimizer.local_learning_rate / CONFIG.optimizer.local_steps
     )
-    expected = (first_weight * first + 2 * second).ravel()
+    expected = (2 * first + 2 * second).ravel()
     assert np.linalg.norm(actual - expected) < 0.03 * np.linalg.norm(expected)
 
 
@@ -86,7 +84,7 @@ def test_each_hop_has_the_same_weight_in_a_sum_of_uneven_updates():
 
 def test_truncated_update_is_a_protocol_error():
     with pytest.raises(ProtocolError):
-        combine_updates(CONFIG, BLOCK_TILE, [encode_tile(create_values(0), 8)[:-1]], [1], 2)
+        combine_updates(CONFIG, BLOCK_TILE, [encode_tile(create_values(0), 8)[:-1]])
 
 
 def test_schedule_warms_up_holds_and_decays_to_a_positive_floor():
@@ -97,7 +95,7 @@ def test_schedule_warms_up_holds_and_decays_to_a_positive_floor():
 
 
 def test_local_rate_follows_the_stage_and_the_matrix():
-    ratios = {"last_stage_rate_ratio": 2, "embedding_rate_ratio": 3, "query_key_rate_ratio": 1.5, "head_rate_ratio": 5}
+    ratios = {"embedding_rate_ratio": 3, "query_key_rate_ratio": 1.5, "head_rate_ratio": 5}
     config = create_config({"model": "tiny", "stage_count": 3, "local_learning_rate": 1, "local_steps": 1, **ratios})
     rates = [[get_local_rate(config, tile, 1.0) for tile in create_layout(config, index).tiles] for index in range(3)]
     assert rates[0] == [0, 1.5, 1.5, 1, 1, 1, 1, 1]

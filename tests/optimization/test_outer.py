@@ -5,7 +5,13 @@ from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.matrices import orthogonalize_matrix
-from swarmpipe.optimization.outer import aggregate_tile, compute_direction, encode_direction, sum_contributions
+from swarmpipe.optimization.outer import (
+    LOOKAHEADS,
+    aggregate_tile,
+    compute_direction,
+    encode_direction,
+    sum_contributions,
+)
 from swarmpipe.optimization.published import (
     MAX_PUBLISHED_RMS,
     apply_published_tile,
@@ -62,8 +68,9 @@ def test_optimizer_minimizes_a_quadratic(kind):
 
 @pytest.mark.parametrize("published_bits", [0.5, 1, 2])
 @pytest.mark.parametrize("lookahead", [0.0, 1.0])
-def test_sum_of_published_updates_tracks_the_exact_sum(published_bits, lookahead):
-    config, tile = create_tile(momentum=0, published_bits=published_bits, lookahead=lookahead)
+def test_sum_of_published_updates_tracks_the_exact_sum(monkeypatch, published_bits, lookahead):
+    monkeypatch.setitem(LOOKAHEADS, published_bits, lookahead)
+    config, tile = create_tile(momentum=0, published_bits=published_bits)
     contribution = create_contribution(config, tile, 0)
     state = decode_state(tile, None)
     direction = compute_direction(config, tile, sum_contributions(config, tile, [contribution])[0], state)
@@ -83,8 +90,9 @@ def test_steps_after_a_discarded_state_grow_to_the_full_size():
         assert measure_rms(decode_published(config, tile, payload)) == pytest.approx(expected_rms, abs=0.02)
 
 
-def test_lookahead_overshoots_once_and_retracts_the_overshoot():
-    config, tile = create_tile(momentum=0, published_bits=8, lookahead=0.5)
+def test_lookahead_overshoots_once_and_retracts_the_overshoot(monkeypatch):
+    monkeypatch.setitem(LOOKAHEADS, 8, 0.5)
+    config, tile = create_tile(momentum=0, published_bits=8)
     direction, state = np.sign(create_values(tile, 0)), decode_state(tile, None)
     first, second = (encode_direction(config, tile, direction, state) for _ in range(2))
     assert measure_rms(decode_published(config, tile, first)) == pytest.approx(1.5, abs=0.02)
@@ -135,8 +143,9 @@ def test_malformed_state_is_a_protocol_error(kind):
 
 @pytest.mark.parametrize("kind", ["block", "embedding"])
 @pytest.mark.parametrize("published_bits", [0.5, 1, 2, 4, 8])
-def test_honest_aggregate_of_sparse_contributions_satisfies_the_public_bound(kind, published_bits):
-    config, tile = create_tile(kind, published_bits=published_bits, contribution_bits=8, lookahead=2.0)
+def test_honest_aggregate_of_sparse_contributions_satisfies_the_public_bound(monkeypatch, kind, published_bits):
+    monkeypatch.setitem(LOOKAHEADS, published_bits, 2.0)
+    config, tile = create_tile(kind, published_bits=published_bits, contribution_bits=8)
     state = None
     for seed in range(12):
         values = create_values(tile, seed) * (create_values(tile, 99) > 2) * np.float32(seed % 3)

@@ -12,7 +12,6 @@ IMPLIED_VALUES: dict[str, Any] = {
     "arithmetic": "inexact",
     "gradient_bits": 8.0,
     "noise_gradient_gain": 0.0,
-    "min_offset_hop_count": 1,
     "residual_rate_ratio": 1.0,
     "depth_rate_ratio": 1.0,
 }

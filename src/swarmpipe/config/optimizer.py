@@ -14,19 +14,14 @@ class OptimizerConfig(msgspec.Struct, frozen=True, kw_only=True):
     step_interval_s: Positive  # the minimum; the leader lengthens it to follow the microbatch round trip
     local_steps: Annotated[int, Meta(ge=1, le=64)] = 4
     local_learning_rate: Fraction  # of a step; each local update takes 1 / local_steps of it
-    # An update of fewer hops moves the local weights as far as one of this many; journal/delay-and-compression.md.
-    min_offset_hop_count: Annotated[int, Meta(ge=1, le=4)] = 4
     learning_rate: Positive
     embedding_rate_ratio: Positive  # multiplies learning_rate
     head_rate_ratio: Positive = 2.5  # multiplies both learning rates, as does the next
     query_key_rate_ratio: Positive = 1.5
     residual_rate_ratio: Positive  # the same for the attention output and down projections
-    last_stage_rate_ratio: Positive = 2.0  # multiplies the local rate; earlier stages interpolate towards 1
     depth_rate_ratio: Positive  # the outer rate of the last stage's blocks over that of the first stage's
     momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.85
     gradient_weight: Fraction = 0.4  # share of the newest gradient in a muon step; the rest is momentum
-    # Steps by which saved weights lead the optimizer's iterate. It offsets the lag of coarse published updates.
-    lookahead: Annotated[float, Meta(ge=0, le=2)]
     weight_decay: Annotated[float, Meta(ge=0, le=100)]  # relative to unit-RMS updates
     warmup_steps: Index = 2
     total_steps: Index = 0  # the learning rate decays until this step, which ends the run; 0 keeps it constant
@@ -38,7 +33,7 @@ class OptimizerConfig(msgspec.Struct, frozen=True, kw_only=True):
     offset_bits: TileBits = 1
     contribution_bits: TileBits = 4
     # Contributions of fewer than 4 bits need this. It adds 4 * tile_rows / width bits a parameter, so turn it on
-    # only for tiles that are narrow bands; journal/averaging-bits.md.
+    # only for tiles that are narrow bands; journal/contribution-coding.md.
     whiten_contributions: bool = False
     published_bits: int | float = 2  # an integer keeps its encoding in the log
 

@@ -10,8 +10,6 @@ TOTAL_DECAY, MAX_WEIGHT_DECAY = 2.2, 1.3
 # The rates do not depend on a length or a depth beyond these.
 MIN_STEP_COUNT, MAX_STEP_COUNT = 100, 100_000
 MIN_BLOCK_COUNT, MAX_BLOCK_COUNT = 6, 24
-# A published update of fewer bits applies less of its direction at once, and the rest in later steps.
-LOOKAHEADS = {0.5: 0.6, 1: 0.5, 2: 0.0, 4: 0.0, 8: 0.0}
 
 STEP_HOP_COUNT = 16  # of one replica, at the window that the swarm chooses
 MIN_REPLICA_COUNT = 3
@@ -35,7 +33,6 @@ def compute_default_rates(config: RunConfig) -> dict[str, float]:
         "embedding_rate_ratio": 8 * (_clamp_value(config.model.vocabulary_size, 256, 1024) / 256) ** 0.8,
         "residual_rate_ratio": depth_ratio**-0.5,
         "depth_rate_ratio": depth_ratio**0.5,
-        "lookahead": LOOKAHEADS[config.optimizer.published_bits],
     }
     return {key: float(f"{value:.3g}") for key, value in rates.items()}
 

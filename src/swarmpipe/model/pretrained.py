@@ -35,7 +35,6 @@ PRETRAINED_DEFAULTS = {
     "head_rate_ratio": 2.0,
     "residual_rate_ratio": 1.0,
     "depth_rate_ratio": 1.0,
-    "min_offset_hop_count": 1,
     "activation_bits": 8,
 }
 # A replica uploads about one byte a parameter in each step, which at 40 Mbps then takes 40% of the interval.

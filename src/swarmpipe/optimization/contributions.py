@@ -3,7 +3,7 @@
 A gradient has a few large singular values, which set the noise of a plain quantizer. The outer optimizer then amplifies
 the small ones, noise included. With whiten_contributions, a tile is rotated to its principal components, which take
 bits according to their norms. The aggregator computes the same rotation from the Cholesky factor that follows them.
-journal/averaging-bits.md has the results.
+journal/contribution-coding.md has the results.
 """
 
 import contextlib

@@ -13,8 +13,7 @@ from swarmpipe.optimization.schedule import get_local_rate
 from swarmpipe.runtime.arrays import Floats, Payload, Sums
 
 MAX_WEIGHTED_HOP_COUNT = 64  # bounds the share of one replica in a step
-# Gradient delay, not noise, limits the local step of a replica with more hops than this in each update.
-MAX_OFFSET_HOP_COUNT = 4
+OFFSET_TERM_WEIGHT = 2.0  # for any hop count, since gradient delay, and not noise, limits the local step
 MAX_OFFSET_RMS = 8.0  # of a tile, for each unit of its terms' weights; a true term has unit RMS in each matrix
 MAX_BLOCK_OFFSET_RMS = 3.0  # the rows of a block are more even than those of a vocabulary
 
@@ -54,16 +53,15 @@ def sum_updates(config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_
     return sum_tiles((tile.row_count, tile.column_count), None, terms, config.optimizer.update_bits)
 
 
-def combine_updates(
-    config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int], bits: int
-) -> bytes:
-    """Quantize the weighted sum of one tile of several local updates, giving an offset.
+def combine_updates(config: RunConfig, tile: Tile, payloads: Sequence[Payload]) -> bytes:
+    """Quantize the sum of one tile of several local updates, giving an offset.
 
     It is clipped, or one forged update that escapes sampling would justify any local weights.
     """
-    weighted_counts = _clamp_hop_counts(config, hop_counts)
-    payload = encode_tile(values := sum_updates(config, tile, payloads, weighted_counts), bits)
-    rms, max_rms = measure_offset_rms(tile, payload, bits), get_max_offset_rms(config, tile, hop_counts)
+    terms, bits = [Term(payload, OFFSET_TERM_WEIGHT) for payload in payloads], config.optimizer.offset_bits
+    values = sum_tiles((tile.row_count, tile.column_count), None, terms, config.optimizer.update_bits)
+    payload = encode_tile(values, bits)
+    rms, max_rms = measure_offset_rms(tile, payload, bits), get_max_offset_rms(tile, len(terms))
     return payload if rms <= max_rms else encode_tile(values, bits, max_rms / rms)
 
 
@@ -71,13 +69,8 @@ def measure_offset_rms(tile: Tile, payload: Payload, bits: int) -> float:
     return measure_rms(decode_magnitudes(payload, tile.row_count, tile.column_count, bits))
 
 
-def get_max_offset_rms(config: RunConfig, tile: Tile, hop_counts: Sequence[int]) -> float:
-    weight = math.fsum(map(get_update_weight, _clamp_hop_counts(config, hop_counts)))
-    return (MAX_BLOCK_OFFSET_RMS if tile.kind == "block" else MAX_OFFSET_RMS) * weight
-
-
-def _clamp_hop_counts(config: RunConfig, hop_counts: Sequence[int]) -> list[int]:
-    return [min(max(count, config.optimizer.min_offset_hop_count), MAX_OFFSET_HOP_COUNT) for count in hop_counts]
+def get_max_offset_rms(tile: Tile, term_count: int) -> float:
+    return (MAX_BLOCK_OFFSET_RMS if tile.kind == "block" else MAX_OFFSET_RMS) * OFFSET_TERM_WEIGHT * term_count
 
 
 def compute_local_tile(

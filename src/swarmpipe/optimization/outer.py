@@ -35,6 +35,8 @@ RESTART_WARMUP_STEPS = 3  # A state that a flag has discarded takes its first fu
 CONTRIBUTION_RMS_MARGIN = 1.5
 # encode_tile preserves the projection onto its input. Error feedback needs the least-squares scale, which is smaller.
 LEAST_SQUARES_SCALES = {0.5: 0.396, 1: 0.637, 2: 0.883, 4: 0.99, 8: 1.0}
+# In steps. A published update of few bits applies only part of its direction at once, and the rest later.
+LOOKAHEADS = {0.5: 0.6, 1: 0.5}
 MAX_TARGET_RMS = 0.8 * MAX_PUBLISHED_RMS
 # Half a bit publishes 0.63 of the RMS of its target, and leaves a larger residual.
 HALF_BIT_LIMIT_RATIO = 1.5
@@ -135,14 +137,14 @@ def _divide_by_gradient_rms(direction: Floats, gradient: Floats, state: TileStat
 
 
 def encode_direction(config: RunConfig, tile: Tile, direction: Floats, state: TileState) -> bytes:
-    """Quantize `direction` with error feedback, overshooting by config.lookahead steps.
+    """Quantize `direction` with error feedback, overshooting by the lookahead of published_bits.
 
     The overshoot stays in the residual, so the next step retracts it. Saved weights thus lead the optimizer's
     iterate, and late gradients are evaluated nearer to the point at which they are applied.
     """
     bits = config.optimizer.published_bits
     pending, max_rms = direction + state.residual, _get_limit_ratio(config) * MAX_TARGET_RMS
-    target = clip_rms(pending + np.float32(config.optimizer.lookahead) * direction, max_rms)
+    target = clip_rms(pending + np.float32(LOOKAHEADS.get(bits, 0)) * direction, max_rms)
     target *= np.float32(LEAST_SQUARES_SCALES[bits])
     payload = encode_tile(target, bits)
     rms = measure_published_rms(config, tile, payload)

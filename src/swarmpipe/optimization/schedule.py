@@ -35,16 +35,14 @@ def get_rate_factor(config: RunConfig, step: int, training_s: float = 0.0) -> fl
 def get_local_rate(config: RunConfig, tile: Tile, rate_factor: float) -> float:
     """Return the rate at which one local update moves the local weights of `tile`.
 
-    Gradient delay limits the stable rate, and it falls from a full round trip in the first stage to zero in the last.
+    Gradient delay limits the stable rate, which doubles from the first stage to the last.
     Local steps remain useful while the outer rate decays, so they follow only the square root of the schedule.
     A unit-RMS update of a vocabulary matrix concentrates on the frequent tokens. That makes the embedding diverge
     after a few hundred steps, so it takes no local steps, and the head's rate falls with the vocabulary size.
     """
     if tile.kind == "embedding":
         return 0.0
-    relative_delay = 1 - tile.stage_index / (config.model.stage_count - 1) * (
-        1 - 1 / config.optimizer.last_stage_rate_ratio
-    )
+    relative_delay = 1 - tile.stage_index / (config.model.stage_count - 1) / 2
     rate = config.optimizer.local_learning_rate / config.optimizer.local_steps * math.sqrt(rate_factor)
     if tile.kind == "head":
         rate *= min(1.0, HEAD_REFERENCE_VOCABULARY_SIZE / config.model.vocabulary_size) ** HEAD_RATE_EXPONENT

@@ -56,15 +56,14 @@ async def check_offset(context: TaskContext, manifest: WeightsManifest, offset: 
 
     indices = await context.replayer.compute(select_compared_tiles)
     terms = await gather_in_order(_fetch_tiles(context, header, indices) for header in headers)
-    hop_counts = [len(header.batch_ids) for header in headers]
 
     def compare_tiles() -> None:
         for index, *payloads in zip(indices, *terms, strict=True):
-            expected = combine_updates(config, layout.tiles[index], payloads, hop_counts, config.optimizer.offset_bits)
+            expected = combine_updates(config, layout.tiles[index], payloads)
             if expected != bytes(offset[index]):
                 raise ProtocolError(f"tile {index} of the offset of step {manifest.step} differs from its replay")
         for tile, payload in zip(layout.tiles, offset, strict=True):
-            max_rms = ROUNDING_MARGIN * get_max_offset_rms(config, tile, hop_counts)
+            max_rms = ROUNDING_MARGIN * get_max_offset_rms(tile, len(headers))
             if not measure_offset_rms(tile, payload, config.optimizer.offset_bits) <= max_rms:
                 raise ProtocolError(f"tile {tile.index} of the offset of step {manifest.step} exceeds {max_rms=:.3g}")
 

@@ -64,7 +64,7 @@ def warm_libraries(config: RunConfig) -> None:
             executor.backward_loss(activations, tokens, accumulator)
         for tile, update in zip(layout.tiles, encode_local_update(layout, accumulator), strict=True):
             values = weights[tile.start : tile.stop]
-            offset = combine_updates(config, tile, [update], [1], config.optimizer.offset_bits)
+            offset = combine_updates(config, tile, [update])
             executor.load_tile(tile, compute_local_tile(config, tile, values, offset, 1.0))
             contribution = encode_contribution(config, tile, [update], [1])
             published, _ = aggregate_tile(config, tile, [(contribution, [1])], None)

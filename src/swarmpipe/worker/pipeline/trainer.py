@@ -297,8 +297,7 @@ class Trainer:
 
     def encode_offset_tile(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payloads = [update.tiles.chunks[tile.index] for update in updates]
-        hop_counts = [len(update.header.batch_ids) for update in updates]
-        return combine_updates(self.config, tile, payloads, hop_counts, self.config.optimizer.offset_bits)
+        return combine_updates(self.config, tile, payloads)
 
     def load_executor(self, step: int, offset: Sequence[Chunk], rate_factor: float) -> None:
         """offset has one chunk for each tile, or none."""

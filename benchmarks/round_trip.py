@@ -1,7 +1,7 @@
 """Compares variants of the pipeline on an [emulation] scenario, each simulated in virtual time on one core.
 
     TMPDIR=/dev/shm python benchmarks/round_trip.py scenarios/emulated_20b.toml --calm --duration-s 120 \\
-        queue_factor=1 sequence_chunk_count=1,notice_stage_count=0 emulation.hop_s=5.1
+        queue_factor=1 sequence_chunk_count=1,max_staleness=3 emulation.hop_s=5.1
 
 A variant is a list of run keys, of TABLE.KEY, or of constants as MODULE:NAME. Figures are of the last two thirds of
 a run, in emulated seconds.

@@ -58,7 +58,7 @@ def test_chunks_shorten_the_round_trip_and_a_long_queue_buys_little_goodput():
         swarm = Swarm(replica_counts=[167] * 24, machines=[CPU_DESKTOP], churn_per_hour=0)
         return estimate_run(CONFIG.replace_values(critical_batch_tokens=10**9, **settings), swarm)
 
-    whole = {"sequence_chunk_count": 1, "weight_gradient_slice_count": 0, "notice_stage_count": 0}
+    whole = {"sequence_chunk_count": 1, "weight_gradient_slice_count": 0}
     assert estimate(queue_factor=0.3).round_trip_s < estimate(**whole).round_trip_s / 3
     assert estimate(queue_factor=0.3).goodput_tokens_per_s > estimate(**whole).goodput_tokens_per_s
     assert estimate(queue_factor=4).round_trip_s > 3 * estimate().round_trip_s

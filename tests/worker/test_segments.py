@@ -1,4 +1,4 @@
-"""Sequence chunks, deferred weight gradients and early recomputation, on the production state machines."""
+"""Sequence chunks and deferred weight gradients, on the production state machines."""
 
 import numpy as np
 import pytest
@@ -6,15 +6,14 @@ from msgspec.structs import replace
 
 from swarmpipe.compression.segments import MAX_SEGMENT_RMS, GradientScaler, get_segment, join_segments
 from swarmpipe.config.defaults import create_config
-from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, ExpectGradient, Forward, ForwardSegment
+from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, Forward, ForwardSegment
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.worker.pipeline.open_hop import Phase
 from tests.worker.pipeline_network import Network
 
 CHUNKS = {"sequence_length": 128, "sequence_chunk_count": 4}
 DEFERRED = {"weight_gradient_slice_count": 4}
-NOTICES = {"notice_stage_count": 2}
-ALL = CHUNKS | DEFERRED | NOTICES
+ALL = CHUNKS | DEFERRED
+KEPT = ALL | {"kept_activation_mib": 1}
 
 
 def list_jobs(network, node_id):
@@ -27,7 +26,7 @@ def assert_no_open_pass(network):
 
 
 @pytest.mark.parametrize(
-    "settings", [CHUNKS, DEFERRED, NOTICES, ALL, ALL | {"microbatch_size": 2}, ALL | {"kept_activation_mib": 1}]
+    "settings", [CHUNKS, DEFERRED, ALL, ALL | {"microbatch_size": 2}, KEPT]
 )
 def test_every_update_replays_exactly_within_the_memory_bound(tmp_path, settings):
     network, buffer_counts = Network(tmp_path, [1, 2, 1, 1], 8, max_open_pass_count=2, **settings), set()
@@ -44,15 +43,15 @@ def test_every_update_replays_exactly_within_the_memory_bound(tmp_path, settings
 
 
 def test_stages_overlap_and_only_the_input_gradient_is_on_the_critical_path(tmp_path):
-    network = Network(tmp_path, [1, 1, 1], 1, **ALL)
+    network = Network(tmp_path, [1, 1, 1], 1, **KEPT)
     network.run_until(lambda: network.nodes[100].machine.state.open_hops and network.message_counts["ForwardSegment"])
     assert list_jobs(network, 100) == ["forward"]
     network.run_until(
         lambda: network.nodes[100].trainer.deferred_job_count or network.message_counts["BackwardSegment"] > 3
     )
-    assert list_jobs(network, 100) == ["forward"] * 4 + ["recompute"] * 4
+    assert list_jobs(network, 100) == ["forward"] * 4
     network.run_until()
-    assert list_jobs(network, 200) == ["forward"] * 4 + ["recompute"] * 4 + ["backward"] * 4 + ["accumulate"] * 4
+    assert list_jobs(network, 200) == ["forward"] * 4 + ["backward"] * 4 + ["accumulate"] * 4
 
 
 @pytest.mark.parametrize("message_type", [ForwardSegment, BackwardSegment])
@@ -69,7 +68,7 @@ def test_lost_segment_is_repeated_in_the_whole_tensor(tmp_path, message_type, se
 
 @pytest.mark.parametrize("message_type", [ForwardSegment, BackwardSegment])
 def test_microbatch_survives_a_failure_between_segments(tmp_path, message_type):
-    network = Network(tmp_path, [1, 1, 2, 1], 1, **ALL)
+    network = Network(tmp_path, [1, 1, 2, 1], 1, **KEPT)
     for node in network.stages[2]:
 
         def fail_once(contact, message, node=node):
@@ -101,7 +100,7 @@ def test_segment_that_the_receipt_does_not_cover_is_never_signed_for(tmp_path, m
 
 
 def test_begun_passes_continue_with_new_weights(tmp_path):
-    network, batch_ids, weight_counts = Network(tmp_path, [1, 1, 1], 12, **ALL), [], set()
+    network, batch_ids, weight_counts = Network(tmp_path, [1, 1, 1], 12, **KEPT), [], set()
     node = network.nodes[200]
     for _ in range(8):
         network.run_until(timeout_s=0.23)
@@ -110,23 +109,6 @@ def test_begun_passes_continue_with_new_weights(tmp_path):
         node.trainer.load_local_weights()
     network.run_until()
     assert max(weight_counts) > 1 and sorted(batch_ids + node.close_update()) == list(range(12))
-
-
-def test_false_notice_costs_one_recomputation_and_is_reported_as_a_failure(tmp_path):
-    network = Network(tmp_path, [1, 1], 2, max_window_size=1, **ALL)
-    first, cheater = network.nodes.values()
-    network.run_until(lambda: first.trainer.hops)
-    cheater.intercept = lambda contact, message: (
-        network.schedule(1.0, first.receive, cheater, message)
-        if isinstance(message, BackwardSegment | Backward)
-        else message
-    )
-    network.run_until(lambda: [item.phase for item in first.machine.state.open_hops.values()] == [Phase.AWAITING])
-    for _ in range(5):
-        first.receive(cheater, ExpectGradient(1, 1))
-    network.run_until()
-    assert list_jobs(network, 100).count("recompute") == 2 * 4
-    assert [(item.batch_id, item.successor_id) for item in first.machine.exchange.take_failures()] == [(1, 200)]
 
 
 def test_predecessor_that_abandons_activations_must_send_whole_ones(tmp_path):

@@ -30,7 +30,6 @@ PASS_KEYS = (
     "min_wire_version",
     "sequence_chunk_count",
     "weight_gradient_slice_count",
-    "notice_stage_count",
     "max_open_pass_count",
     "kept_activation_mib",
 )

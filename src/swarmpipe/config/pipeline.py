@@ -28,16 +28,15 @@ class PipelineConfig(msgspec.Struct, frozen=True, kw_only=True):
     # tokens better. Lower it when tokens are scarcer than time; journal/token-efficiency.md.
     max_window_size: Count = 512
     kept_activation_mib: Annotated[int, Meta(ge=0, le=1 << 20)] = 0  # of each replica; passes beyond it are recomputed
-    # The next three shorten the round trip where a pass takes much longer than a link's delay. Elsewhere they only add
+    # The next two shorten the round trip where a pass takes much longer than a link's delay. Elsewhere they only add
     # jobs and messages, so only the 20b preset sets them; journal/round-trip.md.
     sequence_chunk_count: Annotated[int, Meta(ge=1, le=64)] = 1  # parts of a sequence that follow each other on a path
     weight_gradient_slice_count: Annotated[int, Meta(ge=0, le=64)] = 0  # jobs in idle time; 0 does not defer it
-    notice_stage_count: Annotated[int, Meta(ge=0, le=16)] = 0  # recomputation starts when a gradient is this near
     max_open_pass_count: Annotated[int, Meta(ge=1, le=64)] = 2  # recomputed passes and deferred gradients in memory
 
     @property
     def has_long_passes(self) -> bool:
-        return self.sequence_chunk_count > 1 or self.weight_gradient_slice_count > 1 or self.notice_stage_count > 0
+        return self.sequence_chunk_count > 1 or self.weight_gradient_slice_count > 1
 
     @property
     def holds_passes(self) -> bool:

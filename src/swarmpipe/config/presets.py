@@ -56,7 +56,6 @@ PRESETS: dict[str, dict[str, Any]] = {
         "kept_activation_mib": 8192,  # a machine with 16 GB has room for less, and keeps what fits
         "sequence_chunk_count": 4,
         "weight_gradient_slice_count": 8,
-        "notice_stage_count": 4,
         "step_interval_s": 160.0,
         "heartbeat_timeout_s": 15.0,  # a round lasts minutes, and a session that ends leaves it
         "local_steps": 2,

@@ -47,7 +47,6 @@ KEY_DESCRIPTIONS = {
         "critical_batch_tokens": "Tokens a step beyond which queues shrink. Unset follows the trained tokens.",
         "sequence_chunk_count": "Parts of a sequence that follow each other through the stages.",
         "weight_gradient_slice_count": "Jobs in which idle time adds a weight gradient; 0 does not defer it.",
-        "notice_stage_count": "A replica recomputes a pass in idle time once its gradient is this many stages away.",
         "max_open_pass_count": "Recomputed passes and deferred weight gradients that a replica holds in memory.",
         "max_window_size": "Microbatches in flight for each first-stage replica; a low limit makes steps smaller.",
         "kept_activation_mib": "Memory of each replica for forward passes that it then need not recompute.",

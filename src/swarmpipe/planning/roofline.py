@@ -210,7 +210,6 @@ class _Stage:
         pass_count = count_hop_passes(self.layout, self.kept_fraction)
         # The forward pass and the input gradient are always on a microbatch's path.
         critical_count = pass_count - (config.pipeline.weight_gradient_slice_count > 0)
-        critical_count -= (pass_count - count_hop_passes(self.layout, 1.0)) * (config.pipeline.notice_stage_count > 0)
         weights, rows = [], []
         for machine in self.swarm.machines:
             hop_s, send_s = self.get_hop_seconds(machine), self.hop_bytes / machine.upload_rate

@@ -52,13 +52,6 @@ class ForwardAck(Message, frozen=True):
     wait_s: Seconds = 0.0  # of the work that is ahead of a new microbatch
 
 
-class ExpectGradient(Message, frozen=True):
-    """Tells the predecessor that it may recompute its pass. One-way."""
-
-    batch_id: Count
-    stage_count: Annotated[int, msgspec.Meta(ge=1, le=1024)]  # the backward passes before its own
-
-
 class BackwardSegment(Message, frozen=True):
     """A segment of a gradient, numbered from the last positions. One-way. A Backward brings the last one."""
 

@@ -27,7 +27,6 @@ MAX_WORKER_COUNT = 100_000
 EMULATED_KEYS = (
     "sequence_chunk_count",
     "weight_gradient_slice_count",
-    "notice_stage_count",
     "max_open_pass_count",
     "activation_bits",
     "gradient_bits",

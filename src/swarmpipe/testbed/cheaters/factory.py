@@ -95,7 +95,6 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "drop_victim_paths": (waste.DropVictimPaths,),
     "delay_victim_paths": (waste.DelayVictimPaths,),
     "duplicate_segments": (waste.DuplicateSegments,),
-    "false_notice": (waste.FalseNotice,),
     "rotate_omissions": (rounds.RotateOmissions,),
     "late_report": (rounds.LateReport,),
     "pruned_weights_step": (evasion.PrunedWeightsStep,),

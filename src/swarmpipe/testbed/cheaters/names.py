@@ -12,7 +12,6 @@ TWIN_STRATEGIES = (
     "drop_victim_paths",
     "delay_victim_paths",
     "duplicate_segments",
-    "false_notice",
     "rotate_omissions",
     "late_report",
     "flood_fetches",
@@ -108,7 +107,6 @@ BACKWARD_STRATEGIES = (
     "late_gradient",
     "abort_and_reconnect",
     "withhold_gradient",
-    "false_notice",
 )
 
 

@@ -1,15 +1,13 @@
 """Cheats that compute and submit correct hops, and waste the work of other stages."""
 
-from collections.abc import Callable, Iterator
-from typing import Any
+from collections.abc import Iterator
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import unpack_ids
-from swarmpipe.protocol.peer_messages import Abort, Backward, ExpectGradient, Forward, ForwardSegment
+from swarmpipe.protocol.peer_messages import Abort, Backward, ForwardSegment
 from swarmpipe.protocol.work import Receipt
 from swarmpipe.testbed.cheaters.interception import Interceptor, Message
 from swarmpipe.testbed.cheaters.routing import LateGradient
-from swarmpipe.transport.endpoint import Connection
 
 VICTIM_STAGE_INDEX = 1  # the first whose replicas have predecessors to report them
 
@@ -68,14 +66,3 @@ class DuplicateSegments(Interceptor):
             for successor in self.pipeline.state.router.successors.values():
                 if successor.contact != contact:
                     self.send(successor.contact, message, self.context.tensor_priority)
-
-
-class FalseNotice(Interceptor):
-    """Announces each gradient as soon as the activation has arrived."""
-
-    def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
-        reply = handler(connection, message)
-        open_hop = self.pipeline.state.open_hops.get(message.ticket.batch_id) if isinstance(message, Forward) else None
-        if open_hop and self.try_cheat(step=self.context.saved_step):
-            self.send(open_hop.return_contacts[0], ExpectGradient(open_hop.batch_id, 1))
-        return reply

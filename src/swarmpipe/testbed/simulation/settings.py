@@ -20,7 +20,6 @@ LONG_PASSES = {
     "sequence_length": 64,
     "sequence_chunk_count": 2,
     "weight_gradient_slice_count": 2,
-    "notice_stage_count": 1,
     "max_open_pass_count": 2,
 }
 MANY_TILES = {"tile_rows": 8}

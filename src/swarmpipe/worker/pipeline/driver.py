@@ -15,7 +15,6 @@ from swarmpipe.protocol.peer_messages import (
     Backward,
     BackwardSegment,
     CheckHop,
-    ExpectGradient,
     Forward,
     ForwardAck,
     ForwardSegment,
@@ -47,7 +46,7 @@ class Pipeline:
         self.handlers: Handlers = {
             **dict.fromkeys((Forward, Repair, GetLoad), (self.handle_request, WORKERS)),
             **dict.fromkeys((Backward, Abort, CheckHop), (self.handle_message, WORKERS)),
-            **dict.fromkeys((ForwardSegment, BackwardSegment, ExpectGradient), (self.handle_message, WORKERS)),
+            **dict.fromkeys((ForwardSegment, BackwardSegment), (self.handle_message, WORKERS)),
             **dict.fromkeys((Wiring, FlowControl), (self.handle_message, COORDINATORS)),
         }
         self._timer: asyncio.TimerHandle | None = None

@@ -101,7 +101,7 @@ class Exchange:
             self._resolve_hop(open_hop)
 
     def record_gradient(self, open_hop: OpenHop, sender_id: int, is_harmful: bool) -> None:
-        """is_harmful means that later stages lowered the version or sent a false notice, which counts as a loss."""
+        """is_harmful means that later stages lowered the version, which counts as a loss."""
         for successor in open_hop.successors:
             if successor.contact.node_id == sender_id and not open_hop.is_repaired:
                 round_trip_s, self._router.timeout_count = self._state.now - open_hop.send_time, 0

@@ -108,7 +108,7 @@ class HopLifeCycle:
             return self._exchange.handle_orphan(open_hop, whole)
         if not message.segment_index:
             self.streams.begin_gradient(open_hop)
-        is_harmful = receipt.version < state.get_min_version(open_hop) or self.streams.is_notice_false(open_hop)
+        is_harmful = receipt.version < state.get_min_version(open_hop)
         self._exchange.record_gradient(open_hop, sender_id, is_harmful)
         hop_inputs.attach_gradient(open_hop.hop, message.grant, message.receipt, gradient)
         self._start_backward(open_hop)
@@ -209,7 +209,6 @@ class HopLifeCycle:
         assert open_hop.hop.upstream is not None
         claim = Claim(open_hop.ticket, open_hop.hop.upstream, open_hop.hop.path_signatures)
         self._send_claim(open_hop, claim, partial(self._handle_grant, open_hop))
-        self.streams.send_notice(open_hop, 1)
 
     def _send_claim(self, open_hop: OpenHop, claim: Claim | ClaimRepair, on_result: partial[None]) -> None:
         self._state.set_phase(open_hop, Phase.CLAIMING)

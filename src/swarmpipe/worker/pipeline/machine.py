@@ -9,7 +9,6 @@ from swarmpipe.protocol.peer_messages import (
     Backward,
     BackwardSegment,
     CheckHop,
-    ExpectGradient,
     Forward,
     ForwardSegment,
     GetLoad,
@@ -98,8 +97,6 @@ class PipelineMachine:
                 self.hops.handle_forward_segment(sender_id, message)
             case BackwardSegment():
                 self.hops.streams.handle_gradient_segment(sender_id, message)
-            case ExpectGradient():
-                self.hops.streams.handle_notice(sender_id, message)
             case GetLoad():
                 return [Reply(request, self.state.create_ack(self.hops.has_free_slot))]
             case Forward():

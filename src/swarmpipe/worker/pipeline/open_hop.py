@@ -1,6 +1,5 @@
 """The state of a microbatch between its arrival at a replica and the return of its gradient."""
 
-import sys
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -71,8 +70,6 @@ class OpenHop:
     has_job: bool = False
     is_kept: bool = False
     is_probe: bool = False
-    notice_time: float | None = None  # of the first ExpectGradient
-    notice_stage_count: int = sys.maxsize  # of the latest one sent
     gradient_time: float = 0.0  # of the first segment
     gradient_sender_id: int | None = None  # of backward.inputs
     gradient_stream_count: int = 0

@@ -12,13 +12,11 @@ from swarmpipe.worker.pipeline.state import PipelineState
 MAX_SHORT_JOB_COUNT = 64  # in the compute thread's queue, which then never waits for the event loop
 MAX_FORWARD_PASS_COUNT = 3  # that hold keys and values between their segments
 MAX_UPLINK_SHARE = 0.6
-CRITICAL, EARLY = 0, 1
 
 JobListener = Callable[[JobKind, OpenHop, JobResult | Exception], None]
 
 
 class Candidate(NamedTuple):
-    urgency: int
     ready_time: float
     kind: JobKind
     open_hop: OpenHop
@@ -39,10 +37,6 @@ class Scheduler:
         self._is_accumulating = False
         self._compute_time = self._uplink_time = 0.0  # when the admitted hops would end, if served without a gap
 
-    @property
-    def has_critical_work(self) -> bool:
-        return not all(map(self._is_early, self._hops))
-
     def get_idle_cause(self) -> str:
         """Return the category of worker/core_time.py that applies while the compute thread has no job."""
         state = self._state
@@ -50,7 +44,7 @@ class Scheduler:
             return "idle_event_loop"
         if not state.is_accepting:
             return "idle_not_accepting"
-        if self.has_critical_work:
+        if self._hops:
             return "idle_partial_input"
         return "idle_uplink" if state.replica.get_upload_backlog_s() > state.upload_s else "idle_no_microbatch"
 
@@ -103,7 +97,7 @@ class Scheduler:
         candidates = [
             item for open_hop in self._hops if not open_hop.has_job and (item := self._find_candidate(open_hop))
         ]
-        for candidate in candidates and sorted(candidates, key=lambda candidate: candidate[:2]):
+        for candidate in candidates and sorted(candidates, key=lambda candidate: candidate.ready_time):
             open_hop = candidate.open_hop
             if self._config.pipeline.holds_passes and not self._has_begun(open_hop):
                 if candidate.kind == "forward":
@@ -112,8 +106,7 @@ class Scheduler:
                 elif self._count_buffers() >= self._config.pipeline.max_open_pass_count:
                     if self._deferred_job_count:
                         return self._start_accumulation()
-                    if candidate.urgency != CRITICAL or not self._evict_early_pass():
-                        continue
+                    continue
             self._start_pass_job(candidate.kind, open_hop)
             return True
         return not self._job_count and self._start_accumulation()
@@ -123,24 +116,19 @@ class Scheduler:
         if open_hop.phase is Phase.FORWARD:
             is_ready = len(forward.outputs) < forward.input_count
             ready_time = forward.ready_time - self._state.service_s  # shorter than a backward pass, so it goes first
-            return Candidate(CRITICAL, ready_time, "forward", open_hop) if is_ready else None
+            return Candidate(ready_time, "forward", open_hop) if is_ready else None
         if open_hop.is_probe:
-            return Candidate(CRITICAL, backward.ready_time, "probe", open_hop)
+            return Candidate(backward.ready_time, "probe", open_hop)
         # A backward job of a single segment includes the recomputation.
-        if not open_hop.is_kept and open_hop.recomputed_count < forward.input_count:
-            if count > 1 and (backward.input_count or self._state.layout.is_last):
-                return Candidate(CRITICAL, backward.ready_time, "recompute", open_hop)
-            if open_hop.notice_time is not None and not backward.input_count:
-                return Candidate(EARLY, open_hop.notice_time, "recompute", open_hop)
+        lacks_traces = count > 1 and not open_hop.is_kept and open_hop.recomputed_count < forward.input_count
+        if lacks_traces and (backward.input_count or self._state.layout.is_last):
+            return Candidate(backward.ready_time, "recompute", open_hop)
         is_ready = len(backward.outputs) < backward.input_count
-        return Candidate(CRITICAL, backward.ready_time, "backward", open_hop) if is_ready else None
+        return Candidate(backward.ready_time, "backward", open_hop) if is_ready else None
 
     def _has_begun(self, open_hop: OpenHop) -> bool:
         progress = open_hop.forward if open_hop.phase is Phase.FORWARD else open_hop.backward
         return bool(open_hop.has_job or open_hop.recomputed_count or progress.outputs)
-
-    def _is_early(self, open_hop: OpenHop) -> bool:
-        return open_hop.phase is not Phase.FORWARD and not (open_hop.backward.input_count or self._state.layout.is_last)
 
     def _count_forward_passes(self) -> int:
         return sum(item.phase is Phase.FORWARD and bool(item.forward.outputs) for item in self._hops)
@@ -150,12 +138,6 @@ class Scheduler:
         deferred_count = math.ceil(self._deferred_job_count / self._slice_count)
         begun_count = sum(item.phase is not Phase.FORWARD and self._has_begun(item) for item in self._hops)
         return (own_count := deferred_count + begun_count) and own_count + self.has_other_job
-
-    def _evict_early_pass(self) -> bool:
-        early_hops = [item for item in self._hops if self._is_early(item) and item.recomputed_count]
-        if early_hops:
-            self.restart_pass(min(early_hops, key=lambda item: item.recomputed_count))
-        return bool(early_hops)
 
     def _start_pass_job(self, kind: JobKind, open_hop: OpenHop) -> None:
         progress: PassProgress = open_hop.backward if kind == "backward" else open_hop.forward

@@ -1,13 +1,12 @@
-"""Receives the segments that precede a Forward or a Backward, and the notices of a gradient.
+"""Receives the segments that precede a Forward or a Backward.
 
-Neither is signed. They only start work early: nothing is signed or accumulated before the final message is validated.
+They are not signed. They only start work early: nothing is signed or accumulated before the final message is validated.
 """
 
 from swarmpipe.compression.segments import join_segments
-from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, ExpectGradient, Forward, ForwardSegment
+from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, Forward, ForwardSegment
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline import hop_inputs
-from swarmpipe.worker.pipeline.effects import Send
 from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, PassProgress
 from swarmpipe.worker.pipeline.scheduler import Scheduler
 from swarmpipe.worker.pipeline.state import PipelineState
@@ -15,7 +14,6 @@ from swarmpipe.worker.pipeline.state import PipelineState
 MAX_ABANDONED_SHARE = 0.3  # of a predecessor's recent activations, beyond which only its complete ones are accepted
 ABANDONED_WEIGHT = 0.1  # One activation has this weight in that share.
 MAX_GRADIENT_STREAM_COUNT = 3  # of one hop, since each costs a recomputation
-NOTICE_TIMEOUT_HOPS = 3.0  # for each stage that a notice may travel
 
 
 class Streams:
@@ -65,14 +63,16 @@ class Streams:
                 state.drop_hop(open_hop, "segment_timeout")
             elif progress.inputs:
                 self._scheduler.restart_pass(open_hop)
-                open_hop.backward, open_hop.gradient_sender_id, open_hop.notice_time = PassProgress(), None, None
+                self._scheduler.remove_hop(open_hop)
+                open_hop.backward, open_hop.gradient_sender_id = PassProgress(), None
 
     def join_activation(self, open_hop: OpenHop, message: Forward) -> list[bytes]:
         hop_inputs.validate_segment(self._state.config, message, open_hop.forward.input_count)
         return join_segments(self._state.config, [*open_hop.forward.inputs, message.chunks])
 
     def handle_gradient_segment(self, sender_id: int, message: BackwardSegment) -> None:
-        if (open_hop := self._find_awaiting_hop(sender_id, message.batch_id)) is None:
+        open_hop = self._state.open_hops.get(message.batch_id)
+        if not (open_hop and open_hop.phase in EXCHANGE_PHASES and open_hop.successor_id == sender_id):
             return
         if message.segment_index == 0 and open_hop.gradient_stream_count < MAX_GRADIENT_STREAM_COUNT:
             open_hop.gradient_stream_count += 1
@@ -100,34 +100,5 @@ class Streams:
             self._scheduler.restart_pass(open_hop)
         else:
             open_hop.gradient_time = self._state.now
-            # Notices from every stage would cost notice_stage_count messages a hop. These cost two.
-            if self._state.layout.stage_index % max(1, self._state.config.pipeline.notice_stage_count // 2) == 0:
-                self.send_notice(open_hop, 1)
         open_hop.backward = PassProgress(self._state.now)
         self._scheduler.add_hop(open_hop)
-
-    def handle_notice(self, sender_id: int, message: ExpectGradient) -> None:
-        if open_hop := self._find_awaiting_hop(sender_id, message.batch_id):
-            if open_hop.notice_time is None:
-                open_hop.notice_time = self._state.now
-                self._scheduler.add_hop(open_hop)
-            self.send_notice(open_hop, message.stage_count + 1)
-
-    def send_notice(self, open_hop: OpenHop, stage_count: int) -> None:
-        """Tell the predecessor that its gradient is stage_count stages away, unless it knows of a nearer one."""
-        max_count = min(self._state.config.pipeline.notice_stage_count, open_hop.notice_stage_count - 1)
-        if open_hop.return_contacts and stage_count <= max_count:
-            open_hop.notice_stage_count = stage_count
-            self._state.effects.append(
-                Send(open_hop.return_contacts[0], ExpectGradient(open_hop.batch_id, stage_count))
-            )
-
-    def is_notice_false(self, open_hop: OpenHop) -> bool:
-        timeout_s = NOTICE_TIMEOUT_HOPS * self._state.config.pipeline.notice_stage_count * self._state.service_s
-        timeout_s = timeout_s and max(timeout_s, 0.6 * self._state.router.round_trip.value)
-        return open_hop.notice_time is not None and 0 < timeout_s < open_hop.gradient_time - open_hop.notice_time
-
-    def _find_awaiting_hop(self, sender_id: int, batch_id: int) -> OpenHop | None:
-        open_hop = self._state.open_hops.get(batch_id)
-        is_awaiting = open_hop and open_hop.phase in EXCHANGE_PHASES and open_hop.successor_id == sender_id
-        return open_hop if is_awaiting else None

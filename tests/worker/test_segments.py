@@ -25,9 +25,7 @@ def assert_no_open_pass(network):
         assert not node.is_alive or not (node.machine.state.open_hops or node.trainer._passes), node.node_id
 
 
-@pytest.mark.parametrize(
-    "settings", [CHUNKS, DEFERRED, ALL, ALL | {"microbatch_size": 2}, KEPT]
-)
+@pytest.mark.parametrize("settings", [CHUNKS, DEFERRED, ALL, ALL | {"microbatch_size": 2}, KEPT])
 def test_every_update_replays_exactly_within_the_memory_bound(tmp_path, settings):
     network, buffer_counts = Network(tmp_path, [1, 2, 1, 1], 8, max_open_pass_count=2, **settings), set()
     trainer, slice_count = network.nodes[300].trainer, settings.get("weight_gradient_slice_count", 1)

@@ -11,9 +11,9 @@ PRESETS: dict[str, dict[str, Any]] = {
         "sequence_length": 128,
         "tile_rows": 256,
         "microbatch_size": 8,
-        # 256 keeps every pass of 8 sequences, for 9% more goodput, but triples a worker's memory, and thousands of
-        # these share machines. Set it when workers are few and compute-bound; journal/kept-activations.md.
-        "kept_activation_mib": 8,
+        # This keeps every pass of one sequence in 24 stages. 256 does so for 8 sequences, for 9% more goodput, but
+        # triples a worker's memory, and thousands of these share machines; journal/kept-activations.md.
+        "kept_activation_mib": 32,
         "step_interval_s": 1.0,
         "local_steps": 2,  # Four gain under 0.01 nats, and cost 8% or more of the goodput, here and in 20b.
         "contribution_bits": 8,  # This gains 0.02 nats over 4 bits, and a stage has only 50,000 parameters.

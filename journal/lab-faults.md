@@ -13,6 +13,12 @@ The simulator and the testbed only isolated whole groups of nodes, and their dis
 | The leader's clock is 60 days ahead | A payout period closed | The log's time is unaffected with three coordinators |
 | `ledger export` through a coordinator without a quorum | 1,897 of 2,979 credits, without a notice | An error |
 
+## The soak
+
+0.3.0 left 24% of the honest hops unpaid with steps of 0.2 s on two saturated cores, nearly all as stale. `scenarios/stress/short_step_soak.toml` repeats those settings in the testbed.
+One run of ac6d9bb saved 3,384 steps and 92,315 hops in 40 minutes, with 80 joins. It left 0.41% unpaid, and nothing void. Supervisors refused 104 hops as stale, and workers dropped 76, together at most 0.2%.
+Five gaps between saves exceeded 4 s, up to 16 s, each while churn had left a stage two hosts. 0.3.0 was not run on this scenario.
+
 ## Links
 
 Liveness came from etcd, but stage records, leases and statuses travel on direct connections.

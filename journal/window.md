@@ -100,7 +100,7 @@ All are measured, with one run each.
 | A stage throttled to 0.3 Mbps saved almost nothing | Steps followed each other at once, and their uploads filled the link. Gradients that timed out did not lengthen them | 215 tokens/s | 1,150 |
 | Restarted workers "never worked again" | The report counted flagged cheaters, which the run refuses. Three cheaters among 21 restarted workers gave a count of three | | |
 
-The run that showed 24% unpaid hops, and the one with 19 such workers among 4,000, were not repeated. With 2% packet loss, 6% of the hops are still unpaid. The throttled stage needs a minute to adapt.
+The settings that left 24% of the hops unpaid [now leave 0.4%](lab-faults.md#the-soak). The run with 19 such workers among 4,000 was not repeated. With 2% packet loss, 6% of the hops are still unpaid. The throttled stage needs a minute to adapt.
 
 ## What failed
 

@@ -97,8 +97,7 @@ class Benchmark:
             await asyncio.sleep(MEMORY_SAMPLE_INTERVAL_S)
 
     async def run_job(self, name, kind, function, *arguments):
-        with self.measure(name):
-            return await self.compute.run(Urgency.PASS, kind, function, *arguments)
+        return await self.compute.run(Urgency.PASS, kind, self.measure(name)(function), *arguments)
 
     def run_segments(self, function, hop, order):
         for index in range(self.config.pipeline.sequence_chunk_count)[::order]:

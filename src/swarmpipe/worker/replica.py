@@ -56,6 +56,7 @@ class Replica:
         self._applied_view: StageView | None = None
         self._loaded_admission_count = 0
         self._submitted_sequence = -1  # The evidence of a later update is not synced yet.
+        self._cutoff_time = 0.0
         self._close_time = 0.0  # The latest update began to close at this time.
         self._close_duration_s = 0.0  # This is the recent maximum of the time from then until its admission.
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
@@ -115,7 +116,8 @@ class Replica:
         context.commit_times.setdefault(context.saved_step, time.monotonic())
         if len(context.commit_times) > context.config.pipeline.max_staleness + 2:
             del context.commit_times[min(context.commit_times)]
-        context.last_submit_time = time.monotonic() + view.cutoff_in_s - self._get_submit_margin_s()
+        self._cutoff_time = time.monotonic() + view.cutoff_in_s
+        context.last_submit_time = self._cutoff_time - self._get_submit_margin_s()
         self.refresh_acceptance()
         context.changes.notify()
 
@@ -286,6 +288,10 @@ class Replica:
             self._loaded_admission_count = self.evidence.admission_count
             duration_s = min(time.monotonic() - self._close_time, self.context.view.step_interval_s / 3)
             self._close_duration_s = max(duration_s, CLOSE_DURATION_DECAY * self._close_duration_s)
+            # In a replica's first step, the view preceded every measurement of the margin.
+            if (submit_time := self._cutoff_time - self._get_submit_margin_s()) > time.monotonic():
+                self.context.last_submit_time = min(self.context.last_submit_time, submit_time)
+                self.context.changes.notify()
             try:
                 await self.compute.run(Urgency.UPDATE, "update", load_weights)
             except (UnavailableError, OSError):

@@ -142,7 +142,7 @@ def run_forkserver(directory: Path) -> None:
         configure_process(thread_count=1)
         is_small = config.model.width <= MAX_WARMUP_WIDTH
         warm_libraries(config if is_small else create_config({"model": "small", "stage_count": 2}))
-        if any(INEXACT_DEVICES.get(profile.kernels) == "torch" for profile in manifest.scenario.profiles):
+        if any(profile.kernels in INEXACT_DEVICES for profile in manifest.scenario.profiles):
             select_precision("torch")  # imports torch, which would block a registered worker's heartbeats for seconds
         serve_launches(directory, create_plan(manifest.scenario, len(manifest.addresses)))
     except Exception:

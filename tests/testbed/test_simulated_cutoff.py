@@ -1,0 +1,17 @@
+"""Closing an update of a large stage takes seconds, which a replica must learn within its first step."""
+
+from swarmpipe.testbed.scenario import EmulationTable, Scenario, SwarmTable
+from swarmpipe.testbed.simulation.run import Simulation
+from swarmpipe.testbed.simulation.settings import SimulationSettings
+
+
+def test_first_step_includes_the_last_local_update_of_each_replica(tmp_path):
+    run = {"model": "tiny", "stage_count": 3, "microbatch_size": 1, "audit_rate": 0.0}
+    emulation = EmulationTable(model="20b", hop_s=14, time_scale=20)
+    scenario = Scenario(duration_s=14, run=run, swarm=SwarmTable(replicas_per_stage=3), emulation=emulation)
+    simulation, update_counts = Simulation(SimulationSettings(scenario=scenario), tmp_path), []
+    simulation.oracle.listeners.append(
+        lambda _, records: update_counts.extend(len(work.updates) for record in records or () for work in record.work)
+    )
+    simulation.run_unchecked()
+    assert update_counts == [scenario.create_run_config().optimizer.local_steps] * 9

@@ -47,6 +47,22 @@ def test_kept_traces_raise_the_goodput_and_audits_of_newcomers_lower_it():
     assert newcomers.goodput_tokens_per_s < recomputed.goodput_tokens_per_s < kept.goodput_tokens_per_s
 
 
+def test_audits_that_outlast_a_short_run_do_not_fill_its_uplinks():
+    config = create_config({"model": "20b", "stage_count": 3, "vocabulary_size": 49152})
+    machine = dataclasses.replace(CPU_DESKTOP, operation_rate=1.3e12, thread_count=4)
+    estimate = estimate_run(config, Swarm(replica_counts=[4] * 3, machines=[machine], churn_per_hour=0, newcomer_s=660))
+    assert estimate.bottleneck == "compute, stage 1"
+
+
+def test_joins_cost_more_in_a_stage_with_few_sources():
+    swarms = [
+        Swarm(replica_counts=[count] * 24, machines=[CPU_DESKTOP], churn_per_hour=0, sessions_per_hour=1 / 6)
+        for count in (8, 167)
+    ]
+    small, large = (estimate_run(CONFIG, swarm).lost_fraction for swarm in swarms)
+    assert small > 1.5 * large
+
+
 def test_smallest_stage_sets_the_goodput():
     estimate = estimate_swarm([80 if index == 9 else 167 for index in range(24)])
     assert estimate.bottleneck == "compute, stage 9"

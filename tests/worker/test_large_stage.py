@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import threading
 from types import SimpleNamespace
 from unittest import mock
 
@@ -23,6 +24,7 @@ from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES
 from swarmpipe.worker import memory
 from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.saver import Saver
 
 CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64, "snapshot_steps": 3})
 LAYOUT = create_layout(CONFIG, 1)
@@ -125,6 +127,19 @@ def test_updates_and_loads_have_the_same_bits_on_several_threads(monkeypatch, pr
         executor.load_weights(weights)
         results.append((executor.forward(inputs).tobytes(), list(encode_local_update(LAYOUT, weights))))
     assert results[0] == results[1]
+
+
+def test_hash_of_a_step_leaves_the_tile_threads_to_local_updates(monkeypatch):
+    monkeypatch.setattr("swarmpipe.model.tile_threads.MIN_SHARED_TILE_SIZE", 0)
+    monkeypatch.setattr("swarmpipe.native.kernels.SETTINGS.thread_count", 4)
+    thread_ids = set()
+
+    def compute_tile(result, update, tile):
+        thread_ids.add(threading.get_ident())
+        return np.zeros(tile.size, np.float32)
+
+    Saver._hash_step(SimpleNamespace(context=SimpleNamespace(layout=LAYOUT), _compute_tile=compute_tile), None, None)
+    assert thread_ids == {threading.get_ident()}
 
 
 @pytest.mark.parametrize(

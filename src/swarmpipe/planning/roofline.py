@@ -6,7 +6,6 @@ gives up a part of that for a shorter round trip, which the step interval follow
 """
 
 import itertools
-import math
 import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -29,7 +28,9 @@ from swarmpipe.planning.requirements import (
     get_activation_size,
 )
 from swarmpipe.protocol.work import get_token_dtype
+from swarmpipe.replication.catch_up import JOIN_SOURCE_COUNT
 from swarmpipe.runlog.credit.escrow import get_deterrent_rate
+from swarmpipe.transport.scheduler import BULK_SHARE_DURING_AVERAGING
 from swarmpipe.worker.memory import estimate_trace_count
 
 # Fitted in journal/planning.md.
@@ -49,7 +50,6 @@ SAVE_ROUND_TRIP_COUNT = 4
 OPERATING_POINT_ITERATION_COUNT = 8  # it depends on the step interval, which depends on it
 MIDPOINT_TOKENS_PER_PARAMETER = 10  # The estimate uses the critical batch at this point of a run.
 KEPT_FRACTION_ITERATION_COUNT = 3
-JOIN_UPLINK_COUNT = 3  # a joiner downloads at the rate of about this many uplinks
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -131,21 +131,11 @@ def estimate_step_overhead_s(layout: StageLayout, replica_count: float) -> float
     return (layout.config.optimizer.local_steps * (close_s + load_s) + load_s + round_s) * layout.parameter_count
 
 
-def estimate_audit_rate(config: RunConfig, swarm: Swarm) -> float:
-    """Return the mean over a newcomer's updates, each of which adds to its escrow, or else the floor."""
-    optimizer, verification = config.optimizer, config.verification
-    update_count = math.ceil(swarm.newcomer_s / optimizer.step_interval_s * optimizer.local_steps)
-    stakes = range(0, update_count, 1 + update_count // 10_000) if verification.audit_rate else ()
-    rates = [min(verification.probation_audit_rate, get_deterrent_rate(stake, 1)) for stake in stakes]
-    return statistics.fmean(max(verification.audit_rate, rate) for rate in rates or [0.0])
-
-
 @dataclass
 class _Stage:
     layout: StageLayout
     replica_count: int
     swarm: Swarm
-    audit_rate: float
     kept_fraction: float = 0.0  # of all stages, since placement gives more replicas to those that recompute more
 
     @cached_property
@@ -163,19 +153,40 @@ class _Stage:
         return byte_count * (1 - 1 / self.replica_count)
 
     @cached_property
+    def audit_bytes(self) -> float:
+        return AUDITED_OFFSET_COUNT * get_quantized_size(self.layout, self.layout.config.optimizer.offset_bits)
+
+    @cached_property
+    def audit_rate(self) -> float:
+        """The share of the updates that are replayed during the run. Each update adds to a newcomer's escrow.
+
+        A replay waits for its download, which gets what averaging leaves of the uplink, and then a step for memory.
+        """
+        optimizer, verification = self.layout.config.optimizer, self.layout.config.verification
+        free_upload_rate = self.swarm.main_machine.upload_rate - self.averaging_bytes / optimizer.step_interval_s
+        delay_s = self.audit_bytes / max(1.0, free_upload_rate) + optimizer.step_interval_s
+        period_s = optimizer.step_interval_s / optimizer.local_steps
+        update_count = int((self.swarm.newcomer_s - delay_s) / period_s)
+        if update_count < 1 or not verification.audit_rate:
+            return verification.audit_rate
+        stakes = range(0, update_count, 1 + update_count // 10_000)
+        rates = (min(verification.probation_audit_rate, get_deterrent_rate(stake, 1)) for stake in stakes)
+        mean_rate = statistics.fmean(max(verification.audit_rate, rate) for rate in rates)
+        return mean_rate * update_count * period_s / self.swarm.newcomer_s
+
+    @cached_property
     def step_bytes(self) -> float:
         """Averaging, the backup of optimizer state, one screen, and the offsets of each sampled audit."""
         config = self.layout.config
         state_bytes = sum(map(get_state_size, self.layout.tiles)) / self.replica_count
         state_bytes /= get_backup_steps(self.layout, self.replica_count)
-        audit_bytes = AUDITED_OFFSET_COUNT * get_quantized_size(self.layout, config.optimizer.offset_bits)
-        screen_bytes = self.hop_bytes * get_screen_share(config)
-        return (
-            self.averaging_bytes
-            + state_bytes
-            + screen_bytes
-            + self.audit_rate * config.optimizer.local_steps * audit_bytes
-        )
+        audit_bytes = self.audit_rate * config.optimizer.local_steps * self.audit_bytes
+        return self.averaging_bytes + state_bytes + self.hop_bytes * get_screen_share(config) + audit_bytes
+
+    def get_join_s(self) -> float:
+        """A joiner gets at least this share of each source's uplink; journal/join-time.md."""
+        uplink_count = BULK_SHARE_DURING_AVERAGING * min(self.replica_count, JOIN_SOURCE_COUNT)
+        return estimate_download_bytes(self.layout) / (uplink_count * self.swarm.main_machine.upload_rate)
 
     def get_hop_seconds(self, machine: Machine) -> float:
         passes_s = machine.slowdown * count_hop_operations(self.layout, self.kept_fraction) / machine.operation_rate
@@ -273,8 +284,8 @@ def _get_balance(stage: _Stage, interval_s: float) -> float:
 def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     """The kept traces depend on the hops in flight, which depend on them, so this iterates."""
     layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
-    audit_rate, trace_counts = estimate_audit_rate(config, swarm), list(map(estimate_trace_count, layouts[:-1]))
-    stages = [_Stage(*item, swarm, audit_rate) for item in zip(layouts, swarm.replica_counts, strict=True)]
+    trace_counts = list(map(estimate_trace_count, layouts[:-1]))
+    stages = [_Stage(*item, swarm) for item in zip(layouts, swarm.replica_counts, strict=True)]
     for _ in range(KEPT_FRACTION_ITERATION_COUNT):
         estimate = _estimate_stages(config, swarm, stages)
         batch_count = estimate.goodput_tokens_per_s * estimate.round_trip_s / config.microbatch_tokens
@@ -322,7 +333,7 @@ def _estimate_stages(config: RunConfig, swarm: Swarm, stages: Sequence[_Stage]) 
         batch_rate,
         round_trip_s,
         interval_s,
-        join_s=estimate_download_bytes(bottleneck.layout) / (JOIN_UPLINK_COUNT * swarm.main_machine.upload_rate),
+        join_s=bottleneck.get_join_s(),
     )
     return Estimate(
         roofline_tokens_per_s=capacity * config.microbatch_tokens,

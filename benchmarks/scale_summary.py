@@ -1,4 +1,4 @@
-"""Print the figures of journal/scale.md from the report of a large run.
+"""Print the main figures from the report of a run of scenarios/scale/.
 
 python benchmarks/scale_summary.py merged/report.json
 """
@@ -42,6 +42,17 @@ def print_minutes(steps):
         print(f"{start_s:4d} s: {rate:9,.0f} tokens/s; contributing replicas {min(counts)} to {max(counts)}")
 
 
+def print_faults(report):
+    """Print the longest gap between saves near each fault but churn, and the replicas of stage 9 in each step."""
+    steps = report["steps"]
+    for event in report["events"]:
+        if len(event["names"]) > 1 or event["action"] == "restart":
+            pairs = [pair for pair in itertools.pairwise(steps) if pair[1]["seconds"] > event["seconds"]][:3]
+            gap_s = max((later["seconds"] - earlier["seconds"] for earlier, later in pairs), default=np.nan)
+            print(f"{event['action']} of {len(event['names'])} at {event['seconds']:.0f} s: a gap of {gap_s:.1f} s")
+    print("stage 9:", [(round(step["seconds"]), *step["replica_counts"][9:10]) for step in steps])
+
+
 def print_resources(samples):
     for name in sorted({name for sample in samples for name in sample["lab"]}):
         values = [sample["lab"][name] for sample in samples if "cpu" in sample["lab"].get(name, {})]
@@ -60,6 +71,7 @@ def main():
     print("dropped hops:", sorted(report["dropped_hops"].items(), key=lambda item: -item[1])[:7])
     steps = report["steps"]
     print_minutes(steps)
+    print_faults(report)
     gaps = [(round(b["seconds"] - a["seconds"], 1), round(a["seconds"])) for a, b in itertools.pairwise(steps)]
     print("longest gaps (length, start):", sorted(gaps, reverse=True)[:8])
     print("held-out loss:", [(round(point["seconds"]), round(point["loss"], 3)) for point in report["heldout_loss"]])

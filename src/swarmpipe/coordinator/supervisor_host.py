@@ -6,8 +6,6 @@ import gc
 import math
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
-from pathlib import Path
 
 from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.process import (
@@ -15,6 +13,7 @@ from swarmpipe.coordinator.process import (
     MAX_CONNECTIONS,
     QUORUM_TIMEOUT_S,
     YOUNG_COLLECTION_THRESHOLD,
+    CoordinatorSettings,
     count_silent_polls,
 )
 from swarmpipe.coordinator.supervisor.service import SupervisorService
@@ -35,18 +34,10 @@ from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.link import Link
 
 
-@dataclass(frozen=True, kw_only=True)
-class SupervisorHostSettings:
-    directory: Path
-    listen_host: str = "0.0.0.0"
-    dataset: str | None = None  # overrides the location in run.json
-    is_verbose: bool = False
-
-
 class SupervisorHost:
     """It serves only while a coordinator with a quorum confirms that it has every entry."""
 
-    def __init__(self, settings: SupervisorHostSettings, link: Link | None = None) -> None:
+    def __init__(self, settings: CoordinatorSettings, link: Link | None = None) -> None:
         self.settings = settings
         self.lab = LabDirectory.open(settings.directory, "supervisor")
         self.supervisors: SupervisorService | None = None

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open_log
-from swarmpipe.coordinator.supervisor_host import SupervisorHost, SupervisorHostSettings
+from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.dashboard.server import serve_dashboard
 from swarmpipe.operations.etcd_files import get_client_tls, get_client_url, get_listen_host
 from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME, refill_log
@@ -74,7 +74,7 @@ async def run_coordinator(
 
 async def run_supervisor_host(directory: Path, listen_host: str | None, dataset: str | None) -> None:
     listen_host = select_listen_host(LabDirectory.open(directory, "supervisor"), listen_host)
-    host = SupervisorHost(SupervisorHostSettings(directory=directory, listen_host=listen_host, dataset=dataset))
+    host = SupervisorHost(CoordinatorSettings(directory=directory, listen_host=listen_host, dataset=dataset))
 
     async def log_changes() -> None:
         logged_condition = ""

@@ -7,6 +7,7 @@ group and kills that group when standard input closes, which also happens when t
 import contextlib
 import ctypes
 import gc
+import importlib
 import os
 import select
 import signal
@@ -46,6 +47,8 @@ MAX_WARMUP_WIDTH = 256
 
 def warm_libraries(config: RunConfig) -> None:
     """Run every numerical path once, so that lazy imports and kernel caches are in the shared pages."""
+    for module_name in ("uvloop", "encodings.idna"):
+        importlib.import_module(module_name)
     merge_ids([])  # imports numpy.ma, whose 20 ms a slowdown would multiply
     for stage_index in (0, config.model.stage_count - 1):
         layout = create_layout(config, stage_index)

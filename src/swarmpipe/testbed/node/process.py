@@ -9,7 +9,7 @@ from typing import Any
 
 from swarmpipe.config.types import Precision
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
-from swarmpipe.coordinator.supervisor_host import SupervisorHost, SupervisorHostSettings
+from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.native.kernels import INSTRUCTION_SETS, restrict_kernels
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
@@ -67,7 +67,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
             process.on_start.append(RunViewService(process).register_handler)
         elif node.role == "supervisor":
             process = SupervisorHost(
-                SupervisorHostSettings(
+                CoordinatorSettings(
                     directory=node_directory, listen_host=launch.listen_host, dataset=launch.dataset, is_verbose=True
                 ),
                 node_link,

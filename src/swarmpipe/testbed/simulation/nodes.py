@@ -8,7 +8,7 @@ from pathlib import Path
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
-from swarmpipe.coordinator.supervisor_host import SupervisorHost, SupervisorHostSettings
+from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.data.writer import write_dataset
@@ -85,7 +85,7 @@ async def run_node(world: World, machine: NodeMachine) -> None:
     if node.role == "coordinator":
         await Coordinator(CoordinatorSettings(directory=machine.directory, is_verbose=True)).run()
     elif node.role == "supervisor":
-        await SupervisorHost(SupervisorHostSettings(directory=machine.directory, is_verbose=True)).run()
+        await SupervisorHost(CoordinatorSettings(directory=machine.directory, is_verbose=True)).run()
     elif node.role == "referee":
         await Referee(RefereeSettings(directory=machine.directory, writes_tensorboard=False, is_verbose=True)).run()
     else:

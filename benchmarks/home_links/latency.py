@@ -27,7 +27,8 @@ PORT = 7000
 
 
 async def run_node(arguments):
-    endpoint = Endpoint(Credentials.load(arguments.directory / f"node-{100 + arguments.host_index}"))
+    credentials = Credentials.load(arguments.directory / f"node-{100 + arguments.host_index}")
+    endpoint = Endpoint(credentials, max_connections=512 if arguments.host_index else arguments.max_connections)
     endpoint.register(Note, lambda *_: None, ["worker"])
     await endpoint.listen("0.0.0.0", PORT)
     await asyncio.sleep(3600 if arguments.host_index else 2)
@@ -65,6 +66,7 @@ def main():
     parser.add_argument("--offered-mbps", type=float, default=28)
     parser.add_argument("--tensor-bytes", type=int, default=131_072)
     parser.add_argument("--redundancy", choices=VARIANTS, default="none")
+    parser.add_argument("--max-connections", type=int, default=512, help="of the sender")
     for name, value_type in {"--host-index": int, "--directory": Path}.items():
         parser.add_argument(name, type=value_type, help=argparse.SUPPRESS)
     add_link_arguments(parser)

@@ -46,6 +46,22 @@ def test_bulk_task_has_few_large_chunks_in_its_subjects_queue(tmp_path):
     assert max(queued_counts) <= 16
 
 
+def test_bulk_task_requests_many_small_tensors_at_once(tmp_path):
+    blobs, barrier = [Blob([bytes([index])]) for index in range(16)], asyncio.Barrier(16)
+
+    async def request_chunks(request):
+        await asyncio.wait_for(barrier.wait(), 30)
+        return select_chunks(next(blob for blob in blobs if blob.root == request.root), request)
+
+    async def download_blobs():
+        fetcher = ChunkFetcher(
+            request_chunks, create_config({"model": "small", "stage_count": 2}), tmp_path, is_bulk=True
+        )
+        return await asyncio.gather(*(fetcher.fetch_range(blob.root, 1) for blob in blobs))
+
+    assert asyncio.run(download_blobs()) == [blob.chunks for blob in blobs]
+
+
 def test_download_of_oversized_chunks_ends_early(tmp_path):
     blob, requests = Blob([bytes(100_000)] * 100), []
 

@@ -6,6 +6,7 @@ uploads occupy their uplinks without being written. A run needs 10 GB of disk. S
 
 import argparse
 import asyncio
+import functools
 import json
 import random
 import tempfile
@@ -26,7 +27,7 @@ from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import FetchChunks
 from swarmpipe.protocol.session_messages import Sources, StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
-from swarmpipe.replication import catch_up
+from swarmpipe.replication import catch_up, download
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
@@ -152,6 +153,7 @@ def main() -> None:
     parser.add_argument("--source-count", type=int, default=catch_up.JOIN_SOURCE_COUNT)
     arguments = parser.parse_args()
     catch_up.JOIN_SOURCE_COUNT = arguments.source_count
+    download.pack_floats = functools.cache(download.pack_floats)  # All sources share the joiner's process.
     with tempfile.TemporaryDirectory() as directory:
         network = Network(Path(directory))
         network.run(lambda: measure_join(network, arguments))

@@ -1,7 +1,7 @@
 import asyncio
-import contextlib
 import os
 import random
+import sys
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -166,7 +166,9 @@ def test_listener_that_the_event_loop_closed_is_reopened(network, fast_sweeps):
         await asyncio.sleep(0)
         listener = server._server._sockets[0]
         server._server._sockets = []
-        with contextlib.suppress(NotImplementedError):  # the event loop of Windows
+        if sys.platform == "win32":  # Its event loop reports the aborted accept.
+            asyncio.get_running_loop().set_exception_handler(None)
+        else:
             asyncio.get_running_loop().remove_reader(listener)
         listener.close()
         assert await call_until_success(client, server.contact) == Echo()

@@ -132,6 +132,7 @@ class FetchChunks(Message, frozen=True):
     stop: Count
     needs_digests: bool
     is_bulk: bool = False
+    is_packed: bool = False  # The reply's chunks are compressed as in compression/byte_planes.py.
 
 
 class Chunks(Message, frozen=True):

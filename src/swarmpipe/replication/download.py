@@ -9,9 +9,11 @@ import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
-from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, get_digest, hash_bytes
+from swarmpipe.compression.byte_planes import pack_floats, unpack_floats
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, get_digest, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.endpoint import Endpoint, Priority
 
@@ -36,7 +38,7 @@ def select_chunks(blob: Blob | None, request: FetchChunks) -> Chunks:
         byte_count += len(chunk := blob.chunks[index])
         if chunks and byte_count > MAX_REPLY_BYTES:
             break
-        chunks.append(bytes(chunk))
+        chunks.append(pack_floats(bytes(chunk)) if request.is_packed else bytes(chunk))
     return Chunks(chunks, blob.digests if request.needs_digests else b"")
 
 
@@ -69,7 +71,7 @@ class Download:
         sources: Sequence[Source],
         root: bytes,
         chunk_sizes: Sequence[int],
-        hash_chunk: Callable[[Chunk], bytes] = hash_bytes,
+        is_weights: bool = False,
         is_bulk: bool = True,
     ) -> None:
         self._is_bulk = is_bulk
@@ -77,7 +79,7 @@ class Download:
         self._sources = sources
         self._root = root
         self._chunk_sizes = chunk_sizes
-        self._hash_chunk = hash_chunk
+        self._is_weights = is_weights
         # Bulk traffic gets only a share of each source's uplink, so even a small blob is spread over many.
         self._request_bytes = min(REQUEST_BYTES, sum(chunk_sizes) // max(1, len(sources))) if is_bulk else REQUEST_BYTES
         self._request_times: dict[int, list[float]] = {}  # missing chunk -> the start of each open request for it
@@ -159,25 +161,29 @@ class Download:
                 for request_times in request_lists:
                     request_times.append(start_time)
                 byte_count = sum(self._chunk_sizes[index] for index in indices)
-                request = FetchChunks(self._root, indices[0], indices[-1] + 1, False, self._is_bulk)
+                request = FetchChunks(self._root, indices[0], indices[-1] + 1, False, self._is_bulk, self._is_weights)
                 self._open_bytes += byte_count
                 try:
                     timeout_s = BASE_TIMEOUT_S + byte_count / MIN_SOURCE_RATE
                     reply = await self._endpoint.call(source.contact, request, Chunks, timeout_s, Priority.CONTROL)
+                    chunks = await asyncio.to_thread(self._verify_chunks, source, indices, reply.chunks)
                 finally:
                     self._open_bytes -= byte_count
                     for request_times in request_lists:
                         request_times.remove(start_time)
                 source.duration_s, source.byte_count = max(MIN_DURATION_S, time.monotonic() - start_time), byte_count
-                return self._verify_chunks(source, indices, reply.chunks)
+                pairs = zip(indices, chunks, strict=True)
+                return [(index, chunk) for index, chunk in pairs if self._request_times.pop(index, None) is not None]
         await asyncio.sleep(POLL_INTERVAL_S)
         return []
 
-    def _verify_chunks(self, source: Source, indices: list[int], chunks: list[bytes]) -> list[tuple[int, bytes]]:
-        if list(map(self._hash_chunk, chunks)) != [get_digest(self.digests, index) for index in indices]:
+    def _verify_chunks(self, source: Source, indices: list[int], chunks: list[bytes]) -> list[bytes]:
+        if self._is_weights:
+            chunks = list(map(unpack_floats, chunks, (self._chunk_sizes[index] for index in indices)))
+        digests = list(map(hash_weight_tile if self._is_weights else hash_bytes, chunks))
+        if digests != [get_digest(self.digests, index) for index in indices]:
             raise ProtocolError(f"node {source.contact.node_id} sent wrong chunks of blob {self._root.hex()[:16]}")
-        pairs = zip(indices, chunks, strict=True)
-        return [(index, chunk) for index, chunk in pairs if self._request_times.pop(index, None) is not None]
+        return chunks
 
     def _select_range(self, source: Source, now: float) -> list[int]:
         """Return consecutive chunks of about REQUEST_BYTES. Each further request for a chunk waits twice as long."""

@@ -29,7 +29,7 @@ class SnapshotDownload:
         self._tiles = layout.tiles
         tile_sizes = [4 * tile.size for tile in self._tiles]
         self._source_count = source_count
-        self._download = Download(endpoint, sources, root, tile_sizes, hash_weight_tile)
+        self._download = Download(endpoint, sources, root, tile_sizes, is_weights=True)
 
     async def fetch_snapshot(self, report_fraction: Callable[[float], None] = lambda fraction: None) -> Blob:
         """Return a view of the file at path, which the caller deletes."""

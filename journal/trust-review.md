@@ -75,3 +75,4 @@ Honest gradients oppose a forged contribution as soon as it does harm, but nothi
 
 In simulations at the default rates, one of eight aggregators negated one tile from step 25 on. Before, it was flagged in three of six seeds within 45 steps, and one run diverged by 2.1 nats.
 Now it was flagged in all eleven, after 1 to 20 forgeries. The loss rose by at most 0.19, as it does in runs without a forgery.
+In four honest simulations of 1,000 steps, no row reached half of its bound. The median clipped no contribution to a whole vocabulary, and at most 0.13% of those to tiles of 32 rows.

@@ -162,3 +162,13 @@ def test_sources_of_a_stale_source_are_requested_without_waiting_for_a_step():
     harness.consume_receipt(harness.signers[SUBJECT_ID].sign(receipt))
     harness.advance(10)
     assert harness.get_retention().source_ids == [b"source"]
+
+
+def test_gradient_of_an_earlier_process_is_excused_if_a_failover_leases_its_batch_again():
+    harness = Harness(**RARE_SAMPLES)
+    harness.consume_receipt(harness.sign_receipt(output_root=b"sent"))
+    harness.restart_member()
+    harness.save_step()
+    harness.submit(receipts=[harness.sign_receipt(0)])
+    harness.save_step()
+    assert harness.report_all("withheld") and "expired" not in harness.list_outcomes()

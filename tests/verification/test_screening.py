@@ -165,3 +165,12 @@ def test_alarm_defers_nothing_while_most_replicas_have_many_unsaved_updates(node
     harness.submit()
     harness.report("failed")
     assert harness.audits.suspect_ids == expected_ids and harness.count_tasks() == 1
+
+
+@pytest.mark.parametrize(("outcome", "expected_ids"), [("unanswered", {SUBJECT_ID}), ("passed", set())])
+def test_silent_subject_is_excluded_once_the_referee_has_repeated_its_screen(harness, outcome, expected_ids):
+    harness.submit()
+    _, task = harness.report("unanswered")
+    assert harness.report(outcome) == (REFEREE_ID, task)
+    harness.advance(0)
+    assert harness.audits.excluded_ids == expected_ids

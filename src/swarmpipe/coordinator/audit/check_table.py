@@ -86,6 +86,11 @@ class CheckTable:
             if isinstance(check.phase, WithPeer):
                 self._end_attempt(check, None)
 
+    def record_silence(self, check_id: bytes) -> None:
+        """The subject has not answered the referee's screen of this statement, which makes its check overdue."""
+        if check := self.checks.get(check_id):
+            check.failures.append((REFEREE_ID, "unanswered"))
+
     def list_retained_checks(self, node_id: int) -> list[Check]:
         """A closed check is included until the log has its result, because a failover would reopen it."""
         return [*self._checks_by_node[node_id], *(check for check, _ in self._results[node_id].values())]

@@ -21,7 +21,7 @@ from swarmpipe.runtime.errors import ProtocolError
 class Commitment(NamedTuple):
     step: int  # This is the latest saved step at the admission.
     receipt_ids: set[bytes]
-    is_complete: bool = False  # The submitting process is older than the lease, so it signed all of the hop.
+    start_step: int = 0  # The submitting process signed every receipt of a later version.
 
 
 class ConsumedReceipt(NamedTuple):
@@ -39,14 +39,14 @@ class EdgeTable:
         self._undisclosed: defaultdict[int, list[ConsumedReceipt]] = defaultdict(list)  # by signer
         self._outgoing: defaultdict[int, list[Signed]] = defaultdict(list)  # by the stage that produced them
 
-    def add_update(self, update: SubmittedUpdate, records: Sequence[HopRecord], is_complete: bool) -> None:
+    def add_update(self, update: SubmittedUpdate, records: Sequence[HopRecord], start_step: int) -> None:
         """Record both ends that an admitted update holds."""
         stage_index = self._stage.stage_index
         for batch_id, record in zip(update.header.batch_ids, records, strict=True):
             receipt_ids = {signed.compute_id() for signed in record.list_own_receipts()}
             if earlier := self._commitments.get(key := (update.node_id, batch_id)):
                 receipt_ids |= earlier.receipt_ids
-            self._commitments[key] = Commitment(self._stage.state.step, receipt_ids, is_complete)
+            self._commitments[key] = Commitment(self._stage.state.step, receipt_ids, start_step)
             for index, signed in ((stage_index - 1, record.upstream), (stage_index + 1, record.downstream)):
                 if signed:
                     self._outgoing[index].append(signed)
@@ -75,10 +75,13 @@ class EdgeTable:
         return self._get_commitment(consumed).step >= consumed.step
 
     def is_equivocation(self, consumed: ConsumedReceipt) -> bool:
-        """Return whether no crash explains a conflict. A process sends one gradient a lease, and submits that one."""
+        """Return whether no crash explains a conflict.
+
+        A process sends one gradient of a batch in max_staleness steps, even if a failover leases the batch again.
+        """
         commitment, receipt = self._get_commitment(consumed), consumed.receipt
-        is_same_lease = receipt.version >= commitment.step - self._stage.config.pipeline.max_staleness
-        return self.is_conflict(consumed) and commitment.is_complete and receipt.is_backward and is_same_lease
+        min_version = max(commitment.start_step + 1, commitment.step - self._stage.config.pipeline.max_staleness)
+        return self.is_conflict(consumed) and receipt.is_backward and receipt.version >= min_version
 
     def take_unmatched(self) -> list[ConsumedReceipt]:
         """Return the conflicts and the receipts that are too old for their signers to commit to."""

@@ -135,7 +135,7 @@ class AuditScheduler:
         update.is_sampled = earlier.is_sampled if earlier else self.sampler.sample_work(signed, len(records))
         update.admission = stage.secret.grant_signer.sign(Admission(update.update_id, update.is_sampled))
         process = self._processes.get(update.node_id)
-        self._edges.add_update(update, records, bool(process and process.start_step < update.header.version))
+        self._edges.add_update(update, records, process.start_step if process else stage.state.step)
         if update.is_sampled:
             self._checks.open_check(Origin(UpdateTask(stage.stage_index, signed), None), update.header.sequence)
         elif earlier is None and (receipt := self.sampler.sample_receipt(signed, records)):

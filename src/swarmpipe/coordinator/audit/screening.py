@@ -14,6 +14,7 @@ from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.audit_messages import AuditReport, CheckTask, ReceiptTask, ScreenTask, UpdateTask, Verdict
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader, get_step_span
 from swarmpipe.runtime.errors import ProtocolError
@@ -32,7 +33,7 @@ class OpenScreen(NamedTuple):
     evidence_ids: list[bytes]
     incarnation: int  # of the subject
     screener_id: int
-    due_s: float
+    due_s: float = 0.0
 
 
 class FalseAlarm(NamedTuple):
@@ -113,12 +114,18 @@ class ScreenTable:
             self._due_steps[node_id, statement_type] = stage.state.step + MAX_INTERVAL_STEPS
         unusable_ids = self._checks.party_ids | {alarm.screener_id for alarm in self._false_alarms.values()}
         screener_id = self._verifiers.select_verifier(node_id, unusable_ids)
-        due_s = self._verifiers.start_attempt(screener_id, task_id, task, is_urgent=True)
-        self.screens[task_id] = OpenScreen(task, evidence_ids, stage.members[node_id].incarnation, screener_id, due_s)
-        self._screens_by_node[node_id].append(self.screens[task_id])
+        self._start_screen(task_id, OpenScreen(task, evidence_ids, stage.members[node_id].incarnation, screener_id))
+
+    def _start_screen(self, task_id: bytes, screen: OpenScreen) -> None:
+        due_s = self._verifiers.start_attempt(screen.screener_id, task_id, screen.task, is_urgent=True)
+        self.screens[task_id] = screen._replace(due_s=due_s)
+        self._screens_by_node[screen.task.node_id].append(self.screens[task_id])
 
     def _close_screen(self, task_id: bytes, verdict: Verdict) -> None:
-        """An unserved or inconclusive screen causes a check of its statement."""
+        """An unserved or inconclusive screen causes a check of its statement.
+
+        A silent subject would keep working until that check's timeout, so the referee repeats the screen meanwhile.
+        """
         screen = self.screens.pop(task_id)
         node_id = screen.task.node_id
         self._screens_by_node[node_id].remove(screen)
@@ -134,6 +141,12 @@ class ScreenTable:
             self._checks.open_check(origin, screener_id=0 if is_party else screen.screener_id)
         else:
             self._checks.open_check(origin)
+        member = self._stage.members.get(node_id)
+        if verdict.outcome == "unanswered" and member and member.incarnation == screen.incarnation:
+            if screen.screener_id != REFEREE_ID:
+                self._start_screen(task_id, screen._replace(screener_id=REFEREE_ID))
+            elif not verdict.has_progress:
+                self._checks.record_silence(origin.task.statement.compute_id())
 
     def _is_drift(self, node_id: int, verdict: Verdict) -> bool:
         """Return whether local weights explain the alarm. They move far in the first steps, and before a late save."""

@@ -70,7 +70,7 @@ def test_file_saved_on_windows_gives_the_same_run(path):
         ("learnign_rate = 0.01", "did you mean 'learning_rate'"),
         ("vocabulary_size = 100", "set vocabulary_size = 256"),
         ("audit_rate = 0.9\nprobation_audit_rate = 0.5", "is below audit_rate=0.9"),
-        ("total_steps = 1", "must exceed warmup_steps"),
+        ("total_steps = 1\nwarmup_steps = 2", "must exceed warmup_steps"),
         ("microbatch_size = 50000", "make an activation and gradient of"),
         ('coordinators = ["a:1", "b:1"]', "1, 3 or 5"),
         ('coordinators = ["0.0.0.0:7400"]', "cannot be dialled"),

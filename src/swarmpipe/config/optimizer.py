@@ -23,7 +23,7 @@ class OptimizerConfig(msgspec.Struct, frozen=True, kw_only=True):
     momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.85
     gradient_weight: Fraction = 0.4  # share of the newest gradient in a muon step; the rest is momentum
     weight_decay: Annotated[float, Meta(ge=0, le=100)]  # relative to unit-RMS updates
-    warmup_steps: Index = 2
+    warmup_steps: Index = 0  # Every new optimizer state also has a warm-up of its own.
     total_steps: Index = 0  # the learning rate decays until this step, which ends the run; 0 keeps it constant
     total_seconds: Annotated[float, Meta(ge=0)] = 0.0  # the same by training time, since the step interval adapts
     decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.7  # the final share of total_steps with a linear decay

@@ -64,7 +64,7 @@ KEY_DESCRIPTIONS = {
         "head_rate_ratio": "Multiplies both learning rates of the head.",
         "momentum": "Outer momentum, from 0 to below 1.",
         "weight_decay": "Decoupled weight decay.",
-        "warmup_steps": "Steps of learning-rate warm-up.",
+        "warmup_steps": "Steps of learning-rate warm-up, besides the two of every new optimizer state.",
         "total_steps": "The learning rate decays until this step, which ends the run; 0 keeps it constant.",
         "decay_start_step": "The last step at the full rate. Unless it is 0, it replaces decay_fraction.",
         "pause_on_divergence": "Pause when the held-out loss rises far above its recent best.",

@@ -17,7 +17,7 @@ workers. For silence, it is the referee, which probes another worker and the sub
 | The referee is cut off after the last step | 11 credits void (simulated) | None |
 | An upload needs several timeouts | Each counted as silence, and the download began again | It resumes, and only `audit_deadline_s` bounds it |
 | A slow subject, with one replay slot | It held that slot | A task takes the slot after its downloads |
-| Most workers vanish | No end | The end comes after `audit_deadline_s` if three remain, or with `admin finish --force` |
+| Most workers vanish | No end | `admin finish --force` ends the wait |
 | The lab crashes, and the referee with a stored flag stays down | The cheater kept 9 credits (simulated) | The finish waits for that referee |
 | A statement names a step that the referee does not pin | `unverified` once that step was deleted | One function gives the pinned steps, and a later step counts as withheld |
 
@@ -30,7 +30,7 @@ The test for a pending flag's evidence also showed that a run with one referee n
 | Always wait for every referee | Built first. A run could no longer settle without one of two referees. A flag can only be lost with its supervisor's memory, so the wait now follows a failover. A supervisor that restarts before its roles move, while the leader survives, is not noticed |
 | The leader polls the referees | It never finished while that one link was cut. Referees now confirm through any coordinator |
 | Any new chunk counts as progress | A subject could send one chunk for each timeout. The referee demands 20 kB/s, summed over the subject's checks |
-| A short deadline for a minority | A lab that reaches few workers cannot tell their departure from its own partial outage |
+| A deadline, short or long, for a minority | A lab that reaches few workers cannot tell their departure from its own partial outage |
 
 ## Repeated audits were not what doubled the downloads
 

@@ -150,15 +150,15 @@ def open_tile_check(harness):
     publish_tile(harness, SUBJECT_ID, {})
 
 
-def open_contribution_check(harness, round_id=b"round"):
+def open_contribution_check(harness, round_ids=(b"round",), delay_steps=1):
     update = harness.submit()
     harness.report_all("passed")
     publish_tile(harness, 103, {SUBJECT_ID: [update]})
-    harness.save_step()
+    harness.save_step(delay_steps)
     assert list(harness.get_retention().checked_tiles.values()) == [0]
-    signed = harness.signers[SUBJECT_ID].sign(ContributionStatement(round_id, 0, [update.update_id], b"payload"))
+    statements = [ContributionStatement(round_id, 0, [update.update_id], b"payload") for round_id in round_ids]
     for _ in range(2):  # The attestation is sampled too.
-        harness.report("passed", contributions=[signed])
+        harness.report("passed", contributions=list(map(harness.signers[SUBJECT_ID].sign, statements)))
 
 
 UNPAID_OPENERS = [open_receipt_check, open_tile_check, open_contribution_check]
@@ -198,10 +198,36 @@ def test_restart_costs_duties_and_credit_only_if_the_evidence_had_to_be_on_disk(
     assert bool(harness.get_credit().void) == (open_check is open_update_check)
 
 
-@pytest.mark.parametrize(("round_id", "expected_types"), [(b"round", [ContributionTask]), (b"earlier round", [])])
-def test_auditor_can_request_only_a_check_of_a_contribution_to_its_tile(harness, round_id, expected_types):
-    open_contribution_check(harness, round_id)
-    assert [type(harness.pop_task()[1].task) for _ in range(harness.count_tasks())] == expected_types
+@pytest.mark.parametrize("delay_steps", [1, 20])
+def test_sampled_contribution_is_checked_however_late_its_tile_passes(harness, delay_steps):
+    open_contribution_check(harness, delay_steps=delay_steps)
+    assert [type(harness.pop_task()[1].task) for _ in range(harness.count_tasks())] == [ContributionTask]
+
+
+@pytest.mark.parametrize("round_ids", [[], [b"earlier round"]])
+def test_auditor_must_return_exactly_the_sampled_contributions_to_its_tile(harness, round_ids):
+    with pytest.raises(ProtocolError, match="the pass of a tile"):
+        open_contribution_check(harness, round_ids)
+    assert not harness.count_tasks() and harness.get_retention().checked_tiles
+
+
+def test_update_that_was_withdrawn_before_a_forfeiture_cannot_be_submitted_after_it(small_harness):
+    small_harness.submit()
+    small_harness.stage.state.config = Harness(audit_rate=0.0).stage.config
+    update = small_harness.submit()
+    small_harness.stage.members[SUBJECT_ID].submitted.clear()  # Its session ends.
+    small_harness.report("withheld")
+    small_harness.record_outcomes()
+    assert small_harness.resubmit(update.admission).refusal == "forfeited"
+
+
+def test_reports_of_one_auditor_exclude_nobody(harness):
+    harness.submit()
+    assignment = harness.pop_task()
+    for _ in range(3):
+        harness.report("unanswered", assignment, has_progress=True)
+    harness.advance(0)
+    assert not harness.audits.excluded_ids
 
 
 def test_repeated_withholding_costs_the_duties_for_longer(harness):
@@ -227,7 +253,7 @@ def test_after_withheld_evidence_no_work_is_admitted_until_a_check_passes(small_
     harness = small_harness
     harness.submit()
     harness.report("withheld")
-    harness.save_step()
+    harness.save_step(2)  # An update of the step that logs the forfeiture is refused.
     harness.start_scheduler()
     for expected_count in (0, 1):
         harness.submit()
@@ -358,6 +384,7 @@ def test_no_deadline_runs_while_the_lab_is_unreachable(harness, outage, has_trai
     harness.stage.is_referee_available = outage != "no referee"
     for node_id in list(members)[: {"no workers": 6, "few workers": 3, "no referee": 1}.get(outage, 0)]:
         del members[node_id]
+    harness.stage.swarm_member_count = len(members)
     for _ in range(10):
         harness.report_all("unanswered" if outage == "isolated referee" else "deferred")
         harness.advance(300)
@@ -493,18 +520,6 @@ def test_auditor_keeps_a_check_whose_download_progresses_for_a_bounded_time(harn
         harness.advance(assignment[1].timeout_s)
         harness.report("unanswered", assignment, has_progress=True)
         assert harness.count_tasks() == expected_count
-
-
-def test_settlement_without_most_workers_ends_at_the_audit_deadline():
-    harness = Harness(node_count=12, audit_rate=1.0, audit_deadline_s=1000.0)
-    for node_id in harness.signers:
-        harness.submit(node_id)
-    harness.save_step()
-    harness.stage.state.apply_entry(TrainingEnded())
-    harness.stage.members, harness.stage.swarm_member_count = {}, 3
-    for seconds, expected_count in ((999, 0), (2, 12)):
-        harness.advance(seconds)
-        assert harness.list_outcomes() == ["unverified"] * expected_count
 
 
 def test_connected_suspect_that_stays_silent_cannot_be_compensated(harness):

@@ -110,3 +110,11 @@ def test_passes_of_a_large_unsampled_update_are_checked_by_themselves():
         harness.report_all("passed")
         harness.save_step()
     assert 25 <= check_count <= 55
+
+
+def test_false_pass_for_a_partner_without_a_stake_loses_money():
+    harness = Harness()
+    harness.sample_updates(40)
+    samples = [harness.audits.sampler.sample_attestation(harness.sign_receipt(index), 1) for index in range(4000)]
+    rate = sum(samples) / len(samples)
+    assert 2 * (1 - rate) - rate * harness.get_credit().pending < -1

@@ -10,7 +10,6 @@ is known to have reached other workers meanwhile: the supervisor for an absence,
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator
 
-from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit.check import Check, Origin, Queued, WithPeer, WithReferee, read_progress
 from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
@@ -302,19 +301,14 @@ class CheckTable:
     # Deadlines
 
     def _count_elapsed_time(self, elapsed_s: float) -> None:
-        """The loss of most workers may be a partial outage, so then a settlement waits for all of audit_deadline_s."""
+        """The loss of most workers may be a partial outage of the lab, so no deadline runs then."""
         stage, previous_waiting_s, self._waiting_s = self._stage, self._waiting_s, {}
-        if not (self.checks and stage.is_referee_available):
-            return
-        has_majority = self._reaches_majority()
-        if not (has_majority or (stage.state.has_training_ended and stage.swarm_member_count >= MIN_HOLDER_COUNT)):
+        if not (self.checks and stage.is_referee_available and self._reaches_majority()):
             return
         for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
             checks = self._checks_by_node[node_id]
             if node_id not in stage.members:
-                for check in checks:
-                    check.progress.was_delayed |= not has_majority
-                self._advance_deadlines(node_id, elapsed_s, can_end_settlement=has_majority)
+                self._advance_deadlines(node_id, elapsed_s, can_end_settlement=True)
             elif any(check.is_overdue or isinstance(check.phase, WithReferee) for check in checks):
                 self._waiting_s[node_id] = previous_waiting_s.get(node_id, 0.0) + elapsed_s
 
@@ -365,7 +359,8 @@ class CheckTable:
         if stage.is_referee_available:
             probation_ids.update(backlog_ids[: int(MAX_EXCLUDED_SHARE * len(stage.members))])
         # Otherwise a node could serve only the referee, and keep working behind the backlog that this causes.
-        unserved_counts = Counter(check.node_id for check in checks for _ in range(check.count_unserved_attempts()))
+        unserved_pairs = {(check.node_id, verifier_id) for check in checks for verifier_id in check.list_unserved_ids()}
+        unserved_counts = Counter(node_id for node_id, _ in unserved_pairs)
         probation_ids |= limit_ids({key for key, count in unserved_counts.items() if count >= PEER_ATTEMPT_COUNT})
         closures = (closed for results in self._results.values() for _, closed in results.values())
         expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}

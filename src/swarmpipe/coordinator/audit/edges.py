@@ -34,6 +34,7 @@ class EdgeTable:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
         self._commitments: dict[tuple[int, int], Commitment] = {}  # by node id and batch id
+        self._leases: dict[int, list[int]] = {}  # By step, these are the batch ids of recent leases, closed or not.
         self._unmatched: dict[bytes, ConsumedReceipt] = {}  # by receipt id
         self._taken_steps: dict[bytes, int] = {}  # By receipt id, these are the steps of earlier unmatched receipts.
         self._undisclosed: defaultdict[int, list[ConsumedReceipt]] = defaultdict(list)  # by signer
@@ -42,6 +43,7 @@ class EdgeTable:
     def add_update(self, update: SubmittedUpdate, records: Sequence[HopRecord], start_step: int) -> None:
         """Record both ends that an admitted update holds."""
         stage_index = self._stage.stage_index
+        self._leases.update(self._stage.state.batches.leases)
         for batch_id, record in zip(update.header.batch_ids, records, strict=True):
             receipt_ids = {signed.compute_id() for signed in record.list_own_receipts()}
             if earlier := self._commitments.get(key := (update.node_id, batch_id)):
@@ -80,8 +82,10 @@ class EdgeTable:
         A process sends one gradient of a batch in max_staleness steps, even if a failover leases the batch again.
         """
         commitment, receipt = self._get_commitment(consumed), consumed.receipt
-        min_version = max(commitment.start_step + 1, commitment.step - self._stage.config.pipeline.max_staleness)
-        return self.is_conflict(consumed) and receipt.is_backward and receipt.version >= min_version
+        if not (self.is_conflict(consumed) and receipt.is_backward and receipt.version > commitment.start_step):
+            return False
+        lease_steps = (step for step, batch_ids in self._leases.items() if receipt.batch_id in batch_ids)
+        return receipt.version >= max(lease_steps, default=commitment.step) - self._stage.config.pipeline.max_staleness
 
     def take_unmatched(self) -> list[ConsumedReceipt]:
         """Return the conflicts and the receipts that are too old for their signers to commit to."""
@@ -95,6 +99,7 @@ class EdgeTable:
                 self._taken_steps[receipt_id] = consumed.step
         min_step = step - config.revertible_step_count
         self._commitments = {key: item for key, item in self._commitments.items() if item.step >= min_step}
+        self._leases = {key: batch_ids for key, batch_ids in self._leases.items() if key >= min_step}
         self._taken_steps = {key: value for key, value in self._taken_steps.items() if value >= min_step}
         return results
 

@@ -33,10 +33,13 @@ class Sampler:
         return self._bound_rate(node_id, self._get_deterrent_rate(node_id, hop_count, min_rate))
 
     def sample_attestation(self, attestation: Signed, paid_hop_count: int) -> bool:
-        """For a paid one, only the auditor's escrow counts. A high audit_rate would otherwise double the replays."""
+        """A false pass pays the auditor and a partner that may have no stake, so the auditor's escrow covers both.
+
+        audit_rate is no minimum for a paid attestation, because a high one would double the replays.
+        """
         if not paid_hop_count:
             return self.sample_work(attestation, 1)
-        return self._draw_number(attestation) < self._get_deterrent_rate(attestation.signer_id, paid_hop_count, 0.0)
+        return self._draw_number(attestation) < self._get_deterrent_rate(attestation.signer_id, 2 * paid_hop_count, 0.0)
 
     def sample_work(self, statement: Signed, hop_count: int) -> bool:
         return self._draw_number(statement) < self.get_rate(statement.signer_id, hop_count)

@@ -71,7 +71,7 @@ class AuditScheduler:
         self._disclosure_time = stage.now + DISCLOSURE_TIMEOUT_S
         self._round_id = b""
         self._admitted: dict[int, list[SubmittedUpdate]] = {}
-        self._checked_tiles: dict[bytes, tuple[int, int]] = {}  # The tile index and the saved step, by get_terms_id.
+        self._checked_tiles: dict[bytes, tuple[bytes, int]] = {}  # get_terms_id and the tile index, by check id
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
         self._checks.follow_log()
 
@@ -91,6 +91,8 @@ class AuditScheduler:
                 self._screens.handle_report(sender_id, message)
                 self._notify_subjects([screen.task.node_id])
             case AuditReport() if check := self._checks.checks.get(message.task_id):
+                if isinstance(check.task, TileTask) and message.verdict.outcome == "passed":
+                    self._validate_contributions(check.task, message.verdict.contributions)
                 self._checks.handle_report(sender_id, message)
                 self._notify_subjects([check.node_id])
             case ReceiptsConsumed() if sender_id >= FIRST_WORKER_ID:
@@ -163,7 +165,7 @@ class AuditScheduler:
                 for node_id in unpack_ids(statement.contributor_ids)
             }
             if signed in routine:
-                self._checked_tiles[get_terms_id(statement)] = statement.tile_index, stage.state.step
+                self._checked_tiles[signed.compute_id()] = get_terms_id(statement), statement.tile_index
                 sampled_ids = self.sampler.sample_contributors(admitted)
             task = TileTask(stage.stage_index, signed, admitted, sampled_ids)
             self._checks.open_check(Origin(task, stage.members[task.node_id].incarnation))
@@ -174,7 +176,7 @@ class AuditScheduler:
 
     def on_step_saved(self, record: StageRecord) -> None:
         stage, min_step = self._stage, self._stage.state.step - self._stage.config.revertible_step_count
-        self._checked_tiles = {key: tile for key, tile in self._checked_tiles.items() if tile[1] >= min_step}
+        self._checked_tiles = {key: tile for key, tile in self._checked_tiles.items() if key in self._checks.checks}
         for node_id in self._processes.keys() & stage.members.keys():
             self._processes[node_id].connected_step = stage.state.step
         self._processes = {key: item for key, item in self._processes.items() if item.connected_step >= min_step}
@@ -273,20 +275,23 @@ class AuditScheduler:
             else:
                 self._open_check(task, item.step)
 
+    def _validate_contributions(self, task: TileTask, contributions: Sequence[Signed]) -> None:
+        """Raise ProtocolError unless the pass of a tile returns each sampled statement that the aggregator consumed."""
+        terms_id, nodes = get_terms_id(task.statement.read(AggregateStatement)), self._stage.state.nodes
+        if sorted(signed.signer_id for signed in contributions) != sorted(task.sampled_ids):
+            raise ProtocolError(f"the pass of a tile lacks the contributions of sampled_ids={task.sampled_ids}")
+        for signed in contributions:
+            statement = signed.verify(ContributionStatement, nodes[signed.signer_id].public_key)
+            if (get_terms_id(statement), statement.update_ids) != (terms_id, [*dict(task.admitted[signed.signer_id])]):
+                raise ProtocolError(f"the pass of a tile has another contribution of node {signed.signer_id}")
+
     def _handle_passed_check(self, check: Check, verdict: Verdict) -> None:
-        """The check of a tile yields a sample of the contributions that the aggregator consumed."""
-        stage, task = self._stage, check.task
+        """Check the sampled contributions to a tile, however long its aggregator has delayed the check."""
         self._screens.handle_passed_check(check)
-        if not isinstance(task, TileTask):
-            return
-        if self._checked_tiles.pop(terms_id := get_terms_id(task.statement.read(AggregateStatement)), None) is None:
-            return
-        for signed in verdict.contributions:
-            if (node_id := signed.signer_id) in task.sampled_ids and self._is_checkable(node_id, check.opened.step):
-                with contextlib.suppress(ProtocolError):
-                    statement = signed.verify(ContributionStatement, stage.state.nodes[node_id].public_key)
-                    if (get_terms_id(statement), statement.update_ids) == (terms_id, [*dict(task.admitted[node_id])]):
-                        self._open_check(ContributionTask(stage.stage_index, signed), check.opened.step)
+        for signed in verdict.contributions if self._checked_tiles.pop(check.check_id, None) else ():
+            process = self._processes.get(signed.signer_id)
+            if process and process.arrival_step <= check.opened.step:
+                self._open_check(ContributionTask(self._stage.stage_index, signed), check.opened.step)
 
     def _notify_subjects(self, reported_ids: Iterable[int] = ()) -> None:
         """Tell the nodes whose checks changed what to keep, and start the checks that can start."""
@@ -303,7 +308,7 @@ class AuditScheduler:
     def _send_retention(self, node_id: int, admissions: Sequence[Signed] = ()) -> None:
         state, tasks = self._stage.state, [check.task for check in self._checks.list_retained_checks(node_id)]
         self._checks.changed_ids.discard(node_id)
-        tiles = {terms_id: tile_index for terms_id, (tile_index, _) in self._checked_tiles.items()}
+        tiles = dict(self._checked_tiles.values())
         for task in tasks:
             if isinstance(task, ContributionTask):
                 tiles[task.get_evidence_id()] = task.statement.read(ContributionStatement).tile_index

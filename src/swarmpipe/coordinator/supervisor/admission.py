@@ -87,7 +87,8 @@ def find_refusal(
     header = update.header
     if state.depends_on_flagged(header.dependencies):
         return "flagged_dependency"
-    if state.ledger.get_balance(update.node_id).is_forfeited(header.sequence):
+    balance = state.ledger.get_balance(update.node_id)
+    if balance.is_forfeited(header.sequence) or header.version <= balance.expiry_step:  # A new session can repeat it.
         return "forfeited"
     if not is_arithmetic_allowed(state.config, header.arithmetic, state.nodes[update.node_id].account):
         return "wrong_arithmetic"

@@ -216,7 +216,8 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
                 for auditor_id in closed.auditor_ids:
                     self._pay_auditor(step, auditor_id, closed.audit_amount)
             case "expired" | "unverified" as reason:
-                balance.needs_pass |= reason == "expired"
+                if reason == "expired":
+                    balance.needs_pass, balance.expiry_step = True, step
                 sequences = [sequence, *(check.opened.sequence for check in balance.open_checks.values())]
                 self._forfeit_credit(step, closed.node_id, reason, max(closed.last_sequence, *sequences))
 

@@ -81,6 +81,7 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     expired_compensation: int = 0  # The part of compensation that is for expired credit.
     totals: Totals = Totals()  # As of the end of the latest entry.
     needs_pass: bool = False  # A check has expired, and no update has passed one since.
+    expiry_step: int = -1  # The latest in which a check expired. Updates up to this version are refused.
 
     def apply_flag(self, step: int, unix_time: float) -> None:
         self.is_flagged, self.flag_step, self.flag_unix_time = True, step, unix_time

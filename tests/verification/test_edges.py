@@ -164,11 +164,41 @@ def test_sources_of_a_stale_source_are_requested_without_waiting_for_a_step():
     assert harness.get_retention().source_ids == [b"source"]
 
 
-def test_gradient_of_an_earlier_process_is_excused_if_a_failover_leases_its_batch_again():
+@pytest.mark.parametrize("cause", ["restart", "new settings"])
+def test_gradient_of_an_earlier_process_or_lease_is_excused(cause):
     harness = Harness(**RARE_SAMPLES)
     harness.consume_receipt(harness.sign_receipt(output_root=b"sent"))
-    harness.restart_member()
+    if cause == "restart":
+        harness.restart_member()
     harness.save_step()
+    harness.stage.state.min_version = int(cause == "new settings")
     harness.submit(receipts=[harness.sign_receipt(0)])
     harness.save_step()
+    harness.restart_member()
     assert harness.report_all("withheld") and "expired" not in harness.list_outcomes()
+
+
+@pytest.mark.parametrize("age_steps", [1, 3, 4])
+def test_old_version_hides_a_second_gradient_only_if_it_is_of_an_earlier_lease(age_steps):
+    harness = Harness(**RARE_SAMPLES | {"max_staleness": 3})
+    harness.sample_updates(6)
+    committed, step = harness.sign_receipt(), harness.stage.state.step - age_steps
+    sent = replace(committed.read(Receipt), version=step, weights_step=step)
+    harness.consume_receipt(harness.signers[SUBJECT_ID].sign(sent))
+    harness.save_step(3)
+    harness.submit(receipts=[committed])
+    harness.save_step()
+    harness.restart_member()
+    harness.report_all("withheld")
+    assert ("expired" in harness.list_outcomes()) == (age_steps <= 3)
+
+
+def test_neither_a_future_weights_step_nor_decoys_hide_a_second_gradient():
+    harness = Harness(**RARE_SAMPLES)
+    harness.submit(receipts=(committed := [harness.sign_receipt() for _ in range(5)]))
+    harness.save_step()
+    sent = [harness.signers[SUBJECT_ID].sign(replace(item.read(Receipt), weights_step=9)) for item in committed]
+    for signed in sent:
+        harness.consume_receipt(signed)
+    harness.save_step()
+    assert harness.get_retention().checked_ids == [signed.compute_id() for signed in sent]

@@ -36,7 +36,7 @@ class EdgeTable:
         self._commitments: dict[tuple[int, int], Commitment] = {}  # by node id and batch id
         self._leases: dict[int, list[int]] = {}  # By step, these are the batch ids of recent leases, closed or not.
         self._unmatched: dict[bytes, ConsumedReceipt] = {}  # by receipt id
-        self._taken_steps: dict[bytes, int] = {}  # By receipt id, these are the steps of earlier unmatched receipts.
+        self._taken: dict[bytes, ConsumedReceipt] = {}  # earlier unmatched receipts, by id
         self._undisclosed: defaultdict[int, list[ConsumedReceipt]] = defaultdict(list)  # by signer
         self._outgoing: defaultdict[int, list[Signed]] = defaultdict(list)  # by the stage that produced them
 
@@ -52,6 +52,9 @@ class EdgeTable:
             for index, signed in ((stage_index - 1, record.upstream), (stage_index + 1, record.downstream)):
                 if signed:
                     self._outgoing[index].append(signed)
+        for receipt_id, consumed in self._taken.items():  # A false version makes a receipt stale before its hop.
+            if consumed.signed.signer_id == update.node_id and self.is_equivocation(consumed):
+                self._unmatched[receipt_id] = consumed
 
     def send_consumed(self) -> None:
         stage = self._stage
@@ -65,7 +68,7 @@ class EdgeTable:
         """Record a receipt that a neighbour of its signer used. Return it if it is new and so far unmatched."""
         stage, receipt_id = self._stage, signed.compute_id()
         consumed = ConsumedReceipt(signed, receipt, min(receipt.weights_step, stage.state.step))
-        is_known = receipt_id in self._unmatched or receipt_id in self._taken_steps
+        is_known = receipt_id in self._unmatched or receipt_id in self._taken
         is_matched = receipt_id in self._get_commitment(consumed).receipt_ids
         if is_known or is_matched or receipt.stage_index >= stage.config.model.stage_count:
             return None
@@ -73,34 +76,37 @@ class EdgeTable:
         return consumed
 
     def is_conflict(self, consumed: ConsumedReceipt) -> bool:
-        """Return whether the signer committed to the same hop. A commitment before the pass is of an earlier lease."""
-        return self._get_commitment(consumed).step >= consumed.step
+        """Return whether the signer committed to the same lease, which every valid version of a receipt identifies."""
+        receipt, step = consumed.receipt, self._get_commitment(consumed).step
+        max_staleness = self._stage.config.pipeline.max_staleness
+        lease_steps = range(max(receipt.version, step - max_staleness), min(receipt.version + max_staleness, step) + 1)
+        return any(receipt.batch_id in self._leases.get(lease_step, ()) for lease_step in lease_steps)
 
     def is_equivocation(self, consumed: ConsumedReceipt) -> bool:
-        """Return whether no crash explains a conflict.
+        """Return whether no crash explains a conflict. A process sends one gradient a lease, and submits that one.
 
-        A process sends one gradient of a batch in max_staleness steps, even if a failover leases the batch again.
+        A rollback or a change of settings leases a batch again at once.
         """
-        commitment, receipt = self._get_commitment(consumed), consumed.receipt
-        if not (self.is_conflict(consumed) and receipt.is_backward and receipt.version > commitment.start_step):
-            return False
-        lease_steps = (step for step, batch_ids in self._leases.items() if receipt.batch_id in batch_ids)
-        return receipt.version >= max(lease_steps, default=commitment.step) - self._stage.config.pipeline.max_staleness
+        receipt, start_step = consumed.receipt, self._get_commitment(consumed).start_step
+        min_version = max(start_step + 1, self._stage.state.min_version)
+        return receipt.is_backward and receipt.version >= min_version and self.is_conflict(consumed)
 
     def take_unmatched(self) -> list[ConsumedReceipt]:
         """Return the conflicts and the receipts that are too old for their signers to commit to."""
         config, step, results = self._stage.config, self._stage.state.step, []
+        self._leases.update(self._stage.state.batches.leases)
         for receipt_id, consumed in list(self._unmatched.items()):
             is_stale = min(consumed.step, consumed.receipt.version) < step - config.pipeline.max_staleness
             if receipt_id in self._get_commitment(consumed).receipt_ids:
                 del self._unmatched[receipt_id]
             elif is_stale or self.is_conflict(consumed):
                 results.append(self._unmatched.pop(receipt_id))
-                self._taken_steps[receipt_id] = consumed.step
+                self._taken[receipt_id] = consumed
         min_step = step - config.revertible_step_count
         self._commitments = {key: item for key, item in self._commitments.items() if item.step >= min_step}
         self._leases = {key: batch_ids for key, batch_ids in self._leases.items() if key >= min_step}
-        self._taken_steps = {key: value for key, value in self._taken_steps.items() if value >= min_step}
+        min_step -= config.pipeline.max_staleness  # A receipt can be that much older than its lease.
+        self._taken = {key: item for key, item in self._taken.items() if item.step >= min_step}
         return results
 
     def request_sources(self, receipts: Sequence[ConsumedReceipt]) -> dict[int, list[ConsumedReceipt]]:

@@ -137,7 +137,8 @@ class AuditScheduler:
         update.is_sampled = earlier.is_sampled if earlier else self.sampler.sample_work(signed, len(records))
         update.admission = stage.secret.grant_signer.sign(Admission(update.update_id, update.is_sampled))
         process = self._processes.get(update.node_id)
-        self._edges.add_update(update, records, process.start_step if process else stage.state.step)
+        start_step = max(process.start_step, process.arrival_step) if process else stage.state.step
+        self._edges.add_update(update, records, start_step)
         if update.is_sampled:
             self._checks.open_check(Origin(UpdateTask(stage.stage_index, signed), None), update.header.sequence)
         elif earlier is None and (receipt := self.sampler.sample_receipt(signed, records)):
@@ -251,7 +252,7 @@ class AuditScheduler:
     def _check_unmatched_receipts(self) -> None:
         """A conflict or a concealed source is always selected, and another receipt at its node's rate.
 
-        Each node gets at most one such check at a time.
+        A crash can cause many of either kind, so a node gets one check of each at a time, besides its equivocations.
         """
         stage, edges = self._stage, self._edges
         self._disclosure_time = stage.now + DISCLOSURE_TIMEOUT_S
@@ -259,21 +260,20 @@ class AuditScheduler:
             item
             for item in edges.take_unmatched()
             if self._is_checkable(item.signed.signer_id, item.step, edges.is_conflict(item))
-            and self._is_authentic(item.signed)
+            or (edges.is_equivocation(item) and item.signed.signer_id in self._processes)
         ]
-        candidates = [item for item in unmatched if edges.is_conflict(item) or self.sampler.sample_work(item.signed, 1)]
+        unmatched = [item for item in unmatched if self._is_authentic(item.signed)]
+        candidates = list(filter(edges.is_conflict, unmatched))
+        for item in filter(edges.is_equivocation, candidates):
+            self._checks.open_check(Origin(ReceiptTask(item.receipt.stage_index, item.signed), None))
         for node_id, concealed in edges.request_sources(unmatched).items():
             concealed = [item for item in concealed if self._holds_evidence(node_id, item.step)]
             stage.offenses.record_outcome("serving_evidence", node_id, has_failed=bool(concealed))
             candidates += concealed
         self._checks.changed_ids.update(item.signed.signer_id for item in unmatched)
-        stage.random.shuffle(candidates)
-        for item in {item.signed.signer_id: item for item in sorted(candidates, key=edges.is_equivocation)}.values():
-            task = ReceiptTask(item.receipt.stage_index, item.signed)
-            if edges.is_equivocation(item):
-                self._checks.open_check(Origin(task, None))
-            else:
-                self._open_check(task, item.step)
+        for items in (candidates, [item for item in unmatched if self.sampler.sample_work(item.signed, 1)]):
+            for item in {item.signed.signer_id: item for item in stage.random.sample(items, len(items))}.values():
+                self._open_check(ReceiptTask(item.receipt.stage_index, item.signed), item.step)
 
     def _validate_contributions(self, task: TileTask, contributions: Sequence[Signed]) -> None:
         """Raise ProtocolError unless the pass of a tile returns each sampled statement that the aggregator consumed."""

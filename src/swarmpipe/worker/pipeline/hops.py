@@ -242,8 +242,6 @@ class HopLifeCycle:
             self._start_backward(open_hop)
 
     def _start_backward(self, open_hop: OpenHop) -> None:
-        """A failover can lease the batch again while this gradient is fresh, and a second one would equivocate."""
-        self._lease_steps[open_hop.batch_id] = open_hop.ticket.lease_step + self._state.config.pipeline.max_staleness
         self._state.set_phase(open_hop, Phase.BACKWARD)
         open_hop.backward.inputs, open_hop.backward.input_count = [], self._state.config.pipeline.sequence_chunk_count
 

@@ -53,6 +53,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [integer-products](integer-products.md): int8 matrix products
 - [kernel-builds](kernel-builds.md): one module for each instruction set, the self-test, and why Winograd's products were not adopted
 - [large-stage-memory](large-stage-memory.md): a `20b` replica's memory and disk writes
+- [step-pauses](step-pauses.md): why no pass ran for 10 to 19 s of a `20b` step
 - [step-costs](step-costs.md): what a `20b` replica pays for each step
 - [disk-wear](disk-wear.md): keeping local updates off the disk within 12 GB of memory
 - [real-20b-swarm](real-20b-swarm.md): three stages at the full width, on separate machines

@@ -62,7 +62,7 @@ computes before every save. Three alternating runs for a stage with 24 updates s
 | 1 thread | 2.1 to 2.4 | 2.1 to 2.4 |
 | **8 threads compute tiles, and one at a time hashes** | 1.8 to 2.7 | 3.2 to 5.3 |
 
-A thread switch may cost less on an idle desktop than on this machine, so the tiles are still computed in parallel.
+The hash later moved to one thread, because it [delayed local updates](step-pauses.md).
 
 ## Waking from sleep
 

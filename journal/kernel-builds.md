@@ -56,7 +56,7 @@ with one plain product in the AVX-512 kernel.
 
 | | Gain or cost |
 |---|---|
-| A hop on Zen 4, 8 threads | 1.23 times |
+| A hop on Zen 4, 8 threads | 1.23 times; with kept traces on another machine, 1.15, 1.16 and 1.20 in three alternated pairs |
 | A hop on Zen 5, 4 threads, on 12 virtual machines with three alternated pairs each | 1.16 times in the geometric mean; pairs range from 0.83 to 1.70, and machines from 0.91 to 1.46 |
 | Intel CPUs | None was available |
 | AVX2, and arm64 without more adders than multipliers | Nothing, by counting instructions |
@@ -70,3 +70,15 @@ in 7 bits may adapt, but no run here is long and wide enough to have SmolLM2's o
 Attention takes 7 to 9% of a hop on Zen 5. Its products run at 210 GFLOP/s a core where int8 ones reach 490 GOP/s, and bf16 has half of int8's peak, so
 they are about as near their limit. Packing and the softmax take the other third. Kept traces remove two of its nine products. Doubling its speed needs integer operands, which is another
 change of the arithmetic for at most 4% on AVX-512, and about 10% on AVX-VNNI, where attention runs in float32 (computed).
+
+A second attempt kept the bits, and optimized everything but the products, which take 66% of attention with bf16 and 76% with AVX2. The cells are one block's forward and backward pass in
+core-seconds on Zen 5, as medians of 60 interleaved calls. `benchmarks/alternatives/attention_packing.patch` has the code.
+
+| Variant | AVX-512 with bf16 | AVX-512 | AVX2 |
+|---|---|---|---|
+| **Unchanged** | 0.82 | 1.28 | 1.96 |
+| Probabilities rounded in place instead of packed, cheaper transposes and conversions | 0.87 | 1.25 | 1.91 |
+| The same, with each head's keys and values prefetched | 0.90 | 1.36 | 1.94 |
+
+Zen 4 showed no gain either. The time saved on packing reappeared in the products, so it is probably cache misses: a head's operands and sums take 3.5 MB or more.
+int8 for the three products that sum over a head's width would gain 2 to 3% of a hop without bf16, and under 1% with it (computed). I did not change the arithmetic for that.

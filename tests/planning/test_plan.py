@@ -3,11 +3,13 @@ import re
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
 from swarmpipe.planning.lab_requirements import estimate_lab_requirements
+from swarmpipe.planning.reference_stage import REFERENCE_STAGE
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements
 from swarmpipe.planning.roofline import Machine, Swarm, estimate_run
 from swarmpipe.protocol.encoding import encode_json
@@ -131,15 +133,21 @@ def write_report(path, run_queue_wait=0.5, step_count=20):
     return path
 
 
-def test_calibration_reproduces_its_own_run_and_scales_with_the_cores(tmp_path):
+def test_calibration_reproduces_its_own_run_and_scales_with_the_cores(tmp_path, monkeypatch):
     calibration = read_calibration(write_report(tmp_path / "report.json"), TINY_CONFIG)
     batch_operations = sum(count_hop_operations(create_layout(TINY_CONFIG, index), 1.0) for index in range(3))
     assert calibration.operation_rate == pytest.approx(10 * batch_operations / 0.6, rel=0.25)
-    for replica_count, tolerance in ((4, 0.001), (40, 0.05)):  # More replicas also share the outer step.
+
+    def estimate_goodput(replica_count):
         swarm = Swarm(replica_counts=[replica_count] * 3, machines=[CPU_DESKTOP], churn_per_hour=0)
-        estimate = estimate_run(TINY_CONFIG, calibrate_swarm(swarm, calibration))
-        expected_goodput = 10 * TINY_CONFIG.microbatch_tokens * replica_count / 4
-        assert estimate.goodput_tokens_per_s == pytest.approx(expected_goodput, rel=tolerance)
+        swarm = calibrate_swarm(swarm, read_calibration(tmp_path / "report.json", TINY_CONFIG))
+        return estimate_run(TINY_CONFIG, swarm).goodput_tokens_per_s
+
+    expected_goodput = 10 * TINY_CONFIG.microbatch_tokens
+    assert estimate_goodput(4) == pytest.approx(expected_goodput, rel=0.001)
+    assert estimate_goodput(40) > 10 * expected_goodput  # More replicas also share the outer step.
+    monkeypatch.setattr("swarmpipe.planning.roofline.REFERENCE_STAGE", replace(REFERENCE_STAGE, outer_step_core_s=0))
+    assert estimate_goodput(40) == pytest.approx(10 * expected_goodput, rel=0.001)
 
 
 def test_workers_that_rarely_waited_for_a_core_have_a_whole_one(tmp_path):

@@ -2,6 +2,7 @@
 
     TMPDIR=/dev/shm python -m benchmarks.strategies calm flood_fetches withhold_gradient --probability 0.3
     python -m benchmarks.strategies --run-directory RUN  # the same figures for a run of `swarmpipe local`
+    python -m benchmarks.strategies --compare CONTROL/report.json RUN/report.json
 
 pay_ratio is the cheaters' credit for each second of compute, over that of the honest replicas of their stages.
 """
@@ -10,6 +11,7 @@ import argparse
 import contextlib
 import json
 import math
+import shutil
 import statistics
 import sys
 import tempfile
@@ -28,6 +30,7 @@ from swarmpipe.testbed.history import iterate_records
 from swarmpipe.testbed.layout import REPORT_FILE_NAME, get_node_directory
 from swarmpipe.testbed.report.saved_work import open_longest_archive
 from swarmpipe.testbed.scenario import CheaterGroup, Scenario, read_scenario
+from swarmpipe.testbed.simulation.outcomes import Outcome, compute_loss_excess
 from swarmpipe.testbed.simulation.search import create_pool
 
 
@@ -80,6 +83,21 @@ def summarize_run(directory: Path) -> dict[str, object]:
     }
 
 
+def compare_reports(control_path: Path, paths: list[Path]) -> None:
+    """Print the two figures that rule 3 bounds."""
+
+    def read_outcome(path: Path) -> Outcome:
+        report = json.loads(path.read_text())
+        losses, last = [(item["tokens"], item["loss"]) for item in report["heldout_loss"]], report["steps"][-1]
+        return Outcome(last["tokens"] / last["seconds"], losses, 0.0, 0.0)
+
+    control = read_outcome(control_path)
+    for path in paths:
+        outcome = read_outcome(path)
+        ratio, excess = outcome.goodput / control.goodput, compute_loss_excess(outcome, control)
+        print(f"{path}: goodput_ratio={ratio:.3f} loss_excess={excess:+.3f}")
+
+
 def simulate_quietly(scenario: Scenario, directory: Path) -> None:
     with contextlib.redirect_stdout(sys.stderr):
         simulate_scenario(scenario, directory)
@@ -98,6 +116,8 @@ def simulate_strategy(arguments: argparse.Namespace, strategy: str) -> str:
         with create_pool(1) as pool:  # a simulation freezes its heap, so each needs a new process
             pool.apply(simulate_quietly, (scenario, Path(name)))
         report_run(Path(name))
+        if arguments.report_path:
+            shutil.copy(Path(name) / REPORT_FILE_NAME, arguments.report_path)
         return json.dumps({"strategy": strategy, **summarize_run(Path(name))})
 
 
@@ -110,7 +130,11 @@ def main() -> None:
     parser.add_argument("--start-s", type=float, default=5.0)
     parser.add_argument("--seed-offset", type=int, default=0)
     parser.add_argument("--run-directory", type=Path)
+    parser.add_argument("--report-path", type=Path, help="keeps the report of the last simulation")
+    parser.add_argument("--compare", type=Path, nargs="+", metavar="REPORT", help="the first is the control's")
     arguments = parser.parse_args()
+    if arguments.compare:
+        return compare_reports(arguments.compare[0], arguments.compare[1:])
     if unknown := set(arguments.strategies) - {"calm", *STRATEGIES}:
         parser.error(f"unknown strategies: {', '.join(sorted(unknown))}")
     if arguments.run_directory:

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from swarmpipe.coordinator.supervisor.round_plan import select_deferred_ids
+from swarmpipe.coordinator.supervisor.stage import SALVAGE_STEPS
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import get_digest
@@ -311,3 +312,21 @@ def test_unwired_replica_is_not_reported_as_working_capacity(stage):
     stage.context.now += 1.0
     stage.supervisor.tick()
     assert [replica.condition for replica in stage.statuses[1].replicas] == ["idle", *7 * ["working"]]
+
+
+def test_slow_uplink_that_misses_other_aggregators_in_each_round_keeps_its_wiring(stage):
+    for node_id, member in stage.members.items():
+        report = messages.PipelineReport(upload_rate=2e6 if node_id == 100 else 5e6)
+        member.create_heartbeat = lambda report=report: messages.Heartbeat(stage.state.step, 0.1, 0.0, True, [], report)
+    stage.members[100].contributes_to = lambda aggregator_id: aggregator_id != 101 + stage.state.step % 7
+    stage.save_steps(10)
+    assert stage.list_offenses() == set()
+
+
+def test_flags_postpone_a_cutoff_by_salvage_steps_at_most(stage):
+    context, supervisor = stage.context, stage.supervisor
+    cutoff_time = supervisor._cutoff_time
+    for node_id in (100, 101):
+        stage.apply_entry(entries.NodesFlagged([entries.Flag(node_id, "forward", b"")]))
+        context.now = supervisor._cutoff_time
+    assert context.now == pytest.approx(cutoff_time + SALVAGE_STEPS * stage.state.step_interval_s)

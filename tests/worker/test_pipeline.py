@@ -71,6 +71,17 @@ def test_substitute_takes_over_only_from_a_replica_without_a_session(tmp_path, i
     assert network.list_rejected_ids() == [] and not list_phases(network.nodes[100])
 
 
+def test_gradient_that_a_killed_replica_had_acknowledged_goes_to_a_substitute(tmp_path):
+    network = Network(tmp_path, [1, 2, 1], 1)
+    network.run_until(lambda: [Phase.BACKWARD] in map(list_phases, network.stages[1]))
+    failed, last = next(filter(list_phases, network.stages[1])), network.nodes[300]
+    network.kill_node(failed)
+    network.run_until(lambda: not list_phases(last))
+    last.apply_effects(last.machine.handle_disconnection(failed.node_id, network.now))
+    network.run_until()
+    assert network.list_saved_batches() == [[0]] * 3
+
+
 def test_lost_gradient_frees_the_window(tmp_path):
     network = Network(tmp_path, [1, 1], 2, max_window_size=1)
     last = network.nodes[200]

@@ -26,7 +26,7 @@ class Urgency(IntEnum):
     """
 
     UPDATE = 0
-    SCREEN = 1
+    SCREEN = 1  # and the passes that would be stale after the next cutoff
     PASS = 2
     IDLE = 3
 

@@ -171,6 +171,7 @@ class Worker:
             self._tasks.spawn_service(
                 self.session.run(discovery.get_contact, self._handle_welcome, self._create_heartbeat)
             )
+            self.endpoint.on_close = self._handle_close
             self._tasks.spawn_service(self.endpoint.watch_handlers(self._handle_rejection))
             self._tasks.spawn(self._report_usage())
             await self._tasks.run()
@@ -270,6 +271,10 @@ class Worker:
         if peer.role == "worker" and type(message) in REPLY_PRIORITIES:
             return self.replica.serve_peer(connection, message)
         return self.replica.handlers[type(message)][0](connection, message)
+
+    def _handle_close(self, connection: Connection) -> None:
+        if self.replica and not self.endpoint.get_connection(connection.peer.node_id):
+            self.replica.pipeline.handle_disconnection(connection.peer.node_id)
 
     def _handle_rejection(self, peer: Peer, reason: str) -> None:
         if self.replica:

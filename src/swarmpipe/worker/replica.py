@@ -58,7 +58,7 @@ class Replica:
         self._submitted_sequence = -1  # The evidence of a later update is not synced yet.
         self._cutoff_time = 0.0
         self._close_time = 0.0  # The latest update began to close at this time.
-        self._close_duration_s = 0.0  # This is the recent maximum of the time from then until its admission.
+        self._close_duration_s = context.view.step_interval_s / 10  # the recent maximum from then until its admission
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
         self._replica_budget = FetchBudget(context.layout.parameter_count)
         self._outside_budget = FetchBudget(context.layout.parameter_count, MAX_OUTSIDE_BUDGETS)

@@ -12,9 +12,10 @@ from dataclasses import dataclass
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission
-from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
+from swarmpipe.coordinator.supervisor.aggregators import MIN_UPLOAD_RATIO, TileAssignment
 from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_stored_tiles
 from swarmpipe.coordinator.supervisor.round_plan import DocumentSender, create_plan
+from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.coordinator.supervisor.state_records import create_tile_records
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import hash_bytes
@@ -31,6 +32,7 @@ from swarmpipe.protocol.session_messages import (
 )
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement
+from swarmpipe.runlog.credit.accounting import MIN_DELIVERED_SHARE
 from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
@@ -191,6 +193,7 @@ class Round:
             if duty.aggregator_id not in absent_ids:
                 packed_ids = self._reported[index].contributor_ids if index in self._reported else b""
                 included_ids.setdefault(duty.aggregator_id, []).append(set(unpack_ids(packed_ids)))
+        slow_ids = self._list_slow_contributors()
         group_count = math.ceil(len(included_ids) / SCORED_PARTNER_COUNT)
         groups: dict[int, set[int]] = {}
         for node_id in self.replicas:
@@ -199,8 +202,8 @@ class Round:
             for aggregator_id in group & included_ids.keys():
                 for node_id in (group & self.admitted.keys()) - {aggregator_id}:
                     omitted_share = statistics.fmean(node_id not in item for item in included_ids[aggregator_id])
-                    # A slow uplink misses the last tiles, and is still useful while it delivers half.
-                    offenses.record_outcome("contributing", node_id, omitted_share > 0.5, aggregator_id)
+                    has_failed = omitted_share > 0.5 and node_id not in slow_ids
+                    offenses.record_outcome("contributing", node_id, has_failed, aggregator_id)
                     offenses.record_outcome("aggregating", aggregator_id, omitted_share > 0, node_id)
 
     def create_record(self, audits: AuditOutcomes) -> StageRecord:
@@ -305,6 +308,12 @@ class Round:
         self.unreachable = set(self.replicas.values()).difference(self._list_supplied_replicas())
         if isinstance(self.phase, Storing):
             self.phase.tally.voter_ids -= {member.node_id for member in self.unreachable}
+
+    def _list_slow_contributors(self) -> set[int]:
+        """A slow uplink misses the last tiles. That lowers its pay, and it is still useful while it delivers half."""
+        rates, shares = {key: item.pipeline.upload_rate for key, item in self.replicas.items()}, self._measure_shares()
+        min_rate = MIN_UPLOAD_RATIO * get_reported_median(rates.values())
+        return {key for key, rate in rates.items() if rate < min_rate and shares.get(key, 0.0) >= MIN_DELIVERED_SHARE}
 
     def _list_aggregators_without(self, tile_indices: Iterable[int]) -> set[int]:
         return {duty.aggregator_id for duty in self.plan.tiles} - set(map(self._get_owner_id, tile_indices))

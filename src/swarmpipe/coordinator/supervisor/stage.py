@@ -43,6 +43,7 @@ REDO_DELAY_S = 0.2
 SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 FIRST_CUTOFF_WAIT_STEPS = 20
 RECENT_STEP_COUNT = 2
+SALVAGE_STEPS = 0.4  # After a flag, replicas get this long to repeat the valid hops of their dropped updates.
 MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with one or two contributors is repeated without them
 
 ROUND_MESSAGE_TYPES = (
@@ -178,6 +179,9 @@ class Supervisor:
             self.audits.follow_log()
         if isinstance(entry, entries.NodesFlagged) and self.round and not state.imposed_roots:
             self._abandon_round("a flag was logged during the round")  # only in a race with the cutoff, or in a stall
+        elif isinstance(entry, entries.NodesFlagged) and state.last_saved:
+            start_time = min(stage.now, self._commit_time + state.last_saved.cutoff_delay_s)
+            self._cutoff_time = max(self._cutoff_time, start_time + SALVAGE_STEPS * state.step_interval_s)
         if isinstance(entry, entries.RollbackRequested | entries.RollbackCancelled | entries.TrainingEnded):
             self.round, self._failure, self._cutoff_time = None, "", stage.now
             self._withdraw_record()

@@ -69,6 +69,9 @@ class Pipeline:
     def handle_rejection(self, sender_id: int, reason: str) -> None:
         self.apply_effects(self.machine.handle_rejection(sender_id, reason, time.monotonic()))
 
+    def handle_disconnection(self, node_id: int) -> None:
+        self.apply_effects(self.machine.handle_disconnection(node_id, time.monotonic()))
+
     def set_accepting(self, is_accepting: bool) -> None:
         if is_accepting != self.state.is_accepting:
             self.state.is_accepting = is_accepting
@@ -149,7 +152,8 @@ class Pipeline:
         kind = "backward" if job.kind in ("recompute", "accumulate") else job.kind
         on_result = partial(self.context.tasks.call_service, self._complete_job, job)
         should_repeat = self._has_partial_gradient if job.kind == "accumulate" else bool
-        self.context.compute.submit(Job(Urgency.PASS, kind, run, on_result, lambda: self._is_stopped, should_repeat))
+        urgency = Urgency.SCREEN if job.open_hop and self.state.is_expiring(job.open_hop) else Urgency.PASS
+        self.context.compute.submit(Job(urgency, kind, run, on_result, lambda: self._is_stopped, should_repeat))
 
     def _has_partial_gradient(self) -> bool:
         """The scheduler needs a result only when a hop's last slice has freed its buffer."""

@@ -1,5 +1,6 @@
 """Sends activations to successors and gradients to predecessors, with retries and repair."""
 
+from collections import deque
 from functools import partial
 
 from msgspec.structs import replace
@@ -28,6 +29,7 @@ from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Successor
 from swarmpipe.worker.pipeline.state import PipelineState
 
 MAX_SEND_ATTEMPTS = 6
+RETAINED_GRADIENT_COUNT = 4
 CHECK_TIMEOUT_S = 1.5
 LATE_FRACTION = 0.5  # A gradient is late by this fraction of a round trip and a step.
 ROUTING_POLL_S = 0.2  # a successor also becomes available when its avoidance ends
@@ -38,6 +40,7 @@ class Exchange:
         self._state = state
         self._router = state.router
         self._failures: list[HopFailure] = []  # The next heartbeat reports these.
+        self._returned: deque[tuple[list[Contact], Backward]] = deque(maxlen=RETAINED_GRADIENT_COUNT)
         self._permit: Signed | None = None
         self._routing_times: dict[OpenHop, float] = {}  # of the hops that wait for a successor, oldest first
         self._return_latency = DurationAverage(state.initial_latency_s)
@@ -155,6 +158,12 @@ class Exchange:
             attempts.insert(0, (open_hop.return_contacts[0], last_segment))
         self._send_gradient(open_hop, attempts)
 
+    def resend_gradients(self, predecessor_id: int) -> None:
+        """A predecessor that has disconnected may have lost gradients in its queue, so its own one gets them."""
+        for contacts, message in [item for item in self._returned if item[0][0].node_id == predecessor_id]:
+            self._returned.remove((contacts, message))
+            self._state.effects += [Send(contact, message) for contact in contacts[1:]]
+
     def _send_gradient(self, open_hop: OpenHop, attempts: list[tuple[Contact, Backward]]) -> None:
         state, send_time, backlog_s = self._state, self._state.now, self._state.replica.get_upload_backlog_s()
         upload_s = backlog_s + sum(map(len, attempts[0][1].chunks)) / state.replica.get_upload_rate()
@@ -162,6 +171,7 @@ class Exchange:
         def handle_reply(reply: UnavailableError | None) -> None:
             if reply is None:
                 self._return_latency.add(state.now - send_time)
+                self._returned.append((open_hop.return_contacts, attempts[-1][1]))
                 state.statistics.link_time.add(max(0.0, state.now - send_time - upload_s))
             elif len(attempts) > 1:
                 return self._send_gradient(open_hop, attempts[1:])

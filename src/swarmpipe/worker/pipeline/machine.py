@@ -60,6 +60,11 @@ class PipelineMachine:
         self._record_rejection(sender_id, reason)
         return self._advance()
 
+    def handle_disconnection(self, node_id: int, now: float) -> list[Effect]:
+        self.state.now = now
+        self.exchange.resend_gradients(node_id)
+        return self._advance()
+
     def complete(self, effect: Call | RunJob, result: object, now: float) -> list[Effect]:
         self.state.now = now
         effect.on_result(result)  # type: ignore[arg-type]

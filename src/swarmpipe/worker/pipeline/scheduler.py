@@ -97,7 +97,7 @@ class Scheduler:
         candidates = [
             item for open_hop in self._hops if not open_hop.has_job and (item := self._find_candidate(open_hop))
         ]
-        for candidate in candidates and sorted(candidates, key=lambda candidate: candidate.ready_time):
+        for candidate in candidates and sorted(candidates, key=self._rank_candidate):
             open_hop = candidate.open_hop
             if self._config.pipeline.holds_passes and not self._has_begun(open_hop):
                 if candidate.kind == "forward":
@@ -110,6 +110,9 @@ class Scheduler:
             self._start_pass_job(candidate.kind, open_hop)
             return True
         return not self._job_count and self._start_accumulation()
+
+    def _rank_candidate(self, candidate: Candidate) -> tuple[bool, float]:
+        return not self._state.is_expiring(candidate.open_hop), candidate.ready_time
 
     def _find_candidate(self, open_hop: OpenHop) -> Candidate | None:
         forward, backward, count = open_hop.forward, open_hop.backward, self._config.pipeline.sequence_chunk_count

@@ -11,6 +11,7 @@ from swarmpipe.protocol.blobs import get_digest
 from swarmpipe.protocol.hosts import count_independent, get_network
 from swarmpipe.protocol.round_schedule import GRACE_S
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.credit.accounting import list_hop_prices
 from swarmpipe.verification.round_rules import EMPTY_DIGEST
 from tests.coordinator.scripted_stage import LAYOUT, ScriptedStage
 
@@ -330,3 +331,11 @@ def test_flags_postpone_a_cutoff_by_salvage_steps_at_most(stage):
         stage.apply_entry(entries.NodesFlagged([entries.Flag(node_id, "forward", b"")]))
         context.now = supervisor._cutoff_time
     assert context.now == pytest.approx(cutoff_time + SALVAGE_STEPS * stage.state.step_interval_s)
+
+
+@pytest.mark.parametrize(("omitting_ids", "is_fully_paid"), [({100}, True), ({100, 101}, False)])
+def test_one_aggregator_cannot_lower_the_price_of_a_contributor(omitting_ids, is_fully_paid):
+    stage = ScriptedStage(member_count=5)
+    stage.members[104].contributes_to = lambda aggregator_id: aggregator_id not in omitting_ids
+    prices = {work.node_id: price for work, price in list_hop_prices(stage.save_steps(2)[-1])}
+    assert (prices[104] == prices[103]) == is_fully_paid

@@ -32,13 +32,14 @@ from swarmpipe.protocol.session_messages import (
 )
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement
-from swarmpipe.runlog.credit.accounting import MIN_DELIVERED_SHARE
+from swarmpipe.runlog.credit.accounting import FULLY_PAID_RATIO, MIN_DELIVERED_SHARE
 from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
 
 COLLECTING_RATIO = 4.0  # of the time until the result; by then, even a replica without any tile has reported
 LOSS_NOTICE_INTERVAL_PER_REPLICA_S = 0.001  # a partition would otherwise cost a message for each pair of replicas
+DISHONEST_SHARE = 0.05  # of the replicas
 SCORED_PARTNER_COUNT = 16  # aggregators for each contributor; scoring every pair would be quadratic in the stage
 
 
@@ -217,8 +218,9 @@ class Round:
                 SavedUpdate(u.header.sequence, u.update_id, u.header.version, u.header.batch_ids, u.is_sampled)
                 for u in admission.admitted
             ]
-            share = shares.get(node_id, 0.0)
-            work.append(NodeWork(node_id, admission.resolved_sequence, updates, share, dict(admission.refused_hops)))
+            share, refused_hops = shares.get(node_id, 0.0), dict(admission.refused_hops)
+            excused_share = self._measure_excused_share(node_id) if 0 < share < FULLY_PAID_RATIO else 0.0
+            work.append(NodeWork(node_id, admission.resolved_sequence, updates, share, refused_hops, excused_share))
         return StageRecord(
             self.stage.stage_index,
             self.step,
@@ -376,6 +378,17 @@ class Round:
             raise ProtocolError(f"the aggregate of tile {index} has another round, stage or parent state than the plan")
         validate_aggregate(statement, self.admitted)
         return statement
+
+    def _measure_excused_share(self, node_id: int) -> float:
+        """Return the largest share of the node's contribution that dishonest aggregators can have omitted."""
+        groups = {statement.contributor_ids for statement in self.statements.values()}
+        omitting_groups = {group for group in groups if node_id not in unpack_ids(group)}
+        sizes: Counter[int] = Counter()  # by aggregator id
+        for index, statement in self.statements.items():
+            if statement.contributor_ids in omitting_groups and self._get_owner_id(index) != node_id:
+                sizes[self._get_owner_id(index)] += self.stage.layout.tiles[index].size
+        largest = sizes.most_common(math.ceil(DISHONEST_SHARE * len(self.plan.replicas)))
+        return sum(size for _, size in largest) / self.stage.layout.parameter_count
 
     def _measure_shares(self) -> dict[int, float]:
         """Return for each contributor the share of the stage's parameters whose tiles include it."""

@@ -31,7 +31,7 @@ from swarmpipe.runlog.entries import (
 from swarmpipe.runlog.tables import Table
 
 MIN_DELIVERED_SHARE = 0.5
-FULLY_PAID_RATIO = 0.9  # of the median delivered_share; 5% of the aggregators can omit any contributor
+FULLY_PAID_RATIO = 0.9  # of the median delivered_share
 UNDELIVERED_REASON = "undelivered"
 
 
@@ -43,10 +43,8 @@ def list_hop_prices(record: StageRecord) -> list[tuple[NodeWork, int]]:
     """Return each node's work and the price of its hops, which falls with the tiles that only this node missed."""
     shares = [work.delivered_share for work in record.work if is_delivered(work) and not record.audits.is_migrated]
     full_share, price = FULLY_PAID_RATIO * statistics.median_high(shares or [0.0]), record.audits.hop_price
-    return [
-        (work, price if work.delivered_share >= full_share else int(price * work.delivered_share / full_share))
-        for work in record.work
-    ]
+    paid_shares = ((work, work.delivered_share + work.excused_share) for work in record.work)
+    return [(work, price if share >= full_share else int(price * share / full_share)) for work, share in paid_shares]
 
 
 class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):

@@ -271,8 +271,8 @@ class CreditRules:
         full_share = FULL_PRICE_RATIO * shares[len(shares) // 2] if shares and not record.audits.is_migrated else 0.0
         for work in record.work:
             price = record.audits.hop_price
-            if work.delivered_share < full_share:
-                price = math.floor(price * work.delivered_share / full_share)
+            if (paid_share := work.delivered_share + work.excused_share) < full_share:
+                price = math.floor(price * paid_share / full_share)
             node = self._nodes[work.node_id]
             node.last_step = self._step
             self._new_update_count += len(work.updates)

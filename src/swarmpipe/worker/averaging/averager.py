@@ -1,5 +1,6 @@
 """Starts a replica's parts of each averaging round, and checks and routes the round's messages."""
 
+import asyncio
 import time
 from collections.abc import Callable, Sequence
 
@@ -26,6 +27,8 @@ from swarmpipe.worker.averaging.tile_states import TileStates
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.work_items import LocalUpdate
 
+REPORT_DELAY_STEPS = 0.05
+
 
 class Averager:
     def __init__(self, context: ReplicaContext, get_updates: Callable[[], Sequence[LocalUpdate]]) -> None:
@@ -39,6 +42,7 @@ class Averager:
         self._round_changes = Notifier()
         self._previous_round: RoundDriver | None = None
         self._get_updates = get_updates
+        self._is_report_due = False
         self._backups = BackupSender(context)
         self._backup_permits = BackupPermits()
         self.handlers: Handlers = {
@@ -136,8 +140,16 @@ class Averager:
 
         blob = await self.context.compute.run_beside("averaging", validate_state)
         self.states.add(blob)
-        self.report_states()
+        if not self._is_report_due:
+            self._is_report_due = True
+            self.context.tasks.spawn(self._report_backups())
         await self.states.write(blob, is_durable=True)
+
+    async def _report_backups(self) -> None:
+        """A report lists every state, so the backups that arrive together share one."""
+        await asyncio.sleep(REPORT_DELAY_STEPS * self.context.view.step_interval_s)
+        self._is_report_due = False
+        self.report_states()
 
     def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payloads = [update.tiles.chunks[tile.index] for update in updates]

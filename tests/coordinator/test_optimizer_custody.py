@@ -34,6 +34,13 @@ def flag_node(stage, node_id):
     stage.apply_entry(entries.NodesFlagged([entries.Flag(node_id, "forward", b"")]))
 
 
+def test_aggregators_stay_when_a_flag_discards_their_states():
+    stage = ScriptedStage(member_count=3 * len(LAYOUT.tiles))
+    expected_ids = {tile.aggregator_id for tile in stage.save_steps(3)[-1].tiles}
+    flag_node(stage, min(stage.members.keys() - expected_ids))
+    assert {tile.aggregator_id for tile in stage.save_steps()[-1].tiles} == expected_ids
+
+
 def test_states_survive_the_crash_of_one_replica_a_step(stage):
     for node_id in range(100, 105):
         stage.supervisor.remove_member(node_id, "disconnected")

@@ -77,6 +77,22 @@ def test_replicas_get_the_plan_from_peers_or_else_from_the_supervisor(tmp_path, 
         assert {work.delivered_share for record in records for work in record.work if work.updates} == {1.0}
 
 
+def test_replicas_connect_to_the_first_aggregators_before_their_round(tmp_path):
+    with start_simulation(tmp_path, [3, 10]) as simulation:
+        workers = [machine.worker for machine in simulation.world.workers if machine.node.stage_index == 1]
+        simulation.wait_until(lambda: workers[0].replica.context.saved_step == 0, lambda: "step 0", 1.0)
+        node_ids = {contact.node_id for contact in workers[0].replica.context.view.first_aggregators}
+
+        def are_connected():
+            return all(worker.endpoint.get_connection(n) for worker in workers for n in node_ids - {worker.node_id})
+
+        simulation.wait_until(are_connected, lambda: "the connections", 1.0)
+        assert not simulation.world.network.message_counts["Contribute"]
+        lineage = simulation.oracle.state.stages[1].optimizer
+        simulation.wait_until(lambda: any(tile.aggregator_id for tile in lineage.tiles), lambda: "an aggregate", 20.0)
+        assert {tile.aggregator_id for tile in lineage.tiles} == node_ids and len(node_ids) < len(workers)
+
+
 def test_three_connected_hosts_train_while_most_of_their_stage_is_isolated(tmp_path):
     with start_simulation(tmp_path, [3, 7]) as simulation:
         workers = simulation.world.workers

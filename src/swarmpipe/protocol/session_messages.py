@@ -71,6 +71,7 @@ class StageView(Message, frozen=True):
     replica_count: int = 1
     key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
     round_trip_s: float = 0.0  # the stage's median of PipelineReport.round_trip_s, or 0
+    first_aggregators: list[Contact] = []  # until the run's first round with contributions
 
 
 class Welcome(Message, frozen=True):

@@ -113,6 +113,9 @@ class Replica:
             context.flagged_ids = frozenset(unpack_ids(view.flagged_ids))
         context.view = view
         context.endpoint.retire_keys(view.key_generations)
+        for contact in view.first_aggregators:
+            if contact.node_id != context.node_id:
+                context.tasks.spawn(context.endpoint.connect(contact))
         context.commit_times.setdefault(context.saved_step, time.monotonic())
         if len(context.commit_times) > context.config.pipeline.max_staleness + 2:
             del context.commit_times[min(context.commit_times)]

@@ -98,6 +98,14 @@ class TileCustody:
         self._backups: dict[int, PendingBackup] = {}  # by tile index
         self._failed_partner_ids: dict[int, int] = {}  # by node id: the other party of its latest failed backup
         self._handover_counts: Counter[int] = Counter()  # of rounds, by node id
+        self._connected_ids: set[int] = set()  # The replicas have connections to these, even if a flag discards states.
+        self.first_aggregators: list[Member] = []  # from the commit of step 0 until the first assignment
+
+    def select_first_aggregators(self) -> None:
+        """Replicas connect to them while the pipeline fills. The handshakes would multiply the first round's time."""
+        members = list(self._stage.members.values())
+        self.first_aggregators = select_aggregators(self._stage, members, ())[: len(self._stage.layout.tiles)]
+        self._connected_ids = {member.node_id for member in self.first_aggregators}
 
     def assign_tiles(self, replicas: Sequence[Member], excluded_ids: Collection[int]) -> list[TileAssignment]:
         """A tile that should move stays with a holder of its state for this round, and is backed up to the next one."""
@@ -105,7 +113,9 @@ class TileCustody:
         previous = stage.state.stages[stage.stage_index].optimizer.list_tiles(len(stage.layout.tiles))
         members = [member for member in replicas if member.node_id not in excluded_ids] or replicas
         allowed = list_allowed_aggregators(stage, members)
-        candidates = select_aggregators(stage, allowed, {record.state_holder_id for record in previous})
+        incumbent_ids = {record.state_holder_id for record in previous} | self._connected_ids
+        self._connected_ids, self.first_aggregators = set(), []  # so that a repeated round can try other aggregators
+        candidates = select_aggregators(stage, allowed, incumbent_ids)
         parents = self._select_parent_states(previous, replicas, allowed)
         preferred = _balance_tiles(stage, [holders for _, holders in parents], candidates)
         # A fixed secret order, through which each tile's backups rotate, so that no replica can block them for long.
@@ -139,6 +149,7 @@ class TileCustody:
     ) -> None:
         """Score the earlier backups that have arrived or are due, and remember those of the latest saved step."""
         stage = self._stage
+        self._connected_ids.update(assignments[index].owner.node_id for index in statements)
         balances: Counter[tuple[int, bool]] = Counter()  # arrivals less failures, by node id and whether it sent them
         for index, backup in list(self._backups.items()):
             if (is_in_transit := self._is_in_transit(backup)) and stage.state.step < backup.due_step:

@@ -167,6 +167,8 @@ class Supervisor:
             self.round, self._record, self._failure, stage.timeout_count = None, None, "", 0
             self._failed_contributors.clear()
             record_saved_hops(stage.members, record)
+            if entry.step == 0:
+                self._custody.select_first_aggregators()
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
             self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
             self.claims.handle_step_saved()
@@ -413,6 +415,7 @@ class Supervisor:
             settings_step=state.settings_step,
             replica_count=len(stage.members),
             key_generations=state.key_generations,
+            first_aggregators=[member.contact for member in self._custody.first_aggregators],
             round_trip_s=status.traffic.round_trip_s if status else 0.0,
         )
 

@@ -1,0 +1,31 @@
+# Moving replicas under churn
+
+**Problem.** Goodput counts the weakest stage. In `emulated_20b.toml`, 0.7 of 192 workers leave in each step, and a stage has 8.
+The leader made one plan of moves at a time: it waited for 10 s or two steps of imbalance, drained the movers for three steps, and then
+carried the plan out, even if an arrival had filled the gap. A repair took about eight steps, and its mover idled for four.
+
+## Options
+
+Simulated with a model of capacities alone: that scenario's speeds, churn and flags, 150 steps, 6 to 12 seeds, and one step for a join.
+Cells are the weakest stage's working capacity over the mean stage's.
+
+| Policy | Calm | Churn | Moves under churn |
+|---|---|---|---|
+| No moves; arrivals go to the weakest stage | 0.81 | 0.83 | 0 |
+| One plan at a time | 0.926 | 0.834 | 32 |
+| The same without the wait | 0.930 | 0.833 | 52 |
+| Plan afresh each time, so that drains overlap, end when obsolete, and get their destination last | 0.930 | 0.851 | 33 |
+| Also with a donor's margin of 1 mover and 2%, instead of 1.5 and 5% | 0.965 | 0.852 | 90 |
+| Also counting one or three arrivals in advance | 0.930 | 0.846; 0.841 | 21; 11 |
+| Also donating only capacity that already works | 0.930 | 0.854 | 33 |
+| Also a drain of two steps | 0.931 | 0.857 | 41 |
+| **Both of the last two** | 0.931 | **0.860** | 40 |
+| Moves without any drain, as a bound | 0.932 | 0.876 | 87 |
+
+I expected placement to decide the cost of churn, but it can recover only about three points of ten. Three quarters of the time, some stage
+has lost a replica within the last two steps. A join of a quarter of a step would gain three more points, and the rest depends on
+[a window that does not follow each dip](cheap-faults.md). The tighter margin helps only a calm swarm with exact capacities, and measured ones vary.
+
+The leader now stores no plan. The log holds the set of draining nodes, so a new leader or supervisor continues them. A mover leaves after two
+commits if it reports no unsaved work, and otherwise after three. A calm real swarm of 192 made 14 moves in 150 s, which includes levelling
+its random start (one run). Before capacities were averaged, it had made 157 in 480 s.

@@ -13,7 +13,7 @@ STEP_INTERVAL_S = 2.0
 
 
 @contextlib.contextmanager
-def start_simulation(directory, replica_counts, constants=None):
+def start_simulation(directory, replica_counts, constants=None, step_count=2):
     run = {**MINIMAL_MODEL, "stage_count": 2, "step_interval_s": STEP_INTERVAL_S, "max_window_size": 1}
     run |= {"rebalance_after_s": 1e6}
     scenario = Scenario(duration_s=200, run=run, swarm=SwarmTable(replicas_per_stage=replica_counts))
@@ -22,7 +22,7 @@ def start_simulation(directory, replica_counts, constants=None):
     simulation.oracle.listeners.remove(simulation.boundary.check_entry)  # it expects no penalty without faults
     with simulation.enter_environment():
         simulation.start_swarm()
-        save_steps(simulation, 2)
+        save_steps(simulation, step_count)
         yield simulation
 
 
@@ -78,7 +78,7 @@ def test_replicas_get_the_plan_from_peers_or_else_from_the_supervisor(tmp_path, 
 
 
 def test_replicas_connect_to_the_first_aggregators_before_their_round(tmp_path):
-    with start_simulation(tmp_path, [3, 10]) as simulation:
+    with start_simulation(tmp_path, [3, 18], step_count=0) as simulation:
         workers = [machine.worker for machine in simulation.world.workers if machine.node.stage_index == 1]
         simulation.wait_until(lambda: workers[0].replica.context.saved_step == 0, lambda: "step 0", 1.0)
         node_ids = {contact.node_id for contact in workers[0].replica.context.view.first_aggregators}

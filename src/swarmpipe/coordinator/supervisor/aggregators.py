@@ -102,10 +102,11 @@ class TileCustody:
         self.first_aggregators: list[Member] = []  # from the commit of step 0 until the first assignment
 
     def select_first_aggregators(self) -> None:
-        """Replicas connect to them while the pipeline fills. The handshakes would multiply the first round's time."""
-        members = list(self._stage.members.values())
-        self.first_aggregators = select_aggregators(self._stage, members, ())[: len(self._stage.layout.tiles)]
-        self._connected_ids = {member.node_id for member in self.first_aggregators}
+        """Where few aggregators serve many replicas, their handshakes would multiply the first round's time."""
+        members, tile_count = list(self._stage.members.values()), len(self._stage.layout.tiles)
+        if len(members) > 2 * tile_count:
+            self.first_aggregators = select_aggregators(self._stage, members, ())[:tile_count]
+            self._connected_ids = {member.node_id for member in self.first_aggregators}
 
     def assign_tiles(self, replicas: Sequence[Member], excluded_ids: Collection[int]) -> list[TileAssignment]:
         """A tile that should move stays with a holder of its state for this round, and is backed up to the next one."""

@@ -15,6 +15,7 @@ from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.round_schedule import (
     GRACE_S,
+    MARGIN_RATIO,
     MAX_AGGREGATOR_COUNT,
     list_publication_groups,
     select_first_receiver,
@@ -61,7 +62,7 @@ def list_contributor_ids(effects):
     return [item.statement.signer_id for item in effect.inputs]
 
 
-@pytest.mark.parametrize(("quorum_time", "expected_time"), [(0.1, 1.0), (2.0, 4.0), (90.0, 100.0)])
+@pytest.mark.parametrize(("quorum_time", "expected_time"), [(0.1, 1.0), (2.0, 4.8), (90.0, 100.0)])
 def test_deadline_follows_the_schedule_or_a_late_quorum_up_to_the_timeout(quorum_time, expected_time):
     machine = RoundMachine(LAYOUT, 100, PLAN, 0.0)
     for node_id in (100, 100, 100, 101):
@@ -73,6 +74,15 @@ def test_deadline_follows_the_schedule_or_a_late_quorum_up_to_the_timeout(quorum
     assert list_contributor_ids(machine.take_effects(machine.wake_time)) == [100, 101, 102, 103]
     with pytest.raises(UnavailableError, match="closed"):
         add_input(machine, 104, 200.0)
+
+
+def test_own_contribution_does_not_shorten_the_deadline_of_those_at_a_steady_pace():
+    machine = RoundMachine(LAYOUT, 100, PLAN, 0.0)
+    for index, node_id in enumerate(CONTRIBUTORS):
+        assert machine.take_effects(10.0 * index) == []
+        effects = add_input(machine, node_id, 10.0 * index)
+        assert effects or machine.wake_time >= MARGIN_RATIO * 40
+    assert list_contributor_ids(effects) == list(CONTRIBUTORS)
 
 
 def test_first_tile_of_an_aggregator_closes_without_the_margin():

@@ -29,10 +29,11 @@ class Deadline:
     timeout_s: float
     projected_s: float = math.inf  # the phase's duration at the best pace that its messages have had
 
-    def record_progress(self, now: float, arrived_count: int, awaited_count: int) -> None:
-        total_count = arrived_count + awaited_count
-        if arrived_count >= max(1, QUORUM_FRACTION * total_count):
-            self.projected_s = min(self.projected_s, (now - self.start_time) * total_count / arrived_count)
+    def record_progress(self, now: float, arrived_count: int, awaited_count: int, own_count: int = 0) -> None:
+        """own_count of the arrived messages crossed no link, so they count for the quorum but not for the pace."""
+        if arrived_count > own_count and arrived_count >= QUORUM_FRACTION * (arrived_count + awaited_count):
+            duration_s = (now - self.start_time) * (1 + awaited_count / (arrived_count - own_count))
+            self.projected_s = min(self.projected_s, duration_s)
 
     def get_time(self, margin_ratio: float = MARGIN_RATIO) -> float:
         duration_s = max(self.expected_s, margin_ratio * self.projected_s)

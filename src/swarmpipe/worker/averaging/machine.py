@@ -66,6 +66,7 @@ class Gathering:
     inputs: dict[int, dict[int, AggregateInput]]  # by the index of an open tile, and by contributor
     awaited_ids: dict[int, set[int]]  # by the index of an open tile
     input_count: int = 0
+    own_input_count: int = 0
 
 
 @dataclass
@@ -115,9 +116,12 @@ class RoundMachine:
         validate_contribution(self._layout.config, self._layout.tiles[tile_index], self.plan.round_id, admitted, item)
         if not isinstance(phase := self.phase, Gathering) or tile_index not in phase.inputs:
             raise UnavailableError(f"tile {tile_index} is closed")
-        phase.input_count += phase.inputs[tile_index].setdefault(node_id, item) is item
+        is_new = phase.inputs[tile_index].setdefault(node_id, item) is item
+        phase.input_count += is_new
         phase.awaited_ids[tile_index].discard(node_id)
-        if node_id != self._node_id:
+        if node_id == self._node_id:
+            phase.own_input_count += is_new
+        else:
             self._gathering_s = now - self._start_time
 
     def stop_awaiting(self, node_ids: list[int]) -> None:
@@ -202,7 +206,8 @@ class RoundMachine:
                 phase.unvalidated[index] = payload
 
     def _advance_gathering(self, phase: Gathering, now: float) -> list[Effect]:
-        phase.deadline.record_progress(now, phase.input_count, sum(map(len, phase.awaited_ids.values())))
+        awaited_count = sum(map(len, phase.awaited_ids.values()))
+        phase.deadline.record_progress(now, phase.input_count, awaited_count, phase.own_input_count)
         effects: list[Effect] = []
         for position, index in enumerate(self.own_indices):
             if index not in phase.inputs:

@@ -675,3 +675,24 @@ def test_slow_node_is_not_suspended_as_absent_for_its_other_checks(small_harness
     small_harness.save_step(small_harness.stage.config.revertible_step_count + 1)
     small_harness.report("unanswered")
     assert small_harness.is_allowed("wire")
+
+
+def test_earlier_delay_of_the_referee_does_not_excuse_later_silence(harness):
+    harness.submit()
+    harness.report("failed")
+    for outcome in ("deferred", "unanswered"):
+        harness.report(outcome)
+        harness.advance(5)
+    del harness.stage.members[SUBJECT_ID]
+    harness.advance(1001)
+    assert harness.list_outcomes() == ["expired"]
+
+
+@pytest.mark.parametrize("open_check", UNPAID_OPENERS)
+def test_crash_that_loses_the_check_of_a_tile_costs_only_that_unpaid_duty_for_long(harness, open_check):
+    harness.sample_updates(2)
+    open_check(harness)
+    harness.restart_member()
+    harness.report_all("withheld")
+    harness.save_step(100)
+    assert harness.is_allowed("wire") and harness.is_allowed("aggregate") == (open_check is not open_tile_check)

@@ -115,6 +115,8 @@ def test_passes_of_a_large_unsampled_update_are_checked_by_themselves():
 def test_false_pass_for_a_partner_without_a_stake_loses_money():
     harness = Harness()
     harness.sample_updates(40)
-    samples = [harness.audits.sampler.sample_attestation(harness.sign_receipt(index), 1) for index in range(4000)]
-    rate = sum(samples) / len(samples)
+    sample_attestation, attestations = harness.audits.sampler.sample_attestation, map(harness.sign_receipt, range(4000))
+    samples = [[sample_attestation(item, subject_id, 1) for subject_id in (SUBJECT_ID, 101)] for item in attestations]
+    rate, newcomer_rate = (sum(values) / len(values) for values in zip(*samples, strict=True))
     assert 2 * (1 - rate) - rate * harness.get_credit().pending < -1
+    assert rate < 0.2 and newcomer_rate == 1

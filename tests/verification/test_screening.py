@@ -174,3 +174,24 @@ def test_silent_subject_is_excluded_once_the_referee_has_repeated_its_screen(har
     assert harness.report(outcome) == (REFEREE_ID, task)
     harness.advance(0)
     assert harness.audits.excluded_ids == expected_ids
+
+
+def test_second_false_alarm_on_a_node_defers_only_its_own_updates(harness):
+    for expected_ids in ({SUBJECT_ID}, set()):
+        harness.submit()
+        harness.report("failed")
+        assert (harness.audits.suspect_ids, harness.audits.excluded_ids) == (expected_ids, {SUBJECT_ID})
+        harness.report_all("passed")
+
+
+def test_screener_whose_timeouts_the_referee_refutes_loses_its_duty():
+    harness = Harness(node_count=12, screening=True, screen_interval_hops=1, audit_rate=0.0)
+    for _ in range(20):
+        for node_id in harness.signers:
+            harness.submit(node_id)
+            while harness.count_tasks():
+                verifier_id, assignment = harness.pop_task()
+                harness.report("unanswered" if verifier_id == 103 else "passed", (verifier_id, assignment))
+        harness.save_step()
+        harness.stage.offenses.handle_step_saved()
+    assert set(harness.stage.state.penalties.nodes) == {103}

@@ -11,7 +11,15 @@ from swarmpipe.runlog.penalties import PenaltyHistory, PenaltyTable
 from swarmpipe.runlog.state import RunState
 
 Activity = Literal[
-    "sending", "receiving", "contributing", "aggregating", "storing", "auditing", "registering", "serving_evidence"
+    "sending",
+    "receiving",
+    "contributing",
+    "aggregating",
+    "storing",
+    "auditing",
+    "registering",
+    "keeping_tiles",
+    "serving_evidence",
 ]
 OffenseKind = Literal["proven", Activity]
 
@@ -40,6 +48,8 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "storing": OffenseRule(("hold",), 10),
     "auditing": OffenseRule(("audit",), 10),
     "registering": OffenseRule(("aggregate", "hold", "wire"), 2),
+    # A forger can feign the crash. Aggregation is unpaid, so a long suspension costs an honest node nothing.
+    "keeping_tiles": OffenseRule(("aggregate",), 1024),
     "serving_evidence": OffenseRule(ALL_DUTIES, 10, account_level=2),
 }
 

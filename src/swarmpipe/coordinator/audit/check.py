@@ -95,10 +95,6 @@ class Check:
     def is_overdue(self) -> bool:
         return self.failures[-1:] == [(REFEREE_ID, "unanswered")]
 
-    def list_unserved_ids(self) -> list[int]:
-        """Return the verifiers that have reported missing or late evidence."""
-        return [verifier_id for verifier_id, outcome in self.failures if outcome in ("unanswered", "withheld")]
-
     def read_witnesses(self) -> dict[int, bytes]:
         """Return the attested witness of each auditor."""
         return {signed.signer_id: signed.read(Attestation).witness for signed in self.attestations}

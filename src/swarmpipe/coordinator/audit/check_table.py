@@ -21,6 +21,7 @@ from swarmpipe.protocol.audit_messages import (
     AuditReport,
     ContributionTask,
     ReceiptTask,
+    TileTask,
     UpdateTask,
     Verdict,
 )
@@ -61,6 +62,7 @@ class CheckTable:
         self.suspect_ids: set[int] = set()
         self.excluded_ids: set[int] = set()
         self.party_ids: set[int] = set()  # The subjects and reporters of open disputes get no tasks.
+        self.admitted_sequences: dict[int, int] = {}  # By node id, this is the highest of all its sessions.
         self._stage = stage
         self._sampler = sampler
         self._verifiers = verifiers
@@ -79,6 +81,8 @@ class CheckTable:
         if check.check_id in self._results[check.node_id] or self._is_closed_in_log(check):
             return
         check = self.checks.get(check.check_id) or self._add_check(check)
+        if origin.incarnation is None:
+            check.origin, check.is_durable = origin, True
         if screener_id and not check.progress.is_disputed:
             check.screener_id = screener_id
             self._open_dispute(check)
@@ -104,7 +108,9 @@ class CheckTable:
         if any(outcome == "unanswered" for check in checks for _, outcome in check.failures):
             slot_count = 1
         running = (check for check in checks if not isinstance(check.phase, Queued))
-        running_counts = Counter((type(check.task), self._needs_referee(check)) for check in running)
+        running_counts = Counter(
+            (type(check.task), isinstance(check.phase, WithReferee) and self._needs_referee(check)) for check in running
+        )
         for check in checks:
             if isinstance(check.phase, Queued) and check.phase.due_s <= self._stage.now:
                 key = type(check.task), self._needs_referee(check)
@@ -121,7 +127,8 @@ class CheckTable:
         elif isinstance(check.phase, WithPeer) and sender_id == check.phase.auditor_id:
             failure = sender_id, report.verdict.outcome
             is_downloading = report.verdict.outcome == "unanswered" and report.verdict.has_progress
-            if is_downloading and check.failures.count(failure) < MAX_EXTENSION_COUNT:
+            is_only_reporter = self._list_unserved_ids(check.node_id) <= {sender_id}
+            if is_downloading and is_only_reporter and check.failures.count(failure) < MAX_EXTENSION_COUNT:
                 check.failures.append(failure)
                 check.phase = check.phase._replace(due_s=self._stage.now + check.phase.timeout_s)
             else:
@@ -222,11 +229,17 @@ class CheckTable:
             or (check.progress.is_disputed and stage.is_referee_available and REFEREE_ID not in failed_ids)
             or len(failed_ids - {REFEREE_ID}) >= (1 if stage.state.has_training_ended else PEER_ATTEMPT_COUNT)
             or check.is_overdue
+            or (bool(failed_ids) and len(self._list_unserved_ids(check.node_id)) >= PEER_ATTEMPT_COUNT)
             or "failed" in check.referee_outcomes
             # In these two cases no replica has the weights.
             or check.task.stage_index != stage.stage_index
             or stage.state.step - check.opened.step > stage.config.revertible_step_count
         )
+
+    def _list_unserved_ids(self, node_id: int) -> set[int]:
+        """Return the verifiers that have reported missing or late evidence for an open check of node_id."""
+        failures = (failure for check in self._checks_by_node[node_id] for failure in check.failures)
+        return {verifier_id for verifier_id, outcome in failures if outcome in ("unanswered", "withheld")}
 
     def _end_attempt(self, check: Check, verdict: Verdict | None) -> int:
         """Queue check again, and return the id of its verifier."""
@@ -266,7 +279,7 @@ class CheckTable:
         hop_count = _count_paid_hops(check)
         if verdict.outcome == "failed":
             self._open_dispute(check)
-        elif len(check.attestations) == 1 and self._sampler.sample_attestation(attestation, hop_count):
+        elif len(check.attestations) == 1 and self._sampler.sample_attestation(attestation, check.node_id, hop_count):
             return
         elif set(check.read_witnesses().values()) == {verdict.witness}:
             self._pass_check(check, verdict)
@@ -291,6 +304,7 @@ class CheckTable:
             elif verdict.outcome != "unanswered":
                 check.progress.was_delayed |= check.node_id in self._stage.members
             else:
+                check.progress.was_delayed &= verdict.has_progress or check.node_id not in self._stage.members
                 self._advance_deadlines(check.node_id, waiting_s, can_end_settlement=not verdict.has_progress)
         self._update_exclusions()
 
@@ -308,6 +322,7 @@ class CheckTable:
         for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
             checks = self._checks_by_node[node_id]
             if node_id not in stage.members:
+                self._waiting_s[node_id] = previous_waiting_s.get(node_id, 0.0)  # A reconnection must not reset it.
                 self._advance_deadlines(node_id, elapsed_s, can_end_settlement=True)
             elif any(check.is_overdue or isinstance(check.phase, WithReferee) for check in checks):
                 self._waiting_s[node_id] = previous_waiting_s.get(node_id, 0.0) + elapsed_s
@@ -359,9 +374,10 @@ class CheckTable:
         if stage.is_referee_available:
             probation_ids.update(backlog_ids[: int(MAX_EXCLUDED_SHARE * len(stage.members))])
         # Otherwise a node could serve only the referee, and keep working behind the backlog that this causes.
-        unserved_pairs = {(check.node_id, verifier_id) for check in checks for verifier_id in check.list_unserved_ids()}
-        unserved_counts = Counter(node_id for node_id, _ in unserved_pairs)
-        probation_ids |= limit_ids({key for key, count in unserved_counts.items() if count >= PEER_ATTEMPT_COUNT})
+        subject_ids = {check.node_id for check in checks if check.failures}
+        probation_ids |= limit_ids(
+            {key for key in subject_ids if len(self._list_unserved_ids(key)) >= PEER_ATTEMPT_COUNT}
+        )
         closures = (closed for results in self._results.values() for _, closed in results.values())
         expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}
         self.excluded_ids = self.suspect_ids | overdue_ids | probation_ids | expired_ids
@@ -389,7 +405,8 @@ class CheckTable:
         if outcome == "expired":
             stage.offenses.suspend_node("serving_evidence", node_id, reason)
         stage.emit("audit_forfeited" if outcome == "expired" else "audit_unverified", subject_id=node_id, reason=reason)
-        check.is_durable, last_sequence = True, max(member.submitted, default=-1) if member else -1
+        check.is_durable = True
+        last_sequence = max([self.admitted_sequences.get(node_id, -1), *(member.submitted if member else ())])
         for other in [other for other in self._checks_by_node[node_id] if other is not check]:
             self._close_check(other, CheckClosed(other.check_id, node_id, "cancelled"))
             last_sequence = max(last_sequence, other.opened.sequence)
@@ -398,6 +415,8 @@ class CheckTable:
     def _cancel_check(self, check: Check, is_lost: bool) -> None:
         if is_lost:
             self._lost_steps[check.node_id] = self._stage.state.step
+        if is_lost and isinstance(check.task, TileTask):
+            self._stage.offenses.suspend_node("keeping_tiles", check.node_id, "it lost the evidence of a checked tile")
         self._close_check(check, CheckClosed(check.check_id, check.node_id, "cancelled"))
         self._suspend_returned_nodes()
 

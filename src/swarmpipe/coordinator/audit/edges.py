@@ -21,7 +21,7 @@ from swarmpipe.runtime.errors import ProtocolError
 class Commitment(NamedTuple):
     step: int  # This is the latest saved step at the admission.
     receipt_ids: set[bytes]
-    start_step: int = 0  # The submitting process signed every receipt of a later version.
+    start_step: int = 0  # The submitting process signed every receipt of a later lease.
 
 
 class ConsumedReceipt(NamedTuple):
@@ -75,11 +75,12 @@ class EdgeTable:
         self._unmatched[receipt_id] = consumed
         return consumed
 
-    def is_conflict(self, consumed: ConsumedReceipt) -> bool:
+    def is_conflict(self, consumed: ConsumedReceipt, min_lease_step: int = 0) -> bool:
         """Return whether the signer committed to the same lease, which every valid version of a receipt identifies."""
         receipt, step = consumed.receipt, self._get_commitment(consumed).step
         max_staleness = self._stage.config.pipeline.max_staleness
-        lease_steps = range(max(receipt.version, step - max_staleness), min(receipt.version + max_staleness, step) + 1)
+        min_lease_step = max(min_lease_step, receipt.version, step - max_staleness)
+        lease_steps = range(min_lease_step, min(receipt.version + max_staleness, step) + 1)
         return any(receipt.batch_id in self._leases.get(lease_step, ()) for lease_step in lease_steps)
 
     def is_equivocation(self, consumed: ConsumedReceipt) -> bool:
@@ -88,8 +89,8 @@ class EdgeTable:
         A rollback or a change of settings leases a batch again at once.
         """
         receipt, start_step = consumed.receipt, self._get_commitment(consumed).start_step
-        min_version = max(start_step + 1, self._stage.state.min_version)
-        return receipt.is_backward and receipt.version >= min_version and self.is_conflict(consumed)
+        is_current = receipt.version >= self._stage.state.min_version
+        return receipt.is_backward and is_current and self.is_conflict(consumed, start_step + 1)
 
     def take_unmatched(self) -> list[ConsumedReceipt]:
         """Return the conflicts and the receipts that are too old for their signers to commit to."""

@@ -32,13 +32,18 @@ class Sampler:
         min_rate = self._stage.config.verification.audit_rate
         return self._bound_rate(node_id, self._get_deterrent_rate(node_id, hop_count, min_rate))
 
-    def sample_attestation(self, attestation: Signed, paid_hop_count: int) -> bool:
-        """A false pass pays the auditor and a partner that may have no stake, so the auditor's escrow covers both.
+    def sample_attestation(self, attestation: Signed, subject_id: int, paid_hop_count: int) -> bool:
+        """A false pass pays two nodes, and a subject without escrow risks nothing by waiting for one.
 
         audit_rate is no minimum for a paid attestation, because a high one would double the replays.
         """
         if not paid_hop_count:
             return self.sample_work(attestation, 1)
+        stage = self._stage
+        amount = paid_hop_count * compute_hop_price(stage.state, stage.stage_index)
+        balance = stage.state.ledger.get_balance(subject_id)
+        if not balance.pass_count or balance.needs_pass or balance.stake * PRICE_SCALE < amount:
+            return True
         return self._draw_number(attestation) < self._get_deterrent_rate(attestation.signer_id, 2 * paid_hop_count, 0.0)
 
     def sample_work(self, statement: Signed, hop_count: int) -> bool:

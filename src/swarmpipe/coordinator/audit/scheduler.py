@@ -82,8 +82,11 @@ class AuditScheduler:
 
     @property
     def suspect_ids(self) -> set[int]:
-        """The excluded nodes with a disputed statement. In every stage, the updates that depend on them wait."""
-        return self._checks.suspect_ids
+        """The excluded nodes with a disputed statement. In every stage, the updates that depend on them wait.
+
+        A node that has had a false alarm is left out, or it could make those updates stale again and again.
+        """
+        return self._checks.suspect_ids - self._screens.false_alarms.keys()
 
     def handle(self, sender_id: int, message: Message) -> None:
         match message:
@@ -136,7 +139,8 @@ class AuditScheduler:
         stage = self._stage
         update.is_sampled = earlier.is_sampled if earlier else self.sampler.sample_work(signed, len(records))
         update.admission = stage.secret.grant_signer.sign(Admission(update.update_id, update.is_sampled))
-        process = self._processes.get(update.node_id)
+        process, sequences = self._processes.get(update.node_id), self._checks.admitted_sequences
+        sequences[update.node_id] = max(update.header.sequence, sequences.get(update.node_id, -1))
         start_step = max(process.start_step, process.arrival_step) if process else stage.state.step
         self._edges.add_update(update, records, start_step)
         if update.is_sampled:
@@ -178,6 +182,7 @@ class AuditScheduler:
     def on_step_saved(self, record: StageRecord) -> None:
         stage, min_step = self._stage, self._stage.state.step - self._stage.config.revertible_step_count
         self._checked_tiles = {key: tile for key, tile in self._checked_tiles.items() if key in self._checks.checks}
+        min_step = min([min_step, *(self._checks.checks[key].opened.step for key in self._checked_tiles)])
         for node_id in self._processes.keys() & stage.members.keys():
             self._processes[node_id].connected_step = stage.state.step
         self._processes = {key: item for key, item in self._processes.items() if item.connected_step >= min_step}
@@ -198,6 +203,8 @@ class AuditScheduler:
     def follow_log(self) -> None:
         nodes, stage_index = self._stage.state.nodes, self._stage.stage_index
         self._processes = {key: item for key, item in self._processes.items() if nodes[key].stage_index == stage_index}
+        for node_id in self._checks.admitted_sequences.keys() - self._processes.keys():
+            del self._checks.admitted_sequences[node_id]
         self._checks.follow_log()
         self._notify_subjects()
 

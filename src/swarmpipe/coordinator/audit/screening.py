@@ -34,6 +34,7 @@ class OpenScreen(NamedTuple):
     incarnation: int  # of the subject
     screener_id: int
     due_s: float = 0.0
+    reporter_id: int = 0  # The referee repeats the screen because this node reported a timeout.
 
 
 class FalseAlarm(NamedTuple):
@@ -51,7 +52,7 @@ class ScreenTable:
         self._screens_by_node: defaultdict[int, list[OpenScreen]] = defaultdict(list)
         self._due_steps: dict[tuple[int, type], int] = {}  # by node id and statement type
         # Each subject has one entry, so one that provokes false alarms sidelines only one screener at a time.
-        self._false_alarms: dict[int, FalseAlarm] = {}
+        self.false_alarms: dict[int, FalseAlarm] = {}
         self._drifts: deque[tuple[int, int, float]] = deque(maxlen=DRIFT_SAMPLE_COUNT)  # subject, screener and error
 
     def offer_update(self, signed: Signed, header: UpdateHeader, records: Sequence[HopRecord]) -> None:
@@ -84,11 +85,11 @@ class ScreenTable:
         """An alarm on a true pass suggests forged local weights, which only the checks of more updates reveal."""
         if check.screener_id:
             self._sampler.raise_rate(check.node_id, self._stage.config.revertible_step_count)
-            self._false_alarms[check.node_id] = FalseAlarm(check.screener_id, self._stage.state.step)
+            self.false_alarms[check.node_id] = FalseAlarm(check.screener_id, self._stage.state.step)
 
     def tick(self) -> None:
         stage, min_step = self._stage, self._stage.state.step - FALSE_ALARM_STEPS
-        self._false_alarms = {key: alarm for key, alarm in self._false_alarms.items() if alarm.step > min_step}
+        self.false_alarms = {key: alarm for key, alarm in self.false_alarms.items() if alarm.step > min_step}
         self._due_steps = {key: step for key, step in self._due_steps.items() if step > stage.state.step}
         for task_id in [key for key, screen in self.screens.items() if screen.due_s <= stage.now]:
             self._close_screen(task_id, NO_REPORT)
@@ -112,7 +113,7 @@ class ScreenTable:
         else:  # The screen of an update covers its receipts too.
             self._due_steps[node_id, Receipt] = stage.state.step + MAX_INTERVAL_STEPS + 1
             self._due_steps[node_id, statement_type] = stage.state.step + MAX_INTERVAL_STEPS
-        unusable_ids = self._checks.party_ids | {alarm.screener_id for alarm in self._false_alarms.values()}
+        unusable_ids = self._checks.party_ids | {alarm.screener_id for alarm in self.false_alarms.values()}
         screener_id = self._verifiers.select_verifier(node_id, unusable_ids)
         self._start_screen(task_id, OpenScreen(task, evidence_ids, stage.members[node_id].incarnation, screener_id))
 
@@ -133,6 +134,8 @@ class ScreenTable:
         error = verdict.errors.get("screen_activation", math.inf)
         if verdict.outcome == "passed" and error <= TOLERANCES["screen_activation"]:
             self._drifts.append((node_id, screen.screener_id, error))
+        if screen.reporter_id:  # False reports would otherwise occupy the referee at no cost.
+            self._stage.offenses.record_outcome("auditing", screen.reporter_id, verdict.outcome == "passed", node_id)
         if verdict.outcome in ("passed", "deferred"):
             return
         origin = Origin(self._select_task(screen.task, verdict), screen.incarnation)
@@ -144,7 +147,7 @@ class ScreenTable:
         member = self._stage.members.get(node_id)
         if verdict.outcome == "unanswered" and member and member.incarnation == screen.incarnation:
             if screen.screener_id != REFEREE_ID:
-                self._start_screen(task_id, screen._replace(screener_id=REFEREE_ID))
+                self._start_screen(task_id, screen._replace(screener_id=REFEREE_ID, reporter_id=screen.screener_id))
             elif not verdict.has_progress:
                 self._checks.record_silence(origin.task.statement.compute_id())
 

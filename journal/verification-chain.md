@@ -63,7 +63,10 @@ A sampled update is never forgiven, not even once: at a rate of 2%, one pardon p
 | Ask for more syncs than checks | The loss and the writes have a constant product: 72 GB a day still cost ten updates |
 | Fetch the evidence from the neighbours | They have the tensors, but not the offsets, and 5% of them may refuse |
 
-The window therefore remains at `20b`: about 1 s after 2% of the updates, which come every 80 s.
+Other statements keep their excuse. An unmatched receipt is drawn steps after it was signed, so a forger can crash before the draw, and a real crash with 30 receipts in flight
+loses a check 45% of the time (projected). Any price in credit would therefore hit honest workers often. A lost check costs the duty that did the damage instead.
+
+For a sampled update, the window remains at `20b`: about 1 s after 2% of the updates, which come every 80 s.
 
 ## False alarms
 

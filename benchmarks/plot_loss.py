@@ -1,6 +1,6 @@
 """Plot held-out loss against time and against tokens. Requires matplotlib.
 
-    python benchmarks/plot_loss.py benchmarks/results/emulated.jsonl docs/images/emulated-loss.svg --max-loss 3
+    python benchmarks/plot_loss.py benchmarks/results/emulated.jsonl journal/images/emulated-loss.svg --max-loss 3
     python benchmarks/plot_loss.py benchmarks/results/peer.jsonl docs/images/peer-loss.svg \\
         --labels "hivemind, tuned" 0.2.0 0.3.0 "0.3.0, 50 s"
 

@@ -20,6 +20,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [round-trip](round-trip.md): sequence chunks, deferred weight gradients and early recomputation
 - [operating-point](operating-point.md): the feedback controller of 0.3.0
 - [window](window.md): how many microbatches to keep in flight, the critical batch, placement, and the causes of stale hops
+- [placement](placement.md): moving replicas under churn, and how little of its cost that recovers
 - [kept-activations](kept-activations.md): keeping activations or recomputing them
 - [step-timing](step-timing.md): when updates close, steps begin and rounds time out
 

@@ -173,3 +173,54 @@ taskset -c 0-15 python benchmarks/compare.py ../hivemind ../earlier peer.jsonl  
 taskset -c 0-15 benchmarks/kernel_links.sh ../hivemind runs/kernel               # swarmpipe on hivemind's kernel-shaped links
 python benchmarks/plot_loss.py peer.jsonl peer-loss.svg --max-loss 3.3
 ```
+
+## Results of 0.3.0
+
+### The emulated 20B run
+
+`scenarios/emulated_20b.toml` has 192 workers in 24 stages, with 40 Mbps uplinks, 50-200 ms round trips, 15% churn an hour and 16
+cheaters. Real processes train `tiny` with the [emulated](../docs/reference/testbed.md#emulation) costs of `20b`, 60 times faster. It needs
+[11 machines](../docs/reference/testbed.md#several-machines), with six cores on each of the workers' nine.
+
+The baseline is 24c517a, the first commit that runs 0.2.0's pipeline under emulation, on two-core machines. Each run decays its rate over its own
+duration. The runs share one seed, and ran on separate machines instead of alternating.
+
+![Held-out loss against time and tokens](images/emulated-loss.svg)
+
+| | 24c517a, 1,440 s | 838c7d7, 480 s | 20ef8ea and 908d367, 360 s |
+|---|---|---|---|
+| Final held-out loss | 1.467, 1.467, 1.525, 1.461 | **1.389** | **1.448, 1.455** |
+| Tokens/s | 2,450; 2,408; 2,367; 2,319 | 2,499 | 2,498; 2,442 |
+| Saved steps | 78, 76, 71, 83 | 149 | 116, 114 |
+| Round trip in emulated seconds, p50 / p99 | 1,211 / 2,222 (the last run) | 210 / 349 | 208 / 342; 206 / 339 |
+| Honest hops unpaid | 13.2 to 16.0% | 2.0% | 1.9, 2.0% |
+| Missing pairs | 9.6 to 11.0% | 1.0% | 1.1, 0.9% |
+| Audits' share of compute | 3.7 to 3.8% | 4.3% | 4.8, 4.8% |
+
+No run had a violation, an honest flag or dishonest credit, but the single referee fell behind with audits. Without faults, 838c7d7 has 2,780 tokens/s, which is 74% of the baseline's (one run each). The gain includes retuned rates, and
+excludes the faster [kernels](integer-products.md). Only the baseline's last run has [the later corrections](emulation.md#the-baseline-with-the-same-corrections) of the emulation, and it was slightly short of CPU time.
+
+**The same loss in a quarter of the time holds for these 100 steps, but not for 1,000.** In [a long emulated pair](delay-and-compression.md#a-long-run-against-020)
+without faults, 0.2.0's settings ended at 2.568, and 0.3.0's at 2.78 in a third of the time.
+
+### The scale model
+
+`scenarios/scale_model.toml` trains `tiny` on 192 slowed workers in 24 stages, without faults. The runs alternated on 32 idle cores, with
+`benchmarks/headline.py --scenario FILE --duration-s S`. 0.3.0 reaches the same loss
+in half the time at half the goodput, which is also shown only for about 100 steps.
+
+| Three runs | 0.2.0, 480 s | 41ea87f, 240 s |
+|---|---|---|
+| Final held-out loss | 1.432, 1.399, 1.412 | 1.432, 1.415, 1.393 |
+| Tokens/s | 10,636; 10,757; 10,481 | 4,896; 5,234; 5,589 |
+| Saved steps | 77, 80, 78 | 88, 96, 101 |
+
+`scale_model_churn.toml` adds churn and cheaters. Other load on the host slowed 0.2.0's second run and 0.3.0's first two. No run had a violation or an honest flag.
+
+| Three runs | 0.2.0, 480 s | 838c7d7, 240 s |
+|---|---|---|
+| Final held-out loss | 1.435, 1.528, 1.464 | 1.504, 1.473, 1.414 |
+| Tokens/s | 8,083; 6,210; 7,617 | 4,135; 4,366; 5,234 |
+| Honest hops unpaid | 13.3, 16.7, 16.3% | 4.5, 4.0, 3.1% |
+| Missing pairs | 9.2, 12.3, 11.7% | 2.4, 1.7, 1.3% |
+| Optimizer states lost | 61, 70, 56 | 0, 0, 0 |

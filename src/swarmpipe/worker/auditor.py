@@ -82,8 +82,9 @@ class WorkerReplayer:
         )
         async with context.announce_other_job():
             try:
-                await self.compute(lambda: budget.reserve_bytes(self, byte_count))
-                yield
+                with self._trainer.kept_passes.protect_traces(budget.max_bytes - byte_count) as trace_bytes:
+                    await self.compute(lambda: budget.reserve_bytes(self, byte_count + trace_bytes))
+                    yield
             finally:
                 budget.release_bytes(self)
 

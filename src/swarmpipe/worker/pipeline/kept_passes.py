@@ -1,5 +1,7 @@
 """Forward passes whose traces wait in memory for their gradient; see journal/kept-activations.md."""
 
+import contextlib
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from swarmpipe.compression.segments import GradientScaler
@@ -7,6 +9,9 @@ from swarmpipe.model.layout import StageLayout, get_trace_size
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.storage.spill import HeapBudget
 from swarmpipe.worker.work_items import Hop, LocalWeights
+
+# An audit leaves room for this many traces. A newcomer audits most of the time, and would recompute every pass.
+PROTECTED_TRACE_COUNT = 3
 
 
 @dataclass(slots=True)
@@ -29,6 +34,7 @@ class KeptPasses:
         self._passes: dict[int, OpenPass] = {}  # by id(hop), oldest first
         self._trace_bytes = get_trace_size(layout)
         self._limit_bytes = layout.config.pipeline.kept_activation_mib << 20
+        self._protected_bytes = 0
         self._budget = budget
         budget.shrink_cache = self._shrink
 
@@ -40,7 +46,17 @@ class KeptPasses:
 
     @property
     def has_capacity(self) -> bool:
-        return (len(self._passes) + 1) * self._trace_bytes <= min(self._limit_bytes, self._budget.count_free_bytes())
+        free_bytes = self._protected_bytes + max(0, self._budget.count_free_bytes())
+        return (len(self._passes) + 1) * self._trace_bytes <= min(self._limit_bytes, free_bytes)
+
+    @contextlib.contextmanager
+    def protect_traces(self, max_bytes: int) -> Iterator[int]:
+        """Yield the bytes that traces keep meanwhile, which the caller must reserve in the heap budget."""
+        self._protected_bytes = max(0, min(max_bytes, PROTECTED_TRACE_COUNT * self._trace_bytes))
+        try:
+            yield self._protected_bytes
+        finally:
+            self._protected_bytes = 0
 
     def add(self, item: OpenPass) -> None:
         self._passes[id(item.hop)] = item
@@ -50,5 +66,5 @@ class KeptPasses:
 
     def _shrink(self, max_bytes: int) -> None:
         """The newest traces go first, since they would occupy their memory the longest."""
-        for key in list(self._passes)[max_bytes // self._trace_bytes :]:
+        for key in list(self._passes)[(max_bytes + self._protected_bytes) // self._trace_bytes :]:
             self._passes.pop(key, None)

@@ -1,5 +1,7 @@
 """The paths that only a large stage takes give the same bits as the resident ones."""
 
+import asyncio
+import contextlib
 import errno
 import itertools
 import threading
@@ -22,8 +24,11 @@ from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES
+from swarmpipe.storage.spill import HeapBudget
 from swarmpipe.worker import memory
 from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.auditor import WorkerReplayer
+from swarmpipe.worker.pipeline.kept_passes import PROTECTED_TRACE_COUNT, KeptPasses
 from swarmpipe.worker.saver import Saver
 
 CONFIG = create_config({"model": "tiny", "stage_count": 3, "tile_rows": 64, "snapshot_steps": 3})
@@ -127,6 +132,24 @@ def test_updates_and_loads_have_the_same_bits_on_several_threads(monkeypatch, pr
         executor.load_weights(weights)
         results.append((executor.forward(inputs).tobytes(), list(encode_local_update(LAYOUT, weights))))
     assert results[0] == results[1]
+
+
+def test_audit_displaces_updates_before_the_last_traces(tmp_path):
+    budget = HeapBudget(4 * MAX_HEAP_BYTES, tmp_path)
+    update, kept_passes = budget.create_blob([bytes(2 * MAX_HEAP_BYTES)]), KeptPasses(LAYOUT, budget)
+    for _ in range(PROTECTED_TRACE_COUNT + 1):
+        kept_passes.add(mock.Mock())
+    context = mock.Mock(changes=mock.AsyncMock(), announce_other_job=contextlib.nullcontext)
+    context.evidence.heap_budget = budget
+    context.compute.run = mock.AsyncMock(side_effect=lambda urgency, kind, function: function())
+    replayer = WorkerReplayer(context, mock.Mock(kept_passes=kept_passes), is_screen=False)
+
+    async def count_traces():
+        async with replayer.reserve_memory(2 * MAX_HEAP_BYTES):
+            return len(kept_passes)
+
+    assert asyncio.run(count_traces()) == PROTECTED_TRACE_COUNT
+    assert update.chunks.heap_bytes == 0
 
 
 def test_hash_of_a_step_leaves_the_tile_threads_to_local_updates(monkeypatch):

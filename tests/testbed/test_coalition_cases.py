@@ -1,0 +1,48 @@
+"""Cheats of the second review, each judged by its outcome in a simulated swarm; journal/trust-review.md."""
+
+import pytest
+
+from swarmpipe.testbed.cheaters.factory import COMPONENTS
+from swarmpipe.testbed.cheaters.weight_gradients import PartialWeightGradient
+from tests.testbed import coalitions
+from tests.testbed.trust_cases import start_case
+
+REPLACED_STRATEGY = "zero_update"  # A scenario accepts only known names, and this one suits every stage.
+
+
+@pytest.fixture
+def start_coalition(tmp_path, monkeypatch):
+    def start_with_components(components, run=None, **options):
+        monkeypatch.setitem(COMPONENTS, REPLACED_STRATEGY, components)
+        return start_case(tmp_path, REPLACED_STRATEGY, run, **options)
+
+    return start_with_components
+
+
+def test_late_check_of_a_tile_still_convicts_its_forged_contribution(start_coalition):
+    with start_coalition((coalitions.OwnTileContribution, coalitions.SlowTileEvidence), {"audit_rate": 1.0}) as case:
+        case.wait_for_flag(timeout_s=120)
+        assert list(case.state.flags) == case.list_cheater_ids()
+
+
+def test_forgeries_that_were_withdrawn_during_a_forfeiture_earn_nothing(start_coalition):
+    run = {"max_window_size": 8, "step_interval_s": 6.0}
+    with start_coalition((PartialWeightGradient, coalitions.WithdrawnUpdates), run) as case:
+        case.wait_for_steps(3)
+        (cheater_id,) = case.list_cheater_ids()
+        assert case.state.ledger.get_credit(cheater_id).refused.keys() == {"forfeited"}
+        assert case.sum_credit([cheater_id]) == 0
+
+
+def test_old_version_does_not_hide_an_equivocated_gradient(start_coalition):
+    with start_coalition((coalitions.RelabelledGradient,), {"screening": False}, start_s=6) as case:
+        (cheater_id,) = case.list_cheater_ids()
+        case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit", 30)
+
+
+def test_feigned_crash_ends_the_forgeries_of_an_aggregator(start_coalition):
+    components = coalitions.PatternAggregate, coalitions.CrashWhenTileChecked
+    with start_coalition(components, {"audit_rate": 1.0, "learning_rate": 0.004}) as case:
+        case.wait_for_steps(12)
+        forged_steps = {event["step"] for event in case.list_events("cheated")}
+        assert forged_steps and max(forged_steps) - min(forged_steps) <= 3

@@ -50,6 +50,7 @@ class EmulatedLink(ShapedLink):
         real_share, emulated_share = (count_compared_tiles(layout) / len(layout.tiles) for layout in (real, emulated))
         weights[0] *= emulated_share / real_share
         self._contribution_weight, real_sizes = weights.pop(), real_sizes[:-1]  # Its size can be that of an update.
+        self.contribution_weight = weights[-1]
         self._tile_weights = {size: weight for sizes, weight in zip(real_sizes, weights, strict=True) for size in sizes}
 
     def set_upload_mbps(self, value: float | None) -> None:

@@ -7,12 +7,15 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from swarmpipe.config.types import Precision
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.native.kernels import INSTRUCTION_SETS, restrict_kernels
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
+from swarmpipe.protocol.session_messages import Heartbeat
 from swarmpipe.referee.process import Referee, RefereeSettings
 from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
 from swarmpipe.testbed.emulation.compute import create_emulated_thread_class
@@ -159,6 +162,14 @@ def create_slow_worker_class(thread_class: type[ComputeThread], link: ShapedLink
             if isinstance(link, EmulatedLink):
                 link.set_stage(self.context.stage_index)
             await super().run()
+
+        def create_heartbeat(self) -> Heartbeat:
+            """A round's schedule divides the real size of a contribution by the reported upload_rate."""
+            heartbeat = super().create_heartbeat()
+            if not isinstance(link, EmulatedLink):
+                return heartbeat
+            upload_rate = heartbeat.pipeline.upload_rate * link.tensor_weight / link.contribution_weight
+            return replace(heartbeat, pipeline=replace(heartbeat.pipeline, upload_rate=upload_rate))
 
     class SlowWorker(Worker):
         replica_class = SlowReplica

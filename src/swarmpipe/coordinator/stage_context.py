@@ -49,6 +49,7 @@ class Member:
     is_accepting: bool = False
     is_drained: bool = False  # it is about to move, and reports no unsaved work
     is_confirmed: bool = False  # it has sent a heartbeat since it registered
+    is_cut_off: bool = False  # It exchanged no tiles in one round, and has stored no round's result since.
     is_silent: bool = False  # its heartbeat is overdue: no traffic and no new round, but the session continues
     has_lost_evidence: bool = False  # It was suspended for a check that its previous session left unserved.
     service_s: float = 0.0

@@ -53,6 +53,7 @@ def index_state_holders(members: Iterable[Member]) -> dict[bytes, list[Member]]:
 
 def list_allowed_aggregators(stage: StageContext, members: Sequence[Member]) -> list[Member]:
     barred_ids = stage.offenses.list_barred_ids((member.node_id for member in members), "aggregate")
+    barred_ids.update(member.node_id for member in members if member.is_cut_off)
     allowed = [member for member in members if member.node_id not in barred_ids]
     barred = [member for member in members if member.node_id in barred_ids]
     missing_count = max(1, int(MIN_ALLOWED_FRACTION * len(members))) - len(allowed)

@@ -154,6 +154,7 @@ class Round:
             phase.tally.handle_proof(node_id, message)
         elif isinstance(message, StepStored):
             self._missing_masks[node_id] = self._missing_masks.get(node_id, 0) & ~_create_mask(self.statements)
+            self.replicas[node_id].is_cut_off &= not self.statements
             phase.tally.handle_stored(node_id, message.weights_root)
         elif not message.tile_indices:
             phase.tally.voter_ids.discard(node_id)
@@ -263,6 +264,7 @@ class Round:
                 stage.send(node_id, TilesDue(self.round_id))
         if not phase.awaited_counts or stage.now >= phase.end_time:
             self._failed_ids.update(phase.awaited_counts)
+            self._missing_masks = dict.fromkeys(phase.awaited_counts, 0)  # No cut among workers delays a report.
             if len(self.admitted.keys() & self.replicas.keys()) >= MIN_HOLDER_COUNT:  # fewer could frame an aggregator
                 self._failed_ids |= self._list_aggregators_without(self._reported) & self.replicas.keys()
             self._announce_result(self._reported)
@@ -323,12 +325,14 @@ class Round:
     def _suspend_failed_aggregators(self) -> None:
         """If most aggregators have failed, and more than cheaters explain, the lab or the network is at fault.
 
-        One that lacks the others' tiles too may be cut off, so only repeated failures suspend it.
+        One that has not stored the others' tiles may be cut off, so only repeated failures suspend it.
         """
         failed_count, all_count = (len(self._list_aggregators_without(kept)) for kept in (self.statements, ()))
         if 2 * failed_count <= max(all_count, min(len(self.plan.replicas), 2 * MIN_HOLDER_COUNT)):
             for node_id in sorted(self._failed_ids):
-                if self._missing_masks.get(node_id, 0) & _create_mask(self.statements or self._reported):
+                if self._missing_masks.get(node_id, ~0) & _create_mask(self.statements or self._reported):
+                    if member := self.replicas.get(node_id):
+                        member.is_cut_off = True
                     self.stage.offenses.record_outcome("aggregating", node_id, has_failed=True)
                 else:
                     self.stage.offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")

@@ -82,6 +82,14 @@ def test_burst_of_withheld_false_replies_does_not_lower_the_rate():
         assert pacer.rate >= RATE
 
 
+def test_lag_of_a_busy_machine_does_not_count_as_a_queue():
+    pacer = Pacer(RATE)
+    for tick in range(20):
+        pacer.add_sample(tick * TICK_S, 0.1)
+        pacer.update_rate(tick * TICK_S, RATE, lag_s=0.1)
+    assert pacer.rate > RATE
+
+
 def test_sources_that_send_little_do_not_lower_the_limit_of_the_others():
     sources = [Mock() for _ in range(100)]
     node = Mock(fetched_bytes=Counter(dict.fromkeys(sources, 10) | dict.fromkeys(sources[:2], 1_000_000)))

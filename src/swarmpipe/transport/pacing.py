@@ -67,14 +67,18 @@ class Pacer:
         self._samples = sorted([*self._samples, (sent_at, queue_s)])[-SAMPLE_COUNT:]
         self._has_new_sample = True
 
-    def update_rate(self, now: float, used_rate: float) -> None:
-        """Call it once a tick, with the bytes a second that were transferred in that tick."""
+    def update_rate(self, now: float, used_rate: float, lag_s: float = 0.0) -> None:
+        """Call it once a tick, with the bytes a second that were transferred in that tick.
+
+        The samples may include a wait of lag_s for this node's own processor. A short one is just a coarse timer.
+        """
         self._recent_rates.append(used_rate)
         if len(self._samples) < SAMPLE_COUNT or not self._has_new_sample:
             return
         self._has_new_sample = False
         # Retransmissions and busy peers delay single probes, and the modem all but those within the house.
         queue_s = sorted(queue_s for _, queue_s in self._samples)[1]
+        queue_s = max(0.0, queue_s - lag_s) if lag_s > MAX_QUEUE_S else queue_s
         if queue_s > MAX_QUEUE_S:
             self._drain_queue(now, queue_s)
         elif self._decrease:

@@ -18,20 +18,21 @@ from swarmpipe.transport.pacing import (
 from swarmpipe.transport.subflow_dialer import SubflowDialer
 
 LOOPBACK_PREFIXES = ("127.", "::1")
-FETCH_DECAY = 0.85  # of a source's counted bytes, in each tick
+TICK_DECAY = 0.85  # of a source's counted bytes, and of the event loop's peak lag
 SELECTION_INTERVAL_S = 0.5  # between two visits of every connection
 
 
 async def control_uplink(node: NodeState, dialer: SubflowDialer) -> None:
     scheduler, download_pacer = node.scheduler, Pacer(INITIAL_DOWNLOAD_RATE)
     peers: list[Connection] = []
-    selection_time = 0.0
+    selection_time = lag_s = 0.0
     while True:
         start_time, sent_bytes, received_bytes = time.perf_counter(), scheduler.written_bytes, node.received_byte_count
         await asyncio.sleep(TICK_S)
         now = time.perf_counter()
         sent_rate = (scheduler.written_bytes - sent_bytes) / (now - start_time)
         received_rate = (node.received_byte_count - received_bytes) / (now - start_time)
+        lag_s = max(TICK_DECAY * lag_s, now - start_time - TICK_S)
         is_active = scheduler.queued_bytes > 0 or max(sent_rate, received_rate) > MIN_RATE / 2
         if is_active and now >= selection_time:
             connections = list(filter(_may_have_subflows, node.connections))
@@ -46,7 +47,7 @@ async def control_uplink(node: NodeState, dialer: SubflowDialer) -> None:
         scheduler.pacer.update_rate(now, sent_rate)
         scheduler.pacer.rate = scheduler.get_rate_limit() or INITIAL_RATE  # It does not rise above the cap.
         if node.fetched_bytes:
-            download_pacer.update_rate(now, received_rate)
+            download_pacer.update_rate(now, received_rate, lag_s)
             _limit_sources(node, download_pacer.rate)
 
 
@@ -55,7 +56,7 @@ def _limit_sources(node: NodeState, rate: float) -> None:
     source_rate = rate * max(node.fetched_bytes.values()) / node.fetched_bytes.total()
     for source in node.fetched_bytes:
         source.limit_peer_rate(source_rate)
-    node.fetched_bytes = +Counter({key: int(FETCH_DECAY * count) for key, count in node.fetched_bytes.items()})
+    node.fetched_bytes = +Counter({key: int(TICK_DECAY * count) for key, count in node.fetched_bytes.items()})
 
 
 def _may_have_subflows(connection: Connection) -> bool:

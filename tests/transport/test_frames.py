@@ -5,6 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.transport.connection import NODE_FRAME_COUNT
 from swarmpipe.transport.frames import (
     FRAGMENT_HEADER,
     MAX_FRAGMENT_BYTES,
@@ -141,3 +142,18 @@ def test_endpoint_survives_fuzzed_fragments_and_bodies(network, caplog):
     collect_stream()
     network.run(run_case)
     assert [record for record in caplog.records if record.levelname == "ERROR"] == []
+
+
+def test_old_unfinished_frames_are_evicted_before_a_larger_new_one(network):
+    async def run_case():
+        node, peer = await network.start_node(100, max_frame_bytes=30_000), await network.start_node(101)
+        for index in range(2 * NODE_FRAME_COUNT):
+            stream = (await (await network.start_node(200 + index)).connect(node.contact)).stream
+            header = encode_frame_header(REQUEST, 1, b"Echo", 15_001)
+            stream.write_immediately(stream.encrypt(encode_fragment(0, header, bytes(15_000))))
+        await wait_until(lambda: node._node.held_bytes == NODE_FRAME_COUNT * 30_000)
+        for connection in node._node.connections:
+            connection.held_since -= 3600
+        assert await node.call(peer.contact, Echo(bytes(29_000)), Echo, 30) == Echo(bytes(29_000))
+
+    network.run(run_case)

@@ -89,6 +89,18 @@ class NodeState:
         return task
 
 
+def _select_worst_holder(node: NodeState) -> "Connection":
+    """Return the connection with the highest product of its peer's held bytes and their age.
+
+    By size alone, many small unfinished frames would make the node close each connection that brings a larger one.
+    """
+    now, holders = time.monotonic(), [connection for connection in node.connections if connection.held_bytes]
+    peer_bytes: Counter[int] = Counter()
+    for holder in holders:
+        peer_bytes[holder.peer.node_id] += holder.held_bytes
+    return max(holders, key=lambda holder: peer_bytes[holder.peer.node_id] * (now - holder.held_since))
+
+
 def _encode_reason(reason: str) -> bytes:
     return reason.encode(errors="replace")[:MAX_REASON_BYTES]
 
@@ -110,6 +122,7 @@ class Connection:
         self.close_reason = ""
         self.contacts: tuple[Contact, ...] = ()  # the contacts for which the pool returns this connection
         self.used_at = self._received_at = time.monotonic()
+        self.held_since = self.used_at  # when held_bytes last started from 0 or fell by half
         self.held_bytes = 0  # in reassembly, or in messages whose handlers have not finished
         self.recent_bytes = 0.0  # in both directions, over about ten sweeps
         self._node = node
@@ -383,13 +396,16 @@ class Connection:
         node = self._node
         self.held_bytes += byte_count
         node.held_bytes += byte_count
+        if abs(byte_count) >= self.held_bytes:
+            self.held_since = time.monotonic()
         if byte_count <= 0 or self.is_closed:
             return
         if self.held_bytes > CONNECTION_FRAME_COUNT * self._max_frame_bytes:
             self._fail(f"{self.held_bytes} received bytes are unprocessed, exceeding the limit of a connection")
         elif node.held_bytes > NODE_FRAME_COUNT * node.max_frame_bytes:
-            largest = max(node.connections, key=lambda connection: connection.held_bytes)
-            largest._fail(f"{node.held_bytes} received bytes are unprocessed, exceeding the limit of a node")
+            _select_worst_holder(node)._fail(
+                f"{node.held_bytes} received bytes are unprocessed, exceeding the limit of a node"
+            )
 
     # FrameSink
 

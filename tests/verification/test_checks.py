@@ -129,11 +129,11 @@ def publish_tile(harness, aggregator_id, admitted):
 
 
 def test_checks_of_one_subject_queue_in_order_and_do_not_delay_that_of_its_tile(small_harness):
-    updates = [small_harness.submit() for _ in range(5)]
-    assert small_harness.count_tasks() == 2
+    updates = [small_harness.submit() for _ in range(7)]
+    assert small_harness.count_tasks() == 4
     publish_tile(small_harness, SUBJECT_ID, {})
-    tasks = [small_harness.report("passed")[1] for _ in range(6)]
-    assert isinstance(tasks.pop(2), TileTask)
+    tasks = [small_harness.report("passed")[1] for _ in range(8)]
+    assert isinstance(tasks.pop(4), TileTask)
     assert [task.get_evidence_id() for task in tasks] == [update.update_id for update in updates]
 
 

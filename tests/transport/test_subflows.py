@@ -66,9 +66,23 @@ def test_caller_gets_subflows_after_the_called_peers_have_used_their_share(netwo
     async def run_case():
         node, verifier = await network.start_node(100, max_connections=64), await network.start_node(101)
         connection = await node.connect((await network.start_node(102)).contact)
-        await add_subflows(node, connection, 23)
+        await add_subflows(node, connection, 16)
         assert node._subflows._count_addable(connection) == 0
         await add_subflows(verifier, await verifier.connect(node.contact), 7)
+
+    network.run(run_case)
+
+
+def test_first_connections_leave_subflows_to_later_ones(network):
+    async def run_case():
+        node = await network.start_node(100, max_connections=128)
+        for node_id in (101, 102, 103):
+            connection = await node.connect((await network.start_node(node_id)).contact)
+            connection.recent_bytes = 1e9
+            for _ in range(10):
+                node._subflows.request_subflows(connection)
+                await wait_until(lambda: not node._subflows._requesting)
+            assert 8 <= connection.stream.subflow_count <= 16
 
     network.run(run_case)
 
@@ -152,7 +166,7 @@ def test_idle_connection_gives_up_its_subflows_to_a_busy_one(network):
     async def run_case():
         node = await network.start_node(100, max_connections=64)
         idle, busy = [await node.connect((await network.start_node(node_id)).contact) for node_id in (101, 102)]
-        await add_subflows(node, idle, 23)
+        await add_subflows(node, idle, 16)
         busy.recent_bytes = 1e9
         await add_subflows(node, busy, 16)
         assert idle.close_reason in ("retired", "the peer closed the connection")

@@ -18,6 +18,7 @@ from swarmpipe.transport.sockets import prepare_socket
 from swarmpipe.transport.stream import Stream, encode_hello
 
 MIN_ADDED_COUNT = 8
+RESERVED_COUNT = 32  # A connection with many subflows leaves these to later ones.
 # This share of the subflows is for peers that this node calls.
 # The rest is for those that only call it, such as verifiers, so that neither kind can starve the other.
 ADDRESSED_SHARE = 0.75
@@ -82,6 +83,8 @@ class SubflowDialer:
         if free_count < 2 * MIN_ADDED_COUNT and _count_justified(connection) > MIN_ADDED_COUNT:
             _retire_underused(users)
         count = connection.stream.subflow_count
+        if is_addressed and count >= 2 * MIN_ADDED_COUNT:
+            free_count -= RESERVED_COUNT
         return max(0, min(max(MIN_ADDED_COUNT, count), MAX_SUBFLOW_COUNT - count, free_count // 2))
 
     async def _send_request(self, connection: Connection) -> None:

@@ -23,7 +23,7 @@ Each cell gives the worker's Mbps, and then the median and the 95th percentile o
 | 22 ms, and nine probes instead of six | 35.6; 13, 33 | 34.3; 13, 42 | 34.1; 17, 40 | 6.7; 2, 41 |
 | 30 ms and nine probes | 36.3; 14, 38 | 35.5; 14, 50 | 33.2; 19, 47 | 7.3; 2, 45 |
 
-The product has six probes and 25 ms. In the fluid model of `tests/transport/test_pacing.py`, nine probes or 30 ms let the queue exceed 50 ms, and the household comes first.
+The first design had six probes and 25 ms. In the fluid model of `tests/transport/test_pacing.py`, nine probes or 30 ms let the queue exceed 50 ms, and the household comes first.
 
 ## What failed
 
@@ -32,7 +32,33 @@ The product has six probes and 25 ms. In the fluid model of `tests/transport/tes
 - **Taking the six latest replies** let one peer withhold its replies and release them together, with false times. That held a 40 Mbps uplink at 1.75 Mbps (simulated).
   The pacer now takes the six probes that were sent last, and probes only peers that the worker has addressed itself.
 
+## Second design
+
+That pacer needed 2.2 to 3.7 s to give way at 10 Mbps, overshot by up to 350 ms at the start, used two thirds of a 10 Mbps uplink, and ignored downloads.
+[The benchmarks](../docs/benchmarks.md#home-links) have the final figures. Those below are single runs.
+
+| Fault | Change | Effect |
+|---|---|---|
+| A decrease used the first sample above the threshold, so a call needed several | It follows the queue's peak. Probes leave every 50 ms | Giving way at 10 Mbps took 0.5 to 1.1 s |
+| Nothing was paced before the first probe, and a limit could be three times the traffic | The pacer starts with the first peer, and rises only above 60% of use | The first peak was 54 to 110 ms |
+| After a pause, TCP restarts slowly and releases the rest in a burst. Six probes took that for a queue (28.6 Mbps), and eight let it through (32.4 Mbps, p95 of 60 ms) | Eight probes, and an idle subflow gets three segments until the first is acknowledged | 37.3 Mbps, p95 of 31 ms |
+
+A threshold of 20 ms was tried and undone: with jitter, one swarm's limits fell to about 25 Mbps for 40 s.
+
+## Downloads
+
+| Option | Objection |
+|---|---|
+| Stop reading | The receive buffers of many sources take seconds to fill (arithmetic) |
+| Space the requests | A tile takes seconds, which is too slow a control. Smaller requests would make the source rebuild each tile several times |
+| **Tell each source a rate** | A new source is unpaced for one round trip |
+
+An equal share for each source let slow or dishonest ones lower the limit of the others, so the fastest now share what the rest leave. Starting at 40 Mbps put 541 ms into the
+buffer of a 50 Mbps downlink, and 16 Mbps about 100 ms. The climb to 200 Mbps then costs a join 10 to 15 s.
+
+A reply's delay includes the receiver's own wait for a processor. With three cores shared by six benchmarks, a 200 Mbps downlink carried only 5 to 106 Mbps. The pacer now subtracts the event loop's lag.
+That gave 69 against 5 Mbps in one such pair, whose sources were starved too, and about 170 Mbps beside six busy processes.
+
 ## What remains
 
-The first climb to the uplink's rate overshoots once, by about 100 ms at 40 Mbps and 300 ms at 10 Mbps. A 10 Mbps uplink is only two thirds used, probably because
-sockets that restart slowly after a pause release their unsent bytes in bursts, which the pacer takes for a queue. Downloads are not paced.
+One of two starts with 40 peers at once peaked at 399 ms, for a reason that was not found. A worker with only circuits has no probes.

@@ -76,3 +76,23 @@ Two cases cost more than two steps:
 - With steps of 2 s, which are little longer than a microbatch's round trip, the first save with work was the second to the fifth (36 runs).
 
 A `20b` worker that sleeps for a night also needs the 207 s above, which is 1.4 steps.
+
+## More sources, fewer bytes, and a paced downlink
+
+A trace showed 8 MB/s during averaging, which is 1.3 Mbps from each of 48 sources. The limit on incomplete tiles now counts bytes, so a joiner can use 128 sources. It adds them
+only while each gets 100 KB/s, or a slow downlink's requests would time out. [Pacing](household-delay.md#downloads) leaves about 180 of 200 Mbps, which the benchmark's shaper stands in for.
+
+| Start 80 s after a commit, one run each | Seconds |
+|---|---|
+| 48 sources, 200 Mbps | 206 |
+| 128 sources | 178 |
+| Also 180 Mbps | 200 |
+| **Also Huffman-coded exponents**, which save 17% of the bytes for 9 ms of CPU time a tile at each end | 160 |
+
+The last variant took 189 s from a commit, and 178 s after a night. An earlier run of the latter took 244 s, on cores that six other benchmarks saturated. The weights are Gaussian.
+
+## Admission, wiring and a whole day
+
+`benchmarks/volunteer_day.py` runs the production worker and lab in the simulator; [the benchmarks](../docs/benchmarks.md#part-time-volunteers) have its results.
+Two first versions were wrong. Simulating the snapshot took 1,150 s, probably because the tiles of `tiny` fit in very few requests, so it is now a fixed wait. With `time_scale = 60`,
+some updates took a minute each, because the download's timers are not scaled, so the benchmark runs unscaled.

@@ -74,3 +74,44 @@ Three runs of 7682d69 alternated with those of 0.3.0, before subflows were reser
 
 At 2% the transport alone keeps about 85% of its throughput, so the swarm's remaining loss is delay. Retransmissions double the round trip and the save,
 which matters with steps of two seconds. Whether it matters with the 150 s of `20b` was not measured.
+
+## Where the delay came from
+
+`python -m benchmarks.home_links.latency --loss-percent 2 --jitter-ms 30` sends tensors of 128 KiB at 28 Mbps to four peers. One run a row, on shared cores.
+
+| Variant | Seconds to the reply: p50; p95 | Kept |
+|---|---|---|
+| Before: segments in turn, subflows while the uplink idles | 0.78; 1.59 | |
+| The same with an eager rule for subflows | 0.88; 1.69 | |
+| Acknowledged segments, with the old rule | 0.78; 1.97 | |
+| **Acknowledged segments, and subflows in proportion to the traffic** | 0.49; 0.95 | Yes |
+| Also three segments at most after a pause, [for the household](household-delay.md#second-design) | 0.56; 0.98 | Yes |
+| The fourth row with overdue segments repeated | 0.46; 0.70 | No: it costs 10% of the uplink |
+| The fifth row with a small packet after each segment | 0.47; 0.90 | No: one swarm run showed no gain |
+| The fifth row with up to 64 subflows | 0.61; 0.99 | No: a rarely used subflow repairs its last packet only by a timeout |
+
+Neither of the first two changes helps alone. A socket accepts bytes while it waits for a retransmission, so only acknowledgements show which subflows are idle, and they
+help only if some are. `--redundancy` runs later rewrites of the two rejected variants. Subflows cost the sender 22 to 30 ms of CPU time a MB, against 17 to 24 before.
+
+With the tensors of `20b`, eight neighbours and 0.5% loss, the first neighbours took nearly all subflows, and the p95 was 8.7 s. Reserving 32 for later ones gave 1.3 s; the final swarm runs
+precede that change. With only 15 subflows, about what a limit of 200 connections leaves in a real stage, the median was 8.5 s instead of 0.8 s at the same throughput.
+
+## Where the goodput went
+
+Single runs at 2% loss on one 8-core machine, in tokens/s. With eight workers its lossless runs were short of CPU time, which flatters the ratio, so the later runs have six.
+
+| Change | Workers | Goodput | Share of lossless | Unpaid |
+|---|---|---|---|---|
+| 4d90f5a | 8 | 19,300 | 52% | 6.4% |
+| The transport above, in two versions | 8 | 28,700; 23,800 | 77%; 64% | 6.9%; 9.1% |
+| A window that counts the retransmissions of both tensors, and eight subflows from the start, in three versions | 8 | 37,000; 36,600; 33,500 | 100%; 99%; 90% | 2.3 to 2.8% |
+| The last of those | 6 | 26,100 | 75% | 10.1% |
+| A step interval that follows the first saves at once | 6 | 25,800 | 74% | 6.2% |
+| A check keeps 16 tensors in flight instead of 4, at two commits | 6 | 32,100; 27,300 | 92%; 76% | 0.9%; 5.9% |
+| A subject serves four checks at a time instead of two | 6 | [Final runs](../docs/benchmarks.md#home-links) | | |
+
+Late submissions and omitted tiles were my first guesses for the unpaid hops, and the events that I read showed neither. There were two causes. A newcomer's checks were limited by
+the round trip, so their backlog excluded the node, and its waiting updates became stale. And screens raised false alarms in the first steps, which had 7 to 11 local updates instead of 4.
+
+The rest is the start, in which the lossy swarm falls about ten seconds behind, and a window that is still slightly short. A save takes 2.6 s instead of 0.9 s, because each of
+its exchanges waits for the slowest replica. A run with steps of a second therefore has a third of the steps, and a higher loss after the same time.

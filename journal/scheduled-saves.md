@@ -139,7 +139,26 @@ the shaper adds the delay above TCP, so that loss costs far less than on a home 
 
 The limited replicas had at most 162 connections. **Both rounds of 417 miss the target of 1.3.** The aggregators' larger upload explains a ratio of 1.31
 for the last replica. In the first of them, replicas also fetched a sixth of the tiles while those were still on their way. Projecting the publication's end
-from the start of the round cut that to 2.5%. The rest of the excess was not isolated.
+from the start of the round cut that to 2.5%.
+
+### With packet loss, and with relayed tiles
+
+Headers and the uneven tiles account for the rest of 1.49 (arithmetic). The uplinks of the 257 other replicas idled during the publication, so they now relay tiles within groups of six,
+which costs each five connections. An aggregator sends 202 copies instead of 416.
+
+These rounds ran on 34 machines of three cores, whose network had CUBIC, a round trip of 125 ms and 0.5% loss in each direction. One round a row.
+
+| Replicas | Bytes; uplink | Median; last replica | Last to bound | Contributions applied; with 200 connections | The lab sent |
+|---|---|---|---|---|---|
+| 167, with subflows and the pacer | 68 MB; 10 Mbps | 124; 125 s | 1.15 | 97.8%; 98.3% | 0.41 MB |
+| 417 with groups, one socket a peer | 38 MB; 5.6 Mbps | 152; 161 s | 1.47 | 97.6%; 97.6% | 10.8 MB |
+| **The same with three more changes** | The same | 131; 134 s | 1.22 | 99.0%; 99.3% | 0.43 MB |
+
+In the second row, the aggregators reported at about their deadlines, and only then published most of their tiles. An aggregator's earlier tiles now close with a smaller margin.
+A transfer is retried once and survives a refused tile, and the wait for a relayed plan follows the stage's uplinks. The three were measured only together.
+
+The machines could not run 417 replicas with subflows at 10 Mbps, and that attempt was stopped with their processors saturated. Real bytes at 167 need still more, and were not tried with loss.
+In the first row, a limited replica had 204 sockets. Subflows now leave 5% of the limit free and are evicted first, which no round has tested.
 
 ## What faults cost
 

@@ -689,10 +689,23 @@ def test_earlier_delay_of_the_referee_does_not_excuse_later_silence(harness):
 
 
 @pytest.mark.parametrize("open_check", UNPAID_OPENERS)
-def test_crash_that_loses_the_check_of_a_tile_costs_only_that_unpaid_duty_for_long(harness, open_check):
-    harness.sample_updates(2)
-    open_check(harness)
-    harness.restart_member()
-    harness.report_all("withheld")
-    harness.save_step(100)
+def test_second_lost_check_of_a_tile_costs_only_that_unpaid_duty_for_long(harness, open_check):
+    for _ in range(2):
+        assert harness.is_allowed("aggregate")
+        harness.sample_updates(2)
+        open_check(harness)
+        harness.restart_member()
+        harness.report_all("withheld")
+        harness.save_step(100)
     assert harness.is_allowed("wire") and harness.is_allowed("aggregate") == (open_check is not open_tile_check)
+
+
+@pytest.mark.parametrize("cause", ["none", "raised rate", "refused auditor"])
+def test_audit_is_unpaid_if_its_subject_can_have_caused_it_or_chosen_its_auditor(harness, cause):
+    if cause == "raised rate":
+        harness.audits.sampler.raise_rate(SUBJECT_ID, 1)
+    harness.submit()
+    if cause == "refused auditor":
+        harness.report("withheld")
+    harness.report_all("passed")
+    assert [bool(result.audit_amount) for result in harness.list_results()] == [cause == "none"]

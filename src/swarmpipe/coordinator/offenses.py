@@ -30,13 +30,14 @@ MAX_LEVEL = 8
 @dataclass(frozen=True)
 class OffenseRule:
     duties: tuple[Duty, ...]
-    step_count: int  # The first penalty lasts this many steps, and each repetition twice as many.
+    step_count: int  # The first penalty lasts this many steps.
     # From this level on, the penalty covers all nodes of the account, and before it only those admitted later.
     # None suits what a slow link or a crash causes, so that an account is not penalized for its size.
     account_level: int | None = None
+    doubling_count: int = 1  # of each repetition
 
     def count_steps(self, level: int) -> int:
-        return self.step_count << level
+        return self.step_count << (self.doubling_count * level)
 
 
 OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
@@ -49,7 +50,7 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "auditing": OffenseRule(("audit",), 10),
     "registering": OffenseRule(("aggregate", "hold", "wire"), 2),
     # A forger can feign the crash. Aggregation is unpaid, so a long suspension costs an honest node nothing.
-    "keeping_tiles": OffenseRule(("aggregate",), 1024),
+    "keeping_tiles": OffenseRule(("aggregate",), 10, doubling_count=6),
     "serving_evidence": OffenseRule(ALL_DUTIES, 10, account_level=2),
 }
 

@@ -34,6 +34,7 @@ from swarmpipe.runlog.penalties import FORGIVENESS_STEPS
 from swarmpipe.runtime.errors import ProtocolError
 
 PEER_ATTEMPT_COUNT = 2  # More attempts would let a subject refuse auditors until its partner is chosen.
+UNSERVED_OUTCOMES = ("unanswered", "withheld")
 MISSING_STEP_ATTEMPT_COUNT = 5
 RETRY_DELAY_S = 2.0
 MAX_RETRY_DOUBLINGS = 8
@@ -239,7 +240,7 @@ class CheckTable:
     def _list_unserved_ids(self, node_id: int) -> set[int]:
         """Return the verifiers that have reported missing or late evidence for an open check of node_id."""
         failures = (failure for check in self._checks_by_node[node_id] for failure in check.failures)
-        return {verifier_id for verifier_id, outcome in failures if outcome in ("unanswered", "withheld")}
+        return {verifier_id for verifier_id, outcome in failures if outcome in UNSERVED_OUTCOMES}
 
     def _end_attempt(self, check: Check, verdict: Verdict | None) -> int:
         """Queue check again, and return the id of its verifier."""
@@ -389,7 +390,10 @@ class CheckTable:
         auditor_ids = [key for key, witness in check.read_witnesses().items() if witness == verdict.witness]
         auditor_ids = [key for key in auditor_ids if not self._needs_pass(key)]  # A forfeiture covers open audits too.
         hop_price = compute_hop_price(self._stage.state, check.task.stage_index, check.opened.step)
-        amount = _count_paid_hops(check) * hop_price
+        # A subject can give its witness to a partner, so it must not gain by raising its rate or refusing auditors.
+        refused_ids = {key for key, outcome in check.failures if outcome in UNSERVED_OUTCOMES}.difference(auditor_ids)
+        is_provoked = refused_ids or self._sampler.is_rate_raised(check.node_id)
+        amount = 0 if is_provoked else _count_paid_hops(check) * hop_price
         self._close_check(check, CheckClosed(check.check_id, check.node_id, "passed", auditor_ids, amount))
 
     def _close_unserved(self, check: Check, outcome: CheckOutcome, reason: str) -> None:

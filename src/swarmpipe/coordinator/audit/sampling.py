@@ -27,6 +27,9 @@ class Sampler:
     def raise_rate(self, node_id: int, step_count: int) -> None:
         self._alarm_steps[node_id] = max(self._stage.state.step + step_count, self._alarm_steps.get(node_id, 0))
 
+    def is_rate_raised(self, node_id: int) -> bool:
+        return self._stage.state.step <= self._alarm_steps.get(node_id, -2)
+
     def get_rate(self, node_id: int, hop_count: int) -> float:
         """Return the rate for a statement that is worth hop_count hops: an update or a receipt."""
         min_rate = self._stage.config.verification.audit_rate
@@ -97,7 +100,7 @@ class Sampler:
 
     def _bound_rate(self, node_id: int, deterrent_rate: float) -> float:
         config = self._stage.config.verification
-        alarm_rate = ALARM_RATE if self._stage.state.step <= self._alarm_steps.get(node_id, -2) else 0.0
+        alarm_rate = ALARM_RATE if self.is_rate_raised(node_id) else 0.0
         rate = max(config.audit_rate, alarm_rate, min(deterrent_rate, config.probation_audit_rate))
         return rate if config.audit_rate else 0.0
 

@@ -63,7 +63,6 @@ COMMAND_FAULTS = (
     "partition_lab",
 )
 SETTINGS_CHANGES: list[dict[str, Any]] = [{"microbatch_size": 2}, {"arithmetic": "fp32"}, {"learning_rate": 0.005}]
-SAMPLE_SYNC_S = 0.5  # from a submission until the evidence of a sampled update is durable
 DURATIONS_S = (0.2, 1.0, 2.0, 4.0, 10.0)
 PHASE_TIMEOUT_S = 4.0  # a fault whose phase does not occur is then injected anyway
 SYNC_DELAYS_S = (0.1, 1.0, 4.0)
@@ -225,15 +224,8 @@ class FaultInjector:
             world.kill_machine(machine, is_silent)
             if is_power_cut:
                 file_count = drop_unsynced_writes(machine.directory)
-                machine.may_lose_evidence |= self._may_have_unsynced_sample(machine)
                 append_history(world.directory, "power_cut", name=machine.name, truncated_file_count=file_count)
             self._schedule_recovery(functools.partial(world.start_machine, machine))
-
-    def _may_have_unsynced_sample(self, machine: NodeMachine) -> bool:
-        """An earlier fault can have delayed the notice of a sample, or its fsync."""
-        settings, has_earlier_fault = self._world.settings, self._fault_count > 1
-        is_recent = self._world.scheduler.now < machine.submit_time + SAMPLE_SYNC_S
-        return bool(is_recent or has_earlier_fault or settings.message_fault_rate or settings.reset_rate)
 
     def _stop_worker(self, machine: NodeMachine) -> None:
         """The volunteer stops or pauses it, and later continues."""

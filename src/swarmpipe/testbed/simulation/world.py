@@ -52,7 +52,6 @@ class NodeMachine(Machine):
         self.event_counts: Counter[str] = Counter()
         self.is_wiped = False
         self.may_lose_evidence = False  # by a fault that no protocol survives
-        self.submit_time = 0.0  # of its latest update
         self._world = world
 
     def handle_crash(self, error: BaseException) -> None:
@@ -87,8 +86,6 @@ class NodeMachine(Machine):
         append_history(self._world.directory, "wiped", name=self.name)
 
     def _reach_phase(self, phase: str) -> None:
-        if phase == "update_lodged":
-            self.submit_time = self._world.scheduler.now
         self.event_counts[phase] += 1
         self._world.reach_phase(phase)
 

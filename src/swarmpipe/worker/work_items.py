@@ -95,6 +95,9 @@ class Hop:
     def list_passes(self) -> list[Pass]:
         return [result for result in (self.forward, self.backward, self.sent) if result]
 
+    def list_weights_ids(self) -> list[bytes]:
+        return [result.receipt.weights_ids for result in (self.forward, self.backward, self.sent) if result]
+
     def create_salvage(self) -> "Hop":
         """Return a copy whose backward pass can be repeated."""
         sent = self.sent or self.backward

@@ -353,7 +353,8 @@ class Trainer:
         hop.backward = self._sign_pass(hop, current, loss)
         self.release_pass(hop)
         receipts = (result.receipt for item in (*self.hops, hop) for result in item.list_passes())
-        if has_too_many_weights(self.config, receipts):
+        has_new_weights = not self.hops or hop.list_weights_ids() != self.hops[-1].list_weights_ids()
+        if has_new_weights and has_too_many_weights(self.config, receipts):
             raise UnavailableError("too_many_unsaved")
         self.hops.append(hop)
         self._reserve_hop_memory()

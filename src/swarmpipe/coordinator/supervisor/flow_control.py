@@ -31,7 +31,8 @@ class FlowController:
         service_s = sum(len(roster) / capacity for roster, capacity in zip(rosters, capacities, strict=True))
         link_s = sum(statuses[index].traffic.link_s for index in range(1, len(rosters)))
         capacity = self._estimate_lasting_capacity(capacities)
-        window_size = get_window_size(config, capacity, service_s, link_s, stage.state.token_count)
+        upload_s = max(status.traffic.step_upload_s for status in statuses.values())
+        window_size = get_window_size(config, capacity, service_s, link_s, stage.state.token_count, upload_s)
         shares = {node_id: capacity / capacities[0] for node_id, capacity in rosters[0].items()}
         max_size, rate = config.pipeline.max_window_size, PACING_GAIN * min(capacities)
         self._messages = {

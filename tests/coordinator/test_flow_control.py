@@ -12,7 +12,7 @@ from swarmpipe.protocol.session_messages import PipelineReport
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus, StageTraffic
 
 
-def list_messages(capacities, link_s=0.0, token_count=10**15, earlier=(), **settings):
+def list_messages(capacities, link_s=0.0, token_count=10**15, earlier=(), step_upload_s=0.0, **settings):
     """Return the FlowControl of each first-stage replica. capacities has a list of hops a second for each stage."""
     config = create_config({"model": "tiny", "stage_count": len(capacities), "microbatch_size": 1, **settings})
     state = SimpleNamespace(token_count=token_count, step_interval_s=1.0)
@@ -21,7 +21,8 @@ def list_messages(capacities, link_s=0.0, token_count=10**15, earlier=(), **sett
     for step_capacities in [*earlier, capacities]:
         for index, values in enumerate(step_capacities):
             replicas = [ReplicaStatus(Contact(key, "", 0), "", 0, value, "working") for key, value in enumerate(values)]
-            statuses[index] = StageStatus(index, replicas, "", 0.0, 0.0, traffic=StageTraffic(link_s=link_s))
+            traffic = StageTraffic(link_s=link_s, step_upload_s=step_upload_s)
+            statuses[index] = StageStatus(index, replicas, "", 0.0, 0.0, traffic=traffic)
         stage.now += state.step_interval_s
         controller.update_window(statuses)
     return list(map(controller.get_message, range(len(capacities[0]))))
@@ -64,6 +65,12 @@ def test_queues_grow_with_the_critical_batch():
 def test_critical_batch_does_not_limit_a_round_trip_that_fits_in_the_minimum_step():
     capacities = [[10.0] * 100] * 24
     assert get_total_window(capacities, token_count=0, step_interval_s=60) == get_total_window(capacities)
+
+
+def test_uploads_of_a_step_shrink_only_a_window_above_the_critical_batch():
+    capacities, settings = [[10.0] * 3] * 8, {"link_s": 0.2, "step_upload_s": 1.0}
+    assert get_total_window(capacities, token_count=0, **settings) == pytest.approx(30 * (0.8 + 1.4 - 1.0))
+    assert get_total_window(capacities, **settings) == get_total_window(capacities, link_s=0.2)
 
 
 def create_member(**fields):

@@ -80,6 +80,14 @@ def test_deep_model_has_a_lower_rate_in_its_residual_outputs(values):
     assert create_tiny_config(**values).optimizer.residual_rate_ratio == 0.5
 
 
+@pytest.mark.parametrize(("query_key_norm", "expected_ratio"), [(False, 0.574), (True, 1.0)])
+def test_depth_lowers_the_rates_only_without_query_and_key_norms(query_key_norm, expected_ratio):
+    values = {"model": "tiny", "total_steps": 1000, "query_key_norm": query_key_norm}
+    shallow, deep = (create_config(values | {"stage_count": count}).optimizer for count in (6, 24))
+    assert deep.learning_rate / shallow.learning_rate == pytest.approx(expected_ratio, rel=0.01)
+    assert deep.local_learning_rate / shallow.local_learning_rate == pytest.approx(expected_ratio, rel=0.01)
+
+
 @pytest.mark.parametrize(("model", "total_steps"), [("tiny", 100), ("tiny", 4000), ("20b", 50_000)])
 def test_total_weight_decay_does_not_depend_on_the_width_or_the_length(model, total_steps):
     optimizer = create_config({"model": model, "stage_count": 24, "total_steps": total_steps}).optimizer

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from swarmpipe.config.optimizer import OptimizerConfig
-from swarmpipe.config.presets import PRESETS
+from swarmpipe.config.presets import PRESETS, SHORT_RUN_VALUES
 from swarmpipe.config.rates import compute_default_rates, estimate_step_count
 from swarmpipe.config.run import RUN_KEYS, RunConfig
 from swarmpipe.config.verification import HOLDING_S
@@ -19,7 +19,8 @@ PLACEHOLDER_VALUES = {"activation_bits": 8, "holding_steps": 1} | {
     field.name: 1 for field in msgspec.structs.fields(OptimizerConfig) if field.required
 }
 LONG_RUN_WIDTH = 2048
-LONG_RUN_STEP_COUNT = 500
+SHORT_RUN_STEP_COUNT, LONG_RUN_STEP_COUNT = 200, 500
+WIDE_BITS = {"activation_bits": 7.0, "gradient_bits": 6.0, "published_bits": 8, "offset_bits": 4}
 
 
 def get_default_bits(config: RunConfig) -> dict[str, float]:
@@ -27,6 +28,8 @@ def get_default_bits(config: RunConfig) -> dict[str, float]:
     bits = max(3, 5 + round(math.log2((config.model.stage_count - 1) / 23)) / 2)
     # Noise costs more in a long run, and most in a model that was trained without it.
     is_long = config.model.width >= LONG_RUN_WIDTH or estimate_step_count(config) >= LONG_RUN_STEP_COUNT
+    if is_long and config.optimizer.contribution_bits == 8:  # Only a run with spare uplinks sends these.
+        return dict(WIDE_BITS)
     margin = 1.5 if config.model.initial_weights else 0.5 if is_long else 0
     return {
         "activation_bits": min(8, bits + margin),
@@ -38,6 +41,13 @@ def get_default_noise_gain(config: RunConfig) -> float:
     """A gain that is too high for the noise shrinks the residual stream."""
     total_noise_power = (config.model.stage_count - 1) * 1.42 / 4**config.pipeline.activation_bits
     return round(min(1, 0.2 / total_noise_power), 2)
+
+
+def get_short_run_values(config: RunConfig) -> dict[str, Any]:
+    """They were tuned only on new models of the preset's own width."""
+    model, is_short = config.model, estimate_step_count(config) <= SHORT_RUN_STEP_COUNT
+    is_tuned = is_short and model.width == PRESETS[model.preset]["width"] and not model.initial_weights
+    return SHORT_RUN_VALUES.get(model.preset, {}) if is_tuned else {}
 
 
 def create_config(values: Mapping[str, Any]) -> RunConfig:
@@ -56,6 +66,6 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
         bits = get_default_bits(config)
         bits["noise_gradient_gain"] = get_default_noise_gain(RunConfig({**base_values, **bits, **values}))
         preset["holding_steps"] = math.ceil(HOLDING_S / config.optimizer.step_interval_s)
-        return RunConfig({**bits, **preset, **compute_default_rates(config), **values})
+        return RunConfig({**bits, **preset, **compute_default_rates(config), **get_short_run_values(config), **values})
     except msgspec.ValidationError as error:
         raise UserError(f"invalid run configuration: {error}") from error

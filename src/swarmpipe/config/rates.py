@@ -25,12 +25,13 @@ def compute_default_rates(config: RunConfig) -> dict[str, float]:
     depth_ratio = _clamp_value(_count_blocks(config), MIN_BLOCK_COUNT, MAX_BLOCK_COUNT) / MIN_BLOCK_COUNT
     tile_fraction = min(1.0, config.model.tile_rows / config.model.width)
     # Only models without these norms were found to need lower rates in more blocks; journal/small-hops.md.
-    depth_factor = 1.0 if config.model.query_key_norm else depth_ratio**-0.4
+    depth_factor = 1.0 if config.model.query_key_norm else depth_ratio**-0.3
     learning_rate = LEARNING_RATE * width_ratio**-0.8 * tile_fraction**0.1 * length_factor * depth_factor
     microbatch_factor = (config.microbatch_tokens / REFERENCE_MICROBATCH_TOKENS) ** -0.15
+    local_rate = LOCAL_LEARNING_RATE / width_ratio * microbatch_factor * min(1, length_factor) * depth_factor
     rates = {
         "learning_rate": learning_rate,
-        "local_learning_rate": LOCAL_LEARNING_RATE / width_ratio * microbatch_factor * min(1, length_factor) * depth_factor,
+        "local_learning_rate": local_rate,
         "weight_decay": min(MAX_WEIGHT_DECAY / depth_factor, TOTAL_DECAY / (learning_rate * step_count)),
         "embedding_rate_ratio": 8 * (_clamp_value(config.model.vocabulary_size, 256, 1024) / 256) ** 0.8,
         "residual_rate_ratio": depth_ratio**-0.5,

@@ -86,6 +86,7 @@ def generate_scenario(seed: int) -> str:
     }
     if generator.random() < 0.7:  # the tile formats of 20b
         run |= {"contribution_bits": 1, "whiten_contributions": True, "published_bits": 0.5}
+        run["published_vocabulary_bits"] = 2
     if generator.random() < 0.6:
         run["total_steps"] = generator.randint(35, 55)
     swarm = {"replicas_per_stage": 6, "coordinator_count": 3, "churn_per_hour": 4, "pin_cores": False}

@@ -6,6 +6,7 @@ import numpy as np
 
 from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.compression.tiles import encode_tile
+from swarmpipe.model.layout import get_published_bits
 from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.encoding import encode, pack_ids
@@ -32,7 +33,7 @@ class Peers:
 
         def encode_published_tile(tile):
             values = np.resize(noise.ravel()[tile.index :][: tile.size], (tile.row_count, tile.column_count))
-            return encode_tile(values, config.optimizer.published_bits)
+            return encode_tile(values, get_published_bits(config, tile))
 
         self._published_tiles = list(map_tiles(encode_published_tile, layout.tiles))
 

@@ -28,7 +28,7 @@ from swarmpipe.coordinator.supervisor.admission import NodeAdmission
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.round import Failed, Round, Storing
 from swarmpipe.coordinator.supervisor.state_records import create_tile_records
-from swarmpipe.model.layout import create_layout, get_quantized_size
+from swarmpipe.model.layout import create_layout, get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, WORKERS, Contact
 from swarmpipe.protocol.encoding import encode, unpack_ids
@@ -223,7 +223,7 @@ class Driver:
         sizes = [layout.tiles[statement.tile_index].size for statement in current.statements.values()]
         counts = [len(unpack_ids(statement.contributor_ids)) for statement in current.statements.values()]
         applied_size = sum(size * count for size, count in zip(sizes, counts, strict=True))
-        published_bytes = get_quantized_size(layout, layout.config.optimizer.published_bits)
+        published_bytes = get_published_size(layout)
         summary: dict[str, object] = {
             "parameter_count": layout.parameter_count,
             "departed_count": len(observations.departed_ids),

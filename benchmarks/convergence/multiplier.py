@@ -27,13 +27,14 @@ TARGET_KEYS = (
     "contribution_bits",
     "whiten_contributions",
     "published_bits",
+    "published_vocabulary_bits",
 )
 # A step of `20b` lasts 160 s, and each of its 24 stages has 15 / 24 flags an hour. The emulated step lasts 1 s.
 STEP_HOURS = 160 / 3600
 STAGE_FLAGS_PER_STEP = 15 / 24 * STEP_HOURS
 REPLICA_CRASHES_PER_STEP = 0.15 * STEP_HOURS
 ROUND_TRIP_STEPS = 0.83
-SAVE_STEPS = 0.56
+SAVE_STEPS = 0.66
 REFERENCE_LENGTH_RATIOS = (0.35, 0.55, 0.8)
 
 

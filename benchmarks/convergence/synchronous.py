@@ -18,7 +18,7 @@ from swarmpipe.model.layout import Tile, create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor, select_precision
 from swarmpipe.optimization.outer import compute_direction
 from swarmpipe.optimization.schedule import get_outer_rate_ratio, get_rate_factor
-from swarmpipe.optimization.state import TileState, decode_state
+from swarmpipe.optimization.state import TileState, decode_state, get_sketch_shape
 from swarmpipe.runtime.arrays import Floats, Tokens
 
 MAX_GRADIENT_NORM = 1.0
@@ -87,6 +87,8 @@ class SynchronousTrainer:
             matrix = dataclasses.replace(matrix, kind="gain")
         if matrix not in self._states:
             self._states[matrix] = decode_state(matrix, None)
+            if matrix.kind == "block":  # A swarm preconditions the outputs of thin bands only.
+                self._states[matrix].output_sketch = np.zeros(get_sketch_shape(matrix.row_count), np.float32)
         return compute_direction(self._config, matrix, gradient, self._states[matrix])
 
 

@@ -40,7 +40,9 @@ def test_initial_weights_depend_on_seed_and_stage_but_not_on_tiling():
 
 
 def test_initial_weights_are_identical_on_every_machine():
-    weights = create_weights(0, width=64, feed_forward_width=176, initial_input_scale=1, initial_residual_scale=1)
+    weights = create_weights(
+        0, width=64, feed_forward_width=176, initial_embedding_rms=0.6, initial_input_scale=1, initial_residual_scale=1
+    )
     assert blake3(weights.tobytes()).hexdigest(8) == "79273c227ffe73c4"
 
 

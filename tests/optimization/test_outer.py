@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from swarmpipe.compression.tiles import decode_tile, encode_tile
+from swarmpipe.compression.tiles import decode_tile, encode_tile, get_tile_size
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.matrices import orthogonalize_matrix
@@ -176,9 +176,9 @@ def test_only_an_empty_payload_changes_nothing():
 
 
 @pytest.mark.parametrize("kind", ["block", "embedding", "head"])
-@pytest.mark.parametrize("field_name", ["momentum", "residual", "sketch", "gradient_rms"])
+@pytest.mark.parametrize("field_name", ["momentum", "residual", "input_sketch", "output_sketch", "gradient_rms"])
 def test_forged_state_fades(kind, field_name):
-    config, tile = create_tile(kind, published_bits=4)
+    config, tile = create_tile(kind, published_bits=4, tile_rows=16 if field_name == "output_sketch" else 256)
     contributions = [create_contribution(config, tile, 0)]
     _, state = aggregate_tile(config, tile, contributions, None)
     forged = decode_state(tile, state)
@@ -192,3 +192,24 @@ def test_forged_state_fades(kind, field_name):
             payload, state = aggregate_tile(config, tile, contributions, state)
         results.append(decode_published(config, tile, payload))
     assert measure_rms(results[1] - results[0]) < 0.35 * measure_rms(results[0])
+
+
+@pytest.mark.parametrize("tile_rows", [16, 11])
+def test_step_is_smallest_along_the_dominant_output_direction(tile_rows):
+    config, tile = create_tile(tile_rows=tile_rows)
+    state, axis = decode_state(tile, None), np.ones((tile.row_count, 1), np.float32) / np.float32(tile.row_count**0.5)
+    for seed in range(10):
+        values = create_values(tile, seed)
+        direction = compute_direction(config, tile, values + 9 * axis @ axis.T @ values, state)
+    assert measure_rms(axis.T @ direction) < 0.5 * measure_rms(direction)
+
+
+@pytest.mark.parametrize(("kind", "expected_bits"), [("block", 0.5), ("gain", 0.5), ("embedding", 2), ("head", 2)])
+def test_only_vocabulary_tiles_are_published_with_their_own_bits(kind, expected_bits):
+    config, tile = create_tile(kind, norm_gains=True, published_bits=0.5, published_vocabulary_bits=2)
+    payload, _ = aggregate_tile(config, tile, [create_contribution(config, tile, 0)], None)
+    validate_published_tile(config, tile, payload)
+    assert len(payload) == get_tile_size(tile.row_count, tile.column_count, expected_bits)
+    values = np.zeros(tile.size, np.float32)
+    apply_published_tile(config, tile, values, payload, 0.1)
+    assert np.corrcoef(values, create_values(tile, 0).ravel())[0, 1] < -0.25

@@ -4,7 +4,7 @@ import pytest
 
 from swarmpipe.compression.activations import encode_tensor, get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
-from swarmpipe.model.layout import create_layout, get_quantized_size
+from swarmpipe.model.layout import create_layout, get_published_size, get_published_tile_size, get_quantized_size
 from swarmpipe.optimization.contribution_format import get_contribution_size, get_tile_contribution_size
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Chunks, Contribute, Publish
@@ -78,14 +78,9 @@ def test_end_stage_is_charged_at_the_size_of_the_emulated_end_stage(scenario):
     real, emulated = scenario.create_run_config(), scenario.emulation.create_config(24)
     link = EmulatedLink(LinkSettings("worker", 40, 200, 120), scenario)
     link.set_stage(23)
-    sizes = [
-        get_tile_size(tile.row_count, tile.column_count, real.optimizer.published_bits)
-        for tile in create_layout(real, 23).tiles
-    ]
+    sizes = [get_published_tile_size(real, tile) for tile in create_layout(real, 23).tiles]
     charged_size = sum(size + link.count_extra_bytes(Publish(b"", 0, b"\x01" * size)) for size in sizes)
-    assert charged_size == pytest.approx(
-        get_quantized_size(create_layout(emulated, 23), real.optimizer.published_bits), rel=0.01
-    )
+    assert charged_size == pytest.approx(get_published_size(create_layout(emulated, 23)), rel=0.01)
 
 
 def test_contributions_are_charged_at_the_emulated_size(scenario):

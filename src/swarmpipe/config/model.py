@@ -15,7 +15,7 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     initial_weights: str | None = None  # a Hugging Face directory or Hub name
     initial_weights_roots: tuple[str, ...] = ()  # of step 0, by stage, in hexadecimal; set when the run is created
     initial_weights_metadata: str = ""  # JSON of what an export keeps from that model; set at the same time
-    initial_embedding_rms: Positive = 0.6
+    initial_embedding_rms: Positive = 0.4
     initial_input_scale: Positive = 0.65  # of the value, gate and up projections; 1 is an RMS of (3 * columns) ** -0.5
     initial_residual_scale: Positive = 0.3  # the same for the attention output and down projections
     initial_head_scale: Positive = 1.0

@@ -36,6 +36,7 @@ class OptimizerConfig(msgspec.Struct, frozen=True, kw_only=True):
     # only for tiles that are narrow bands; journal/contribution-coding.md.
     whiten_contributions: bool = False
     published_bits: int | float = 2  # an integer keeps its encoding in the log
+    published_vocabulary_bits: TileBits | None = None  # of the embedding and the head; None selects published_bits
 
     def __post_init__(self) -> None:
         if self.published_bits not in (0.5, 1, 2, 4, 8):

@@ -59,9 +59,10 @@ PRESETS: dict[str, dict[str, Any]] = {
         "step_interval_s": 160.0,
         "heartbeat_timeout_s": 15.0,  # a round lasts minutes, and a session that ends leaves it
         "local_steps": 2,
-        "contribution_bits": 2,  # journal/long-runs.md explains these three keys.
+        "contribution_bits": 2,  # journal/contribution-coding.md explains these four keys.
         "whiten_contributions": True,
         "published_bits": 0.5,
+        "published_vocabulary_bits": 2,
         "snapshot_steps": 48,  # journal/disk-wear.md
     },
 }

@@ -6,7 +6,7 @@ from swarmpipe.config.run import RunConfig
 LEARNING_RATE, LOCAL_LEARNING_RATE = 0.012, 0.0012
 REFERENCE_WIDTH, REFERENCE_STEP_COUNT, REFERENCE_MICROBATCH_TOKENS = 64, 1000, 256
 # The weight decay follows from this product of itself, the peak rate and the step count.
-TOTAL_DECAY, MAX_WEIGHT_DECAY = 2.2, 1.3
+TOTAL_DECAY, MAX_WEIGHT_DECAY = 2.6, 1.4
 # The rates do not depend on a length or a depth beyond these.
 MIN_STEP_COUNT, MAX_STEP_COUNT = 100, 100_000
 MIN_BLOCK_COUNT, MAX_BLOCK_COUNT = 6, 24
@@ -33,7 +33,7 @@ def compute_default_rates(config: RunConfig) -> dict[str, float]:
         "learning_rate": learning_rate,
         "local_learning_rate": local_rate,
         "weight_decay": min(MAX_WEIGHT_DECAY / depth_factor, TOTAL_DECAY / (learning_rate * step_count)),
-        "embedding_rate_ratio": 8 * (_clamp_value(config.model.vocabulary_size, 256, 1024) / 256) ** 0.8,
+        "embedding_rate_ratio": 8 * (_clamp_value(config.model.vocabulary_size, 256, 1024) / 256) ** 1.1,
         "residual_rate_ratio": depth_ratio**-0.5,
         "depth_rate_ratio": depth_ratio**0.5,
     }

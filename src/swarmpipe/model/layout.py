@@ -118,6 +118,19 @@ def get_quantized_size(layout: StageLayout, bits: float) -> int:
     return sum(get_tile_size(matrix.row_count, matrix.column_count, bits) for matrix in layout.matrices)
 
 
+def get_published_bits(config: RunConfig, tile: Tile) -> float:
+    bits = config.optimizer.published_vocabulary_bits
+    return bits if bits and tile.kind in ("embedding", "head") else config.optimizer.published_bits
+
+
+def get_published_tile_size(config: RunConfig, tile: Tile) -> int:
+    return get_tile_size(tile.row_count, tile.column_count, get_published_bits(config, tile))
+
+
+def get_published_size(layout: StageLayout) -> int:
+    return sum(get_published_tile_size(layout.config, tile) for tile in layout.tiles)
+
+
 def get_attention_state_size(layout: StageLayout) -> int:
     """Return the bytes of the queries, keys and values and of their gradient, which a backward pass holds."""
     head_bytes = 2 if layout.config.model.arithmetic in ("bf16", "int8") else 4

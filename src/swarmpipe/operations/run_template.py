@@ -75,6 +75,7 @@ KEY_DESCRIPTIONS = {
         "contribution_bits": "Bits a parameter that a replica sends to aggregators.",
         "whiten_contributions": "Decorrelate their rows first, for 4 * tile_rows / width more bits.",
         "published_bits": "Bits a parameter that aggregators send to replicas: 0.5, 1, 2, 4 or 8.",
+        "published_vocabulary_bits": "The same for the embedding and the head: 1, 2, 4 or 8.",
     },
     "Storage and membership": {
         "snapshot_steps": "Steps between full snapshots on each replica's disk.",

@@ -9,6 +9,7 @@ import math
 import numpy as np
 
 from swarmpipe.compression.norms import measure_rms, sum_row_squares
+from swarmpipe.compression.tiles import MIN_COLUMN_COUNT
 from swarmpipe.model.hardware import create_operations
 from swarmpipe.runtime.arrays import Floats
 
@@ -50,6 +51,13 @@ def orthogonalize_matrix(values: Floats) -> Floats:
         polynomial = multiply_matrices(gram, quintic * gram + cubic * identity) + linear * identity
         matrix = multiply_matrices(polynomial, matrix)
     return np.ascontiguousarray(matrix.T if is_tall else matrix)
+
+
+def transpose_padded(values: Floats) -> Floats:
+    """Return a contiguous transpose, with zero columns up to a multiple of MIN_COLUMN_COUNT."""
+    padded = np.zeros((values.shape[1], len(values) + -len(values) % MIN_COLUMN_COUNT), np.float32)
+    padded[:, : len(values)] = values.T
+    return padded
 
 
 def scale_to_rms(values: Floats, rms: float) -> Floats:

@@ -10,7 +10,7 @@ import numpy as np
 from swarmpipe.compression.norms import measure_rms
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import Tile
+from swarmpipe.model.layout import Tile, get_published_bits
 from swarmpipe.optimization.contributions import decode_contribution
 from swarmpipe.optimization.local import get_update_weight
 from swarmpipe.optimization.matrices import (
@@ -20,6 +20,7 @@ from swarmpipe.optimization.matrices import (
     measure_row_norms,
     orthogonalize_matrix,
     scale_to_rms,
+    transpose_padded,
 )
 from swarmpipe.optimization.preconditioner import Preconditioner
 from swarmpipe.optimization.published import MAX_PUBLISHED_RMS, measure_published_rms
@@ -66,14 +67,19 @@ def compute_direction(config: RunConfig, tile: Tile, gradient: Floats, state: Ti
     """Advance `state`, and return the step before quantization: Muon's for a block tile, and otherwise Adam's."""
     state.step_count += 1
     optimizer = config.optimizer
-    state.momentum += _get_gradient_share(state, optimizer.momentum) * (gradient - state.momentum)
+    state.momentum += np.float32(1 - optimizer.momentum) * (gradient - state.momentum)
     direction = state.momentum + np.float32(optimizer.gradient_weight) * (gradient - state.momentum)
     if tile.kind != "block":
         return _divide_by_gradient_rms(direction, gradient, state)
-    preconditioner = Preconditioner(state.sketch, gradient, _get_gradient_share(state, SECOND_MOMENT_DECAY))
-    state.sketch = preconditioner.sketch
-    direction = orthogonalize_matrix(equilibrate_matrix(preconditioner.apply_inverse_fourth_root(direction)))
-    return scale_to_rms(preconditioner.apply_inverse_fourth_root(direction), 1.0)
+    share = _get_gradient_share(state)
+    inputs = Preconditioner(state.input_sketch, gradient, share)
+    state.input_sketch = inputs.sketch
+    direction = orthogonalize_matrix(equilibrate_matrix(inputs.apply_inverse_fourth_root(direction)))
+    if state.output_sketch.size:
+        outputs = Preconditioner(state.output_sketch, transpose_padded(gradient), share)
+        state.output_sketch = outputs.sketch
+        direction = outputs.apply_inverse_fourth_root(transpose_padded(direction)).T[: tile.row_count].copy()
+    return scale_to_rms(inputs.apply_inverse_fourth_root(direction), 1.0)
 
 
 def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Contribution]) -> tuple[Floats, int]:
@@ -112,25 +118,27 @@ def _bound_state(
     weights = [get_update_weight(count) for _, hop_counts in contributions for count in hop_counts]
     typical_rms = math.sqrt(math.fsum(weight * weight for weight in weights))
     max_rms = MAX_MOMENT_RATIO * max(measure_rms(total), typical_rms)
-    state.residual = clip_rms(state.residual, _get_limit_ratio(config) * MAX_PUBLISHED_RMS)
+    state.residual = clip_rms(state.residual, _get_limit_ratio(config, tile) * MAX_PUBLISHED_RMS)
     state.momentum = clip_rms(state.momentum, max_rms)
-    if state.sketch.size:
-        state.sketch = clip_rms(state.sketch, 1 / math.sqrt(state.sketch.size))
+    state.input_sketch, state.output_sketch = (
+        clip_rms(sketch, 1 / math.sqrt(sketch.size)) if sketch.size else sketch
+        for sketch in (state.input_sketch, state.output_sketch)
+    )
     if count := len(state.gradient_rms):
         rms = measure_column_norms(state.gradient_rms).item() / math.sqrt(count)
         state.gradient_rms = state.gradient_rms * np.float32(max_rms / max(rms, max_rms))
 
 
-def _get_gradient_share(state: TileState, decay: float) -> float:
-    """Return the weight of the newest gradient in a moving average, which starts as a plain mean."""
-    return max(1 - decay, 1 / state.step_count)
+def _get_gradient_share(state: TileState) -> float:
+    """Return the weight of the newest gradient in a second moment, which starts as a plain mean."""
+    return max(1 - SECOND_MOMENT_DECAY, 1 / state.step_count)
 
 
 def _divide_by_gradient_rms(direction: Floats, gradient: Floats, state: TileState) -> Floats:
     """A token's row has one denominator, because one for each value amplifies the noise of the contributions."""
     groups = gradient.reshape(len(state.gradient_rms), -1)
     mean_squares = np.square(groups if groups.shape[1] == 1 else measure_row_norms(groups)) / groups.shape[1]
-    share = _get_gradient_share(state, SECOND_MOMENT_DECAY)
+    share = _get_gradient_share(state)
     state.gradient_rms = np.sqrt((1 - share) * np.square(state.gradient_rms) + share * mean_squares)
     quotient: Floats = direction.reshape(groups.shape) / (state.gradient_rms + np.float32(1e-8))
     return np.clip(quotient, -MAX_MOMENT_RATIO, MAX_MOMENT_RATIO).reshape(direction.shape)
@@ -142,9 +150,9 @@ def encode_direction(config: RunConfig, tile: Tile, direction: Floats, state: Ti
     The overshoot stays in the residual, so the next step retracts it. Saved weights thus lead the optimizer's
     iterate, and late gradients are evaluated nearer to the point at which they are applied.
     """
-    bits = config.optimizer.published_bits
-    pending, max_rms = direction + state.residual, _get_limit_ratio(config) * MAX_TARGET_RMS
-    target = clip_rms(pending + np.float32(LOOKAHEADS.get(bits, 0)) * direction, max_rms)
+    bits, lookahead = get_published_bits(config, tile), LOOKAHEADS.get(config.optimizer.published_bits, 0)
+    pending, max_rms = direction + state.residual, _get_limit_ratio(config, tile) * MAX_TARGET_RMS
+    target = clip_rms(pending + np.float32(lookahead) * direction, max_rms)
     target *= np.float32(LEAST_SQUARES_SCALES[bits])
     payload = encode_tile(target, bits)
     rms = measure_published_rms(config, tile, payload)
@@ -155,5 +163,5 @@ def encode_direction(config: RunConfig, tile: Tile, direction: Floats, state: Ti
     return payload
 
 
-def _get_limit_ratio(config: RunConfig) -> float:
-    return HALF_BIT_LIMIT_RATIO if config.optimizer.published_bits < 1 else 1.0
+def _get_limit_ratio(config: RunConfig, tile: Tile) -> float:
+    return HALF_BIT_LIMIT_RATIO if get_published_bits(config, tile) < 1 else 1.0

@@ -1,8 +1,9 @@
-"""Shrinks a tile's step along the input directions that dominate its gradients; journal/long-runs.md.
+"""Shrinks a tile's step along the directions that dominate its gradients; journal/long-runs.md.
 
 Those directions have the highest curvature, so a delayed step overshoots in them first. Let C be the moving average of
 G^T G over the tile's gradients G, each at unit norm. The state is a sketch S of a few rows, such that S^T S has the
-leading eigenpairs of C. All other eigenvalues are taken to be equal.
+leading eigenpairs of C. All other eigenvalues are taken to be equal. A second instance takes the transposed
+gradients, and so shrinks output directions.
 """
 
 import math

@@ -7,7 +7,7 @@ import numpy as np
 
 from swarmpipe.compression.tiles import Term, decode_magnitudes, sum_tiles
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import Tile
+from swarmpipe.model.layout import Tile, get_published_bits
 from swarmpipe.optimization.schedule import get_outer_rate_ratio
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
@@ -23,7 +23,7 @@ def measure_published_rms(config: RunConfig, tile: Tile, payload: Payload) -> fl
 
     It is computed in fixed point, because sums of integers below 2**53 are exact in any order.
     """
-    values = decode_magnitudes(payload, tile.row_count, tile.column_count, config.optimizer.published_bits)
+    values = decode_magnitudes(payload, tile.row_count, tile.column_count, get_published_bits(config, tile))
     integers = np.rint(np.multiply(values, FIXED_POINT_SCALE, dtype=np.float64))
     row_sums = np.einsum("ij,ij->i", integers, integers)
     return math.sqrt(max(row_sums.mean(), row_sums.max() / MAX_ROW_RATIO**2) / values.shape[1]) / FIXED_POINT_SCALE
@@ -54,4 +54,4 @@ def compute_saved_tile(config: RunConfig, tile: Tile, base: Floats, updates: Ite
         for payload, learning_rate in updates
         if len(payload)
     ]
-    return sum_tiles((tile.row_count, tile.column_count), base, terms, config.optimizer.published_bits).reshape(-1)
+    return sum_tiles((tile.row_count, tile.column_count), base, terms, get_published_bits(config, tile)).reshape(-1)

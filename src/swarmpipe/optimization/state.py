@@ -7,12 +7,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swarmpipe.compression.tiles import decode_tile, encode_tile, get_tile_size
+from swarmpipe.compression.tiles import MIN_COLUMN_COUNT, decode_tile, encode_tile, get_tile_size
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
-STATE_VERSION = 2
+STATE_VERSION = 3
 HEADER = struct.Struct("<HHI")  # version, reserved, step_count
 MOMENT_BITS = 8
 RESIDUAL_BITS = 4
@@ -28,12 +28,13 @@ class TileState:
     step_count: int
     momentum: Floats
     residual: Floats
-    sketch: Floats  # The preconditioner's state. It has rows only in a block tile.
+    input_sketch: Floats  # A preconditioner's state. It has rows only in a block tile.
+    output_sketch: Floats  # It has rows only in a thin band. On whole matrices it cost a short run 0.04 nats.
     gradient_rms: Floats  # Adam's denominators: one for each token or each gain, and none in a block tile.
 
 
 def get_state_size(tile: Tile) -> int:
-    """Return the serialized size in bytes, which is 1.5 for each parameter and 1 for each value of the sketch."""
+    """Return the serialized size in bytes, which is 1.5 for each parameter and 1 for each value of a sketch."""
     return HEADER.size + sum(get_tile_size(*item) for item in _list_formats(tile)) + 4 * _count_denominators(tile)
 
 
@@ -63,7 +64,8 @@ def encode_state(state: TileState) -> bytes:
         HEADER.pack(STATE_VERSION, 0, min(state.step_count, 2**32 - 1)),
         encode_tile(state.momentum, MOMENT_BITS),
         encode_tile(state.residual, RESIDUAL_BITS),
-        encode_tile(state.sketch, MOMENT_BITS),
+        encode_tile(state.input_sketch, MOMENT_BITS),
+        encode_tile(state.output_sketch, MOMENT_BITS),
         state.gradient_rms.astype("<f4").tobytes(),
     ]
     return b"".join(parts)
@@ -86,11 +88,19 @@ def decode_state(tile: Tile, payload: Payload | None) -> TileState:
     return TileState(step_count, *arrays)
 
 
+def get_sketch_shape(length: int) -> tuple[int, int]:
+    column_count = length + -length % MIN_COLUMN_COUNT
+    return min(MAX_SKETCH_RANK, column_count // 2), column_count
+
+
 def _list_formats(tile: Tile) -> list[tuple[int, int, int]]:
-    """Return the row count, column count and bits of the momentum, the residual and the sketch."""
-    rank = min(MAX_SKETCH_RANK, tile.column_count // 2) if tile.kind == "block" else 0
-    formats = [(tile.row_count, MOMENT_BITS), (tile.row_count, RESIDUAL_BITS), (rank, MOMENT_BITS)]
-    return [(row_count, tile.column_count, bits) for row_count, bits in formats]
+    """Return the row count, column count and bits of the momentum, the residual and the sketches."""
+    formats = [(tile.row_count, tile.column_count, bits) for bits in (MOMENT_BITS, RESIDUAL_BITS)]
+    is_thin_band = tile.kind == "block" and 4 * tile.row_count <= tile.column_count
+    for length, is_used in ((tile.column_count, tile.kind == "block"), (tile.row_count, is_thin_band)):
+        rank, column_count = get_sketch_shape(length)
+        formats.append((rank if is_used else 0, column_count, MOMENT_BITS))
+    return formats
 
 
 def _count_denominators(tile: Tile) -> int:

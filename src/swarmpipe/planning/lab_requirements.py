@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.evaluation_size import count_evaluated_sequences
-from swarmpipe.model.layout import create_layout, get_quantized_size
+from swarmpipe.model.layout import create_layout, get_published_size, get_quantized_size
 from swarmpipe.planning.reference_stage import REFERENCE_STAGE
 from swarmpipe.planning.requirements import RETAINED_SEGMENT_COUNT
 from swarmpipe.planning.roofline import Swarm
@@ -32,7 +32,7 @@ def estimate_lab_requirements(config: RunConfig, swarm: Swarm, step_count: int, 
     layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
     largest = max(layouts, key=lambda layout: layout.parameter_count)
     parameter_count = sum(layout.parameter_count for layout in layouts)
-    published_bytes = sum(get_quantized_size(layout, config.optimizer.published_bits) for layout in layouts)
+    published_bytes = sum(get_published_size(layout) for layout in layouts)
     snapshot_steps, hour_count = config.membership.snapshot_steps, step_count * interval_s / 3600
 
     # The open checks of departed nodes keep their steps until the deadline.

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import StageLayout, create_layout, get_quantized_size
+from swarmpipe.model.layout import StageLayout, create_layout, get_published_size, get_quantized_size
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 from swarmpipe.worker.memory import estimate_memory_bytes
 
@@ -63,14 +63,14 @@ def estimate_requirements(config: RunConfig, precision: Precision) -> Requiremen
 
 def estimate_download_bytes(layout: StageLayout) -> float:
     """A joiner fetches the latest step, and the update of the step that is saved meanwhile."""
-    return 4 * layout.parameter_count + get_quantized_size(layout, layout.config.optimizer.published_bits)
+    return 4 * layout.parameter_count + get_published_size(layout)
 
 
 def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     config = layout.config
     snapshot_bytes, published_bytes = (
         4 * layout.parameter_count,
-        get_quantized_size(layout, config.optimizer.published_bits),
+        get_published_size(layout),
     )
     checkpoint_bytes = RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.membership.snapshot_steps * published_bytes)
     update_bytes = get_quantized_size(layout, config.optimizer.update_bits) + get_quantized_size(

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from swarmpipe.config.flow import get_window_size
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import StageLayout, create_layout, get_quantized_size
+from swarmpipe.model.layout import StageLayout, create_layout, get_published_size, get_quantized_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.planning.faults import estimate_lost_fraction
@@ -149,7 +149,7 @@ class _Stage:
     @cached_property
     def averaging_bytes(self) -> float:
         layout = self.layout
-        byte_count = get_contribution_size(layout) + get_quantized_size(layout, layout.config.optimizer.published_bits)
+        byte_count = get_contribution_size(layout) + get_published_size(layout)
         return byte_count * (1 - 1 / self.replica_count)
 
     @cached_property

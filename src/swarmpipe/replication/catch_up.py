@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from swarmpipe.compression.tiles import get_tile_size
+from swarmpipe.model.layout import get_published_tile_size
 from swarmpipe.protocol.blobs import Blob, get_digest
 from swarmpipe.protocol.session_messages import Sources, StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints
@@ -44,10 +44,7 @@ class StageFollower:
         self._sources: list[Source] = []
         self._fetches: dict[int, asyncio.Task[Blob]] = {}  # of updates, by step
         layout = saved.layout
-        self._update_sizes = [
-            get_tile_size(tile.row_count, tile.column_count, layout.config.optimizer.published_bits)
-            for tile in layout.tiles
-        ]
+        self._update_sizes = [get_published_tile_size(layout.config, tile) for tile in layout.tiles]
 
     async def catch_up(self, sources: Sources) -> None:
         """Advance to the last step of sources.history. Raises UnavailableError or OSError; a retry resumes."""

@@ -35,6 +35,7 @@ EMULATED_KEYS = (
     "contribution_bits",
     "whiten_contributions",
     "published_bits",
+    "published_vocabulary_bits",
     "local_steps",
     "snapshot_steps",
     "state_backup_steps",

@@ -8,7 +8,7 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
-from swarmpipe.model.layout import get_quantized_size
+from swarmpipe.model.layout import get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
@@ -50,7 +50,7 @@ def create_schedule(
     largest_share = max(loads.values(), default=0) / layout.parameter_count
     contribution_bytes = get_contribution_size(layout) * (1 - 1 / len(replicas))
     receiver_count = len(list_publication_groups([member.contact for member in replicas])) - 1
-    publication_bytes = get_quantized_size(layout, config.optimizer.published_bits) * largest_share * receiver_count
+    publication_bytes = get_published_size(layout) * largest_share * receiver_count
     median_rate = get_reported_median([member.pipeline.upload_rate for member in replicas]) or math.inf
     timeout_s = (
         BASE_TIMEOUT_HEARTBEATS * config.membership.heartbeat_timeout_s

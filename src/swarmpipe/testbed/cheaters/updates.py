@@ -8,7 +8,7 @@ import numpy as np
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.accumulator import expand_sums
-from swarmpipe.model.layout import Tile
+from swarmpipe.model.layout import Tile, get_published_bits
 from swarmpipe.optimization.contributions import decode_contribution, quantize_contribution
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.blobs import Blob
@@ -115,7 +115,7 @@ class BadAggregate(Dishonest, Averager):
     ) -> tuple[bytes, bytes]:
         payload, next_state = super().compute_aggregate(tile, inputs, state)
         if payload and self.try_cheat(step=self.context.saved_step + 1):
-            payload = negate_tile(tile, payload, self.config.optimizer.published_bits)
+            payload = negate_tile(tile, payload, get_published_bits(self.config, tile))
         return payload, next_state
 
 

@@ -8,7 +8,7 @@ import msgspec
 from swarmpipe.compression.activations import decode_tensor, get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config.run import RUN_KEYS, RunConfig
-from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.model.layout import StageLayout, create_layout, get_published_tile_size
 from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import Chunks, Contribute, Message
@@ -126,6 +126,7 @@ def _list_tile_sizes(layout: StageLayout) -> list[list[int]]:
     config = layout.config
     sizes = [
         [get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles]
-        for bits in (config.optimizer.update_bits, config.optimizer.offset_bits, config.optimizer.published_bits)
+        for bits in (config.optimizer.update_bits, config.optimizer.offset_bits)
     ]
+    sizes.append([get_published_tile_size(config, tile) for tile in layout.tiles])
     return [*sizes, [get_tile_contribution_size(config, tile) for tile in layout.tiles]]

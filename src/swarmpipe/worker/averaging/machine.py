@@ -6,8 +6,7 @@ This is a state machine without I/O or a clock. After each input, and at wake_ti
 import math
 from dataclasses import dataclass, field
 
-from swarmpipe.compression.tiles import get_tile_size
-from swarmpipe.model.layout import StageLayout
+from swarmpipe.model.layout import StageLayout, get_published_tile_size
 from swarmpipe.protocol.blobs import Blob, get_digest, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.round_schedule import (
@@ -142,9 +141,7 @@ class RoundMachine:
         ):
             raise ProtocolError(f"node {sender_id} does not aggregate tile {tile_index}")
         tile = self._layout.tiles[tile_index]
-        if len(payload) > get_tile_size(
-            tile.row_count, tile.column_count, self._layout.config.optimizer.published_bits
-        ):
+        if len(payload) > get_published_tile_size(self._layout.config, tile):
             raise ProtocolError(f"published tile {tile_index} has size={len(payload)}")
         if tile_index in self._published_indices:
             return []

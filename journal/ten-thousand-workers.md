@@ -102,11 +102,24 @@ less well. The step interval was 20 s at both 240 and 10,008 workers in the run 
 **The limit is the number of steps, not the system.** More workers enlarge a step and never shorten it, so beyond the critical batch they buy little: four
 times the workers gave 1.6 to 1.9 times the speed. `tiny` is far beyond it: after 190 s, its held-out loss was 2.61 with 10,008 workers and 2.63 with 240.
 
-**Projected** for `20b`, with `swarmpipe plan --model 20b --vocabulary-size 49152 --gflops 1000 --replicas N`, and steps in proportion to
-1 + critical batch / tokens a step. The critical batch of 18M tokens is [an extrapolation](operating-point.md).
+**Longer runs, below the critical batch.** Most runs above are too short to rank. These are emulated at ac6d9bb with one seed: four blocks of width 64 in two stages, `20b`'s formats
+for updates, exact links, no faults, and two hops of 64 tokens for each replica and step.
 
-| Workers | Tokens/s | Tokens a step | Step | Speed-up to one loss |
+| Replicas | Tokens a step | Held-out loss, by steps | Steps to 3.11 | Its tokens | Speed-up |
+|---|---|---|---|---|---|
+| 10 | 1,280 | 5,000: 3.245; 10,000: 3.143; 18,000: 3.105 | 16,600 | 21M | 1 |
+| 42 | 5,376 | 2,000: 3.155; 3,500: 3.093 | 3,000 | 16M | 5.5 |
+| 167 | 21,376 | 500: 3.192; 1,000: 3.072 | 800 | 17M | 21 |
+
+167 replicas use tokens about as well as 42, so averaging over many replicas is not the limit. The last row interpolates from a run of 500 steps, but its run of 1,000 alone
+shows a speed-up above 18. The rates were not tuned for any row.
+
+**Projected** for `20b`, with `swarmpipe plan --model 20b --vocabulary-size 49152 --gflops 2400 --replicas N` at 5397a2f, and tokens in proportion to
+1 + tokens a step / critical batch. A step lasts 2.7 to 2.8 minutes at every size. Both critical batches are extrapolations, from [the default rule](window.md#the-critical-batch) and [an earlier estimate](operating-point.md).
+
+| Workers | Tokens/s | Tokens a step | Speed-up with a critical batch of 7.5M | Of 18M |
 |---|---|---|---|---|
-| 240 | 1,018 | 0.20M | 3.3 min | 1 |
-| 1,000 | 4,277 | 0.86M | 3.4 min | 4.0 |
-| 4,000 | 16,995 | 3.4M | 3.4 min | 14 |
+| 240 | 3,398 | 0.56M | 1 | 1 |
+| 1,008 | 14,218 | 2.4M | 3.4 | 3.8 |
+| 4,008 | 57,292 | 9.2M | 8.2 | 12 |
+| 10,008 | 142,841 | 23M | 11 | 19 |

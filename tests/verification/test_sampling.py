@@ -1,12 +1,15 @@
 """Audit rates follow from the log, and make every strategy lose money."""
 
 import math
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from swarmpipe.coordinator.audit import sampling
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.referee_messages import RiskScores
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import StepSaved
 from swarmpipe.runlog.progress import LossPoint
@@ -120,3 +123,16 @@ def test_false_pass_for_a_partner_without_a_stake_loses_money():
     rate, newcomer_rate = (sum(values) / len(values) for values in zip(*samples, strict=True))
     assert 2 * (1 - rate) - rate * harness.get_credit().pending < -1
     assert rate < 0.2 and newcomer_rate == 1
+
+
+def test_gaps_between_sampled_passes_are_at_most_twice_their_mean():
+    sampler = Harness().audits.sampler
+    headers = (Signed(SUBJECT_ID, str(index).encode(), bytes(64)) for index in range(20_000))
+    gaps = np.diff(
+        [
+            index
+            for index, header in enumerate(headers)
+            if sampler.sample_receipt(header, [SimpleNamespace(forward=header)])
+        ]
+    )
+    assert gaps.mean() == pytest.approx(100, rel=0.15) and gaps.min() < 10 and gaps.max() <= 200

@@ -14,7 +14,7 @@ from swarmpipe.runlog.divergence import measure_loss_rise
 from swarmpipe.runlog.entries import PRICE_SCALE
 
 ALARM_RATE = 0.5
-RECEIPT_RATE_SHARE = 1 / 3  # of audit_rate, for each hop
+RECEIPT_RATE_SHARE = 1 / 2  # of audit_rate, for each hop
 CONTRIBUTORS_PER_SAMPLE = 4
 CERTAIN_CHECK_LOSS_RISE = 0.25  # In nats. This is half of the rise at which a run pauses itself.
 
@@ -23,6 +23,7 @@ class Sampler:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
         self._alarm_steps: dict[int, int] = {}  # By node id, this is the last step at which ALARM_RATE applies.
+        self._receipt_gaps: dict[int, float] = {}  # By node id, this many mean gaps remain until its next sample.
 
     def raise_rate(self, node_id: int, step_count: int) -> None:
         self._alarm_steps[node_id] = max(self._stage.state.step + step_count, self._alarm_steps.get(node_id, 0))
@@ -53,9 +54,14 @@ class Sampler:
         return self._draw_number(statement) < self.get_rate(statement.signer_id, hop_count)
 
     def sample_receipt(self, header: Signed, records: Sequence[HopRecord]) -> Signed | None:
-        """Draw at most one pass of an unsampled update, so that larger updates do not hide more forged passes."""
-        rate = RECEIPT_RATE_SHARE * self._stage.config.verification.audit_rate * len(records)
-        if self._stage.secret.sample("receipt", header.compute_id()) >= rate:
+        """Draw at most one pass of an unsampled update, so that larger updates do not hide more forged passes.
+
+        The gaps between a node's samples are uniform, which bounds them at twice their mean.
+        """
+        stage, node_id = self._stage, header.signer_id
+        gap = self._receipt_gaps.pop(node_id, 0.0) or 2 * stage.secret.sample("receipt", header.compute_id())
+        if (gap := gap - RECEIPT_RATE_SHARE * stage.config.verification.audit_rate * len(records)) > 0:
+            self._receipt_gaps[node_id] = gap
             return None
         record = self._stage.random.choice(records)
         return record.forward or record.backward

@@ -4,6 +4,9 @@ import itertools
 import random
 from collections.abc import Callable, Iterable
 
+import pytest
+
+from swarmpipe.coordinator.offenses import EDGE_SAMPLE_COUNT
 from swarmpipe.coordinator.outcome_table import RETENTION_STEPS, OutcomeTable, Pair
 
 NODE_IDS, PARTNER_IDS = range(12), range(100, 106)
@@ -106,6 +109,22 @@ def test_frequent_failures_of_all_nodes_mark_none_although_outcomes_are_few() ->
 
 
 def test_failure_rate_of_five_percent_marks_node() -> None:
-    table, generator = OutcomeTable(), random.Random(0)
-    run_steps(table, range(100), 2 * REPORTED_PAIRS, lambda node_id, _: node_id == 3 and generator.random() < 0.05)
+    table, generator = OutcomeTable(EDGE_SAMPLE_COUNT), random.Random(0)
+    run_steps(table, range(300), 2 * REPORTED_PAIRS, lambda node_id, _: node_id == 3 and generator.random() < 0.05)
     assert list_unreliable_ids(table) == [3]
+
+
+@pytest.mark.parametrize(
+    ("failed_steps", "failed_count", "expected_ids"),
+    [(range(195, 200), 1, []), (range(0, 200, 10), 5, [3])],
+    ids=["short_stalls", "every_tenth_step"],
+)
+def test_edges_are_judged_by_their_mean_failure_rate(
+    failed_steps: range, failed_count: int, expected_ids: list[int]
+) -> None:
+    table = OutcomeTable(EDGE_SAMPLE_COUNT)
+    for step in range(200):
+        for pair, index in itertools.product(REPORTED_PAIRS, range(5)):
+            table.add_outcome(pair, pair[0] == 3 and step in failed_steps and index < failed_count)
+        table.close_step(step)
+    assert list_unreliable_ids(table) == expected_ids

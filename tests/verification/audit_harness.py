@@ -73,7 +73,7 @@ class Harness:
     def start_scheduler(self):
         """Start, or fail over to, a supervisor that knows only the log."""
         self.sent.clear()
-        self.stage.offenses = OffenseTracker(self.stage.state, self.stage.emit)
+        self.stage.offenses = OffenseTracker(self.stage.state, self.stage.emit, self.stage.stage_index)
         self.audits = AuditScheduler(self.stage)
         self.admission = AdmissionControl(self.stage, GrantTable(self.stage, {}), self.audits, self.statuses)
         for node_id, member in self.stage.members.items():

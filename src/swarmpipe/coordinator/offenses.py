@@ -25,6 +25,7 @@ OffenseKind = Literal["proven", Activity]
 
 ALL_DUTIES: tuple[Duty, ...] = ("aggregate", "hold", "audit", "wire")
 MAX_LEVEL = 8
+EDGE_SAMPLE_COUNT = 2  # One stall of a node delays the microbatches of all its partners, so they are not independent.
 
 
 @dataclass(frozen=True)
@@ -61,13 +62,15 @@ class OffenseTracker:
     Penalties end at a saved step, so a caller that cannot save without a barred node must use it anyway.
     """
 
-    def __init__(self, state: RunState, emit: Callable[..., None], scores: Iterable[OutcomeScore] = ()) -> None:
+    def __init__(self, state: RunState, emit: Callable[..., None], stage_index: int) -> None:
         self.unsaved: list[Penalty] = []
-        self.scores = list(scores)  # Each stage record includes them, so that they outlast a failover.
+        self.scores = state.stages[stage_index].scores  # Each record includes them, so that they outlast a failover.
         self._state = state
         self._emit = emit
         self._unsaved_table = PenaltyTable()
         self._outcomes: defaultdict[Activity, OutcomeTable] = defaultdict(OutcomeTable)
+        if stage_index < len(state.stages) - 1:  # The last stage scores only forks, which no stall causes so often.
+            self._outcomes["sending"], self._outcomes["receiving"] = map(OutcomeTable, [EDGE_SAMPLE_COUNT] * 2)
         for item in self.scores:
             self._outcomes[cast(Activity, item.activity)].restore_score(item.node_id, item.percent / 100, state.step)
 

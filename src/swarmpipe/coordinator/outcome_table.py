@@ -8,9 +8,9 @@ from dataclasses import dataclass
 
 ODDS_RATIO = 8  # Scores are log-likelihood ratios for this many times the odds of failure that the peers have.
 MIN_FAILURE_RATE = 0.01  # Among peers that never fail, a score then grows from a failure rate of 3.3% on.
-MAX_PAIR_SCORE = 5.5  # A failure adds at most 2.
+MAX_PAIR_SCORE = 5.5  # A step of only failures adds at most 2.
 MAX_NODE_SCORE = 9.0
-MAX_STEP_SHARE = 0.45  # A step adds at most this share of either limit, because a crash causes failures in two steps.
+MAX_STEP_SCORE = 4.05  # of a node, because a crash causes failures in two steps
 MIN_IGNORED_COUNT = 2  # This many accounts cannot get a node suspended, even if it has few other partners.
 BASELINE_STEPS = 8
 RETENTION_STEPS = 32  # A pair is forgotten after this many steps without an outcome.
@@ -45,10 +45,12 @@ class OutcomeTable:
     """The outcomes of one activity by node pair, with a risk-adjusted cumulative sum (CUSUM) test for each pair.
 
     The baseline is the failure rate among all pairs without the tested node. An outage makes those pairs fail too, and
-    so raises no score.
+    so raises no score. A pair's outcomes in one step count as one sample, and those of all pairs of a node as at most
+    max_sample_count.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, max_sample_count: float = math.inf) -> None:
+        self._max_sample_count = max_sample_count
         self._rows: defaultdict[Pair, Row] = defaultdict(Row)
         self._history: deque[FailureShares] = deque(maxlen=BASELINE_STEPS)
         self._outcome_counts: Counter[Pair] = Counter()  # Both counters cover the current step.
@@ -60,11 +62,13 @@ class OutcomeTable:
 
     def close_step(self, step: int) -> None:
         ratios = self._compute_likelihood_ratios()
+        partner_counts = Counter(node_id for node_id, _ in ratios)
         increments: defaultdict[int, float] = defaultdict(float)  # by node id
         for (node_id, _), ratio in ratios.items():
             increments[node_id] += max(0.0, ratio)
         for pair, ratio in ratios.items():
-            row, divisor = self._rows[pair], max(1.0, increments[pair[0]] / (MAX_STEP_SHARE * MAX_NODE_SCORE))
+            row = self._rows[pair]
+            divisor = max(1.0, increments[pair[0]] / MAX_STEP_SCORE, partner_counts[pair[0]] / self._max_sample_count)
             row.score, row.step = max(0.0, row.score + ratio), step
             row.node_score = row.score if row.score >= MAX_PAIR_SCORE else max(0.0, row.node_score + ratio / divisor)
         self._outcome_counts.clear()
@@ -102,17 +106,11 @@ class OutcomeTable:
 
     def _compute_likelihood_ratios(self) -> dict[Pair, float]:
         """Return the logarithm of each pair's ratio in the current step, and add that step to the baselines."""
-        outcome_counts, failure_counts = self._outcome_counts, self._failure_counts
-        self._history.append(FailureShares({pair: failure_counts[pair] / n for pair, n in outcome_counts.items()}))
-        costs = {
-            node_id: math.log1p((ODDS_RATIO - 1) * self._estimate_baseline(node_id))
-            for node_id in {node_id for node_id, _ in outcome_counts}
-        }
-        gain, limit = math.log(ODDS_RATIO), MAX_STEP_SHARE * MAX_PAIR_SCORE
-        return {
-            pair: min(limit, gain * failure_counts[pair] - costs[pair[0]] * count)
-            for pair, count in outcome_counts.items()
-        }
+        shares = {pair: self._failure_counts[pair] / count for pair, count in self._outcome_counts.items()}
+        self._history.append(FailureShares(shares))
+        node_ids = {node_id for node_id, _ in shares}
+        costs = {node_id: math.log1p((ODDS_RATIO - 1) * self._estimate_baseline(node_id)) for node_id in node_ids}
+        return {pair: math.log(ODDS_RATIO) * share - costs[pair[0]] for pair, share in shares.items()}
 
     def _estimate_baseline(self, node_id: int) -> float:
         """The latest step shows an outage, and the earlier ones a rate that few outcomes would miss."""

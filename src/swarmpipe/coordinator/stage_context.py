@@ -91,7 +91,7 @@ class StageContext:
     offenses: OffenseTracker = field(init=False)
 
     def __post_init__(self) -> None:
-        self.offenses = OffenseTracker(self.state, self.emit, self.state.stages[self.stage_index].scores)
+        self.offenses = OffenseTracker(self.state, self.emit, self.stage_index)
 
     @property
     def config(self) -> RunConfig:

@@ -54,7 +54,7 @@ class PathCheck:
     def _record_forks(self) -> None:
         """A successor that refuses microbatches and still forwards them causes forks too.
 
-        A fork therefore fails every edge but that of the receiver with the lowest rate of forks.
+        A fork to two receivers therefore fails only the edge to the one with the higher rate of forks.
         """
         stage, fork_counts = self._stage, Counter(itertools.chain(*self._forks.values()))
         path_counts = Counter(node_id for _, path in self._paths for node_id in path)
@@ -63,7 +63,7 @@ class PathCheck:
         failures = {
             (batch_id, (sender_id, receiver_id))
             for (batch_id, sender_id), node_ids in self._forks.items()
-            for receiver_id in sorted(node_ids, key=ranks.__getitem__)[1:]
+            for receiver_id in sorted(node_ids, key=ranks.__getitem__)[len(node_ids) == 2 :]
             if sender_counts[sender_id] > 1  # One is an ordinary retry.
         }
         involved_ids = {node_id for _, edge in failures for node_id in edge}

@@ -213,3 +213,10 @@ def test_only_vocabulary_tiles_are_published_with_their_own_bits(kind, expected_
     values = np.zeros(tile.size, np.float32)
     apply_published_tile(config, tile, values, payload, 0.1)
     assert np.corrcoef(values, create_values(tile, 0).ravel())[0, 1] < -0.25
+
+
+def test_splitting_hops_into_more_updates_does_not_raise_the_bound_of_a_contribution():
+    config, tile = create_tile(local_steps=2)
+    payload, _ = create_contribution(config, tile, 0, 1e3)
+    totals = [sum_contributions(config, tile, [(payload, hop_counts)])[0] for hop_counts in ([4, 4], [1] * 8)]
+    assert [measure_rms(total) for total in totals] == pytest.approx([6, 6], rel=1e-3)

@@ -104,10 +104,15 @@ def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Con
 def _decode_contributions(
     config: RunConfig, tile: Tile, contributions: Sequence[Contribution]
 ) -> Iterator[tuple[Floats, float]]:
-    """Yield each well-formed contribution, and the sum of the weights of its updates."""
+    """Yield each well-formed contribution, and the sum of the weights of its updates.
+
+    That sum is limited to what local_steps updates can reach, so splitting hops into more updates does not raise it.
+    """
     for payload, hop_counts in contributions:
+        weight = math.fsum(map(get_update_weight, hop_counts))
+        max_weight = math.sqrt(config.optimizer.local_steps * sum(hop_counts))
         with contextlib.suppress(ProtocolError):
-            yield decode_contribution(config, tile, payload), math.fsum(map(get_update_weight, hop_counts))
+            yield decode_contribution(config, tile, payload), min(weight, max_weight)
 
 
 def _bound_state(

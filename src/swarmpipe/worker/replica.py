@@ -251,7 +251,9 @@ class Replica:
     async def _salvage_hops(self) -> None:
         while True:
             await self.context.changes.wait_until(lambda: self.trainer.salvaged_hops)
-            await self.compute.run(Urgency.IDLE, "salvage", self.trainer.repeat_backward)
+            is_expiring = any(self.pipeline.state.is_expiring(hop.version) for hop in self.trainer.salvaged_hops.copy())
+            urgency = Urgency.SCREEN if is_expiring else Urgency.PASS
+            await self.compute.run(urgency, "salvage", self.trainer.repeat_backward)
 
     async def _close_updates(self) -> None:
         context = self.context

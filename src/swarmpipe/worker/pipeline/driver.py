@@ -152,7 +152,7 @@ class Pipeline:
         kind = "backward" if job.kind in ("recompute", "accumulate") else job.kind
         on_result = partial(self.context.tasks.call_service, self._complete_job, job)
         should_repeat = self._has_partial_gradient if job.kind == "accumulate" else bool
-        urgency = Urgency.SCREEN if job.open_hop and self.state.is_expiring(job.open_hop) else Urgency.PASS
+        urgency = Urgency.SCREEN if hop and self.state.is_expiring(hop.version) else Urgency.PASS
         self.context.compute.submit(Job(urgency, kind, run, on_result, lambda: self._is_stopped, should_repeat))
 
     def _has_partial_gradient(self) -> bool:

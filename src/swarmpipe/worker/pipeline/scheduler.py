@@ -112,7 +112,7 @@ class Scheduler:
         return not self._job_count and self._start_accumulation()
 
     def _rank_candidate(self, candidate: Candidate) -> tuple[bool, float]:
-        return not self._state.is_expiring(candidate.open_hop), candidate.ready_time
+        return not self._state.is_expiring(candidate.open_hop.hop.version), candidate.ready_time
 
     def _find_candidate(self, open_hop: OpenHop) -> Candidate | None:
         forward, backward, count = open_hop.forward, open_hop.backward, self._config.pipeline.sequence_chunk_count

@@ -91,9 +91,9 @@ class PipelineState:
         max_lag_s = MAX_LAG_STEPS * self.replica.view.step_interval_s + 2 * self.replica.supervisor_round_trip_s
         return open_hop.hop.version - (age_s < max_lag_s)
 
-    def is_expiring(self, open_hop: OpenHop) -> bool:
-        """Return whether the next cutoff is the last that admits the hop, and newer hops have a later one."""
-        return open_hop.hop.version <= self.replica.saved_step - self.config.pipeline.max_staleness
+    def is_expiring(self, version: int) -> bool:
+        """Return whether the next cutoff is the last that admits a hop of this version."""
+        return version <= self.replica.saved_step - self.config.pipeline.max_staleness
 
     def emit(self, event: str, is_verbose: bool = False, **fields: object) -> None:
         self.effects.append(Emit(event, fields, is_verbose))

@@ -62,7 +62,7 @@ All other cheaters had been flagged by step 5. The run paused itself, so no furt
 
 Only one of its tiles was sampled, at a rate of 0.4, and `lazy_auditor` passed it. The attestation of a tile is unpaid, and was never sampled for a second replay. Now every attestation is.
 
-Honest gradients oppose a forged contribution as soon as it does harm, but nothing opposes a forged tile, whose aggregator keeps it from step to step.
+Honest gradients partly oppose a forged contribution, but nothing opposes a forged tile, whose aggregator keeps it from step to step.
 
 | Option | Result |
 |---|---|
@@ -71,7 +71,7 @@ Honest gradients oppose a forged contribution as soon as it does harm, but nothi
 | Compare a tile with the replica's own contribution | A forger adds an orthogonal part |
 | Bound each row, and clip vocabulary contributions by their median | Chosen. One row could have 16 times the bound, and one contribution 20 times its weight |
 | Add the step's share of the weights and the loss's rise to the rate | With a linear term, noise in the loss had most tiles of a simulation checked, each with its contributions |
-| The same with the squared rise, for one tile of each aggregator, without its contributions | Chosen |
+| The same with the squared rise, for one tile of each aggregator, without a block's contributions | Chosen |
 
 In simulations at the default rates, one of eight aggregators negated one tile from step 25 on. Before, it was flagged in three of six seeds within 45 steps, and one run diverged by 2.1 nats.
 Now it was flagged in all eleven, after 1 to 20 forgeries. The loss rose by at most 0.19, as it does in runs without a forgery.

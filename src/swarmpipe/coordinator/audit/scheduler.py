@@ -160,7 +160,7 @@ class AuditScheduler:
         self._round_id, self._admitted = round_id, admitted
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
-        """Only the tiles of the routine sample lead to checks of their contributions."""
+        """Orthogonalization limits a forged contribution to a block, so only the routine sample checks those."""
         stage, statements = self._stage, statements if round_id == self._round_id else []
         routine = self.sampler.sample_tiles(statements)
         for signed in routine + self.sampler.sample_damage([item for item in statements if item not in routine]):
@@ -169,7 +169,7 @@ class AuditScheduler:
                 node_id: [(update.update_id, len(update.header.batch_ids)) for update in self._admitted[node_id]]
                 for node_id in unpack_ids(statement.contributor_ids)
             }
-            if signed in routine:
+            if signed in routine or stage.layout.tiles[statement.tile_index].kind != "block":
                 self._checked_tiles[signed.compute_id()] = get_terms_id(statement), statement.tile_index
                 sampled_ids = self.sampler.sample_contributors(admitted)
             task = TileTask(stage.stage_index, signed, admitted, sampled_ids)

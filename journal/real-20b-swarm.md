@@ -89,10 +89,10 @@ In 660 s, a middle worker of 0.3.0 used 218 s of its compute thread for passes a
 
 `plan` now models the first two. Run 4 had a quarter of this audit rate and one block, so its shares differ, and I did not profile that scenario again.
 
-[The manual](../docs/benchmarks.md#three-stages-on-separate-machines) has the alternated runs. An earlier run of 0.3.0, on other machines, gave 399 tokens/s. The runs at fd93b8f and 2618baa set `local_steps = 2`, which the preset adopted afterwards.
+On Zen 5, 0.3.0 had 381 and 444 tokens/s from step 1, fd93b8f 671, 2618baa 786 and e61a89e 799. Their losses were 7.69, 7.41, 7.24, 6.12 (at step 4) and 8.09. An earlier run of 0.3.0, on other machines, gave 399 tokens/s. The runs at fd93b8f and 2618baa set `local_steps = 2`, which the preset adopted afterwards.
 The referee joined each run after the first up to two minutes late, because its machine was still verifying the previous one. At fd93b8f, one honest replica lost the duty of aggregating for ten steps.
 
-### `plan` is now too low
+### `plan` was then too low
 
 With the workers' mean of 1,316 GFLOP/s from `doctor`, `plan` projects 374 tokens/s for the run at e61a89e, which had 799. I did not fit it to this one run.
 
@@ -104,3 +104,31 @@ With the workers' mean of 1,316 GFLOP/s from `doctor`, `plan` projects 374 token
 
 The uplinks are therefore nearly full too, and the error is the size of a hop: the tensors of an untrained model compress far better than `plan` assumes. With faster uplinks it projects 497, so its compute model is also 38% too low here.
 I did not find that cause. It may overestimate the audits that finish within so short a run, and it takes the cost of a load from eight threads that mostly wait for each other.
+
+### The delay of an audit
+
+The size of a hop was the wrong explanation. `plan` charged every audit that a newcomer's updates are sampled for, 52% of them in 660 s. But the middle stage's verdicts came 160 to 480 s
+after their updates, so only the first two of a replica's eight were replayed within the run. `plan` now counts the updates that close early enough for their download and one step's wait for memory.
+That alone raised its projection for e61a89e from 374 to 544 tokens/s, and the [shorter pauses](step-pauses.md) to 586. A long run is not affected.
+
+The rate of 799 was too high as well: [step 1 lacked half of its tokens](step-pauses.md#the-first-cutoff) in a00c50b, and probably there, which inflates a rate that starts at step 1.
+
+For [the three later runs](../docs/benchmarks.md#three-stages-on-separate-machines), `plan` projects 402 tokens/s. I changed the model after the first and before the other two. Their tokens over the 480 s up to the third cutoff are 469, 449 and 457 a second, so
+it is still 10 to 14% low. The referee replays some of the audits, which `plan` charges to the workers. `doctor` gave between 410 and 1,410 GFLOP/s on these machines, and changed by up to a factor of two on one of them.
+
+## Three alternations
+
+Each run showed a fault, which the next commit fixes. The changes were not run one at a time, but each has its own symptom.
+
+| Symptom | Cause | Before | After |
+|---|---|---|---|
+| The middle stage omitted a part of nearly every contribution | An aggregator projected its deadline from the pace of all inputs. Its own are a quarter of them and cross no link, so the deadline fell at about 0.93 of the transfer | 7% and 5% omitted | None |
+| Recomputation in the middle stage | An audit evicted every trace, and a newcomer audits for much of the time. It now leaves room for three, which costs 7 GB of writes a day at the usual audit rate | 4.0% and 7.6% of the cores | 1.1% |
+| A high loss at step 3 | The schedule's warm-up multiplied that of a new optimizer state, so the first steps had 1/9 and 4/9 of the rate | 8.38 | 7.93 |
+
+Omissions count toward an aggregator's suspension, so the first row is the likely cause of the one at fd93b8f, whose logs are gone. The last stage still omits 3% of its contributions, and I did not find out why.
+
+An emulated twin of this swarm suspended an honest replica in two of eight seeds of 15 steps. There, the schedule also divided the small model's bytes by a rate that was scaled for tensors, and was about ten times too short.
+With both fixes, none of the eight has a suspension. Its `tiny` model fails honest screens up to 28 times, and the disputes make up to a tenth of the hops stale. With much lower rates it fails none, and neither did the real runs.
+
+The referee's machine was still evaluating the previous run during the first three to seven minutes of each run but the first.

@@ -18,14 +18,14 @@ import sys
 import threading
 import time
 import urllib.request
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from msgspec.msgpack import decode
-from schedules import COORDINATORS, HOSTS, LAB, OPERATOR, SCHEDULES
+from schedules import COORDINATORS, EVIDENCE, HOSTS, LAB, OPERATOR, SCHEDULES, SUBMISSION
 
 INVITE_PORT = 7390
-ENTRY_TIMEOUT_S = 20
+TRIGGER_TIMEOUT_S = 20
 
 
 def run_shell(command):
@@ -44,6 +44,14 @@ def read_entries(entry_type):
             if rows := connection.execute(query, [entry_type.encode()]).fetchall():
                 return [decode(data) for (data,) in rows]
     return []
+
+
+def count_triggers(trigger):
+    if trigger == EVIDENCE:  # The count includes the temporary file, which precedes the conviction.
+        return len(list(Path("lab").glob("referee*/evidence/*")))
+    if trigger == SUBMISSION:
+        return sum(path.read_bytes().count(b'"update_lodged"') for path in Path("workers").glob("*/events.jsonl"))
+    return len(read_entries(trigger))
 
 
 def resolve_machines(machines):
@@ -155,6 +163,14 @@ class Machine:
             run_shell(f"ip route del {address} dev sink")
 
     @contextmanager
+    def isolate_referees(self, machines):
+        """Like drop_packets, but the referees send nothing while the routes change."""
+        with ExitStack() as stack:
+            with self.freeze_processes("referee"):
+                stack.enter_context(self.drop_packets(machines))
+            yield
+
+    @contextmanager
     def shift_clock(self, offset_s):
         time.clock_settime(time.CLOCK_REALTIME, self.get_true_time() + offset_s)
         yield
@@ -162,15 +178,15 @@ class Machine:
 
     def run_action(self, action):
         end_s = action.start_s + action.duration_s
-        if self.get_elapsed_s() > (action.start_s if action.entry_type else end_s):
+        if self.get_elapsed_s() > (action.start_s if action.trigger else end_s):
             return
         self.wait_until(action.start_s)
         if self.index not in resolve_machines(action.machines):
             return
-        if action.entry_type:
-            entry_count, deadline_s = len(read_entries(action.entry_type)), action.start_s + ENTRY_TIMEOUT_S
-            while len(read_entries(action.entry_type)) == entry_count and self.get_elapsed_s() < deadline_s:
-                time.sleep(0.02)
+        if action.trigger:
+            trigger_count, deadline_s = count_triggers(action.trigger), action.start_s + TRIGGER_TIMEOUT_S
+            while count_triggers(action.trigger) == trigger_count and self.get_elapsed_s() < deadline_s:
+                time.sleep(0.001 if action.trigger == EVIDENCE else 0.02)
             end_s = self.get_elapsed_s() + action.duration_s
         result = getattr(self, action.method)(action.argument)
         if action.duration_s:
@@ -207,7 +223,7 @@ class Machine:
                 self.run_command(f"ledger export {self.hosts[self.index]}:7400 --format jsonl", 10)
             else:
                 self.export_model()
-            time.sleep(2)
+            time.sleep(4)
 
     def start_processes(self):
         index = self.index

@@ -3,11 +3,13 @@ others have one worker for each of three stages. Power losses, disk limits and p
 
 from collections import namedtuple
 
-# method names a method of Machine. With entry_type, a lab machine first waits for a new log entry of that type.
-Action = namedtuple("Action", "start_s duration_s machines method argument entry_type", defaults=[None])
+# method names a method of Machine. With trigger, the machine first waits for a new log entry of that type,
+# a worker's SUBMISSION, or a referee's EVIDENCE file.
+Action = namedtuple("Action", "start_s duration_s machines method argument trigger", defaults=[None])
 # cheaters maps a machine to the strategy and the start time of its additional worker.
 Schedule = namedtuple("Schedule", "duration_s cheaters actions")
 COORDINATORS, OPERATOR, LAB, HOSTS = [0, 1, 2], [3], [0, 1, 2, 3], [4, 5, 6, 7, 8, 9]
+SUBMISSION, EVIDENCE = "submission", "evidence"
 DAY_S = 86400
 
 
@@ -148,6 +150,60 @@ SCHEDULES = {
             *partition_machines(105, 60, HOSTS[:2], HOSTS[2:]),
             Action(180, 50, HOSTS[4:], "drop_packets", HOSTS[:4]),
             schedule_command(235, "admin finish lab"),
+        ],
+    ),
+    # The six hosts lose power at 25 s and then every 25 s until 125 s, with their workers frozen since a submission.
+    "submission_power_loss": Schedule(
+        200,
+        {5: ("bad_aggregate", 130)},
+        [
+            *(Action(start_s, 15, HOSTS, "freeze_processes", "worker", SUBMISSION) for start_s in range(22, 123, 25)),
+            schedule_command(175, "admin finish lab"),
+        ],
+    ),
+    # The lab loses power at 55 s, after a conviction that reached no coordinator. The cheater never returns.
+    "conviction_power_loss": Schedule(
+        125,
+        {4: ("zero_update", 35)},
+        [
+            Action(34, 40, OPERATOR, "isolate_referees", COORDINATORS, EVIDENCE),
+            Action(53, 100, [4], "kill_processes", "worker-4-cheater"),
+            Action(53, 42, OPERATOR, "kill_processes", "referee"),
+            schedule_command(65, "admin finish lab"),
+        ],
+    ),
+    "relay_outage": Schedule(
+        145,
+        {},
+        [
+            Action(22, 100, OPERATOR, "kill_processes", "relay"),
+            Action(24, 2, HOSTS[-2:], "kill_processes", "worker", SUBMISSION),
+            schedule_command(26, "admin finish lab"),
+        ],
+    ),
+    # The frozen host's audits and the cheater's dispute need a referee, which has copied the last step.
+    "late_referee_partition": Schedule(
+        175,
+        {4: ("zero_update", 30)},
+        [
+            Action(27, 25, HOSTS[-1:], "freeze_processes", "worker", SUBMISSION),
+            Action(31, 21, [4], "freeze_processes", "worker-4-cheater", SUBMISSION),
+            schedule_command(32, "admin finish lab"),
+            *partition_machines(48, 95, OPERATOR, HOSTS),
+        ],
+    ),
+    # Five of the six hosts leave for good, with open audits.
+    "forced_finish": Schedule(
+        145,
+        {9: ("zero_update", 24)},
+        [
+            Action(22, 110, OPERATOR, "kill_processes", "referee"),
+            Action(33, 150, HOSTS[:5], "kill_processes", "worker", SUBMISSION),
+            schedule_command(35, "admin finish lab"),
+            schedule_command(122, "admin finish lab --force"),
+            schedule_command(132, "ledger unverified lab"),
+            schedule_command(134, "admin compensate lab --all --reason forced"),
+            schedule_command(138, "admin compensate lab --all --reason repeated"),
         ],
     ),
 }

@@ -8,6 +8,7 @@ Prints a summary and the violations of each run, and exits with 1 if there is on
 import csv
 import json
 import sqlite3
+import statistics
 import struct
 import subprocess
 import sys
@@ -22,7 +23,8 @@ Record = namedtuple("Record", "stage step round_id update_root weights_root hold
 Tile = namedtuple("Tile", "aggregator_id state_root holder_id backup_root backup_id is_reset parent_root")
 Audits = namedtuple("Audits", "format_version checks penalties hop_price")
 OPENED_TAG, CLOSED_TAG = 0, 2
-Hop = namedtuple("Hop", "node_id sequence step is_sampled is_delivered")
+Hop = namedtuple("Hop", "node_id sequence step is_sampled is_delivered credit")
+MIN_DELIVERED_SHARE, FULLY_PAID_RATIO, PRICE_SCALE = 0.5, 0.9, 100
 
 
 def read_events(path):
@@ -83,6 +85,9 @@ class CrossCheck:
         if not condition:
             self.violations.append(message)
 
+    def read_record(self, digest):
+        return Record(*decode(self.blobs[digest])[: len(Record._fields)])
+
     def is_honest(self, node_id):
         return self.machines[node_id]["strategy"] is None
 
@@ -109,7 +114,7 @@ class CrossCheck:
                 self.require("TrainingEnded" not in self.entry_types, f"step {entry['step']} follows the end")
                 self.require(entry["step"] == self.step + 1, f"promise 5: step {entry['step']} follows {self.step}")
                 for digest in entry["record_digests"]:
-                    self.check_record(Record(*decode(self.blobs[digest])))
+                    self.check_record(self.read_record(digest))
                 self.step = entry["step"]
                 if self.rollback_step is not None:
                     self.counts["rollbacks"] += 1
@@ -159,12 +164,18 @@ class CrossCheck:
         self.require(not node_ids & self.flagged_ids, f"promise 4: {subject} names a flagged node")
         self.add_audits(record.audits)
         self.check_states(record, subject)
-        for node_id, _, updates, delivered_share, _ in record.work:
+        shares = [work[3] for work in record.work if work[3] >= MIN_DELIVERED_SHARE]
+        full_share = FULLY_PAID_RATIO * statistics.median_high(shares or [1])
+        price = Audits(*record.audits).hop_price / PRICE_SCALE
+        for node_id, _, updates, delivered_share, _, excused_share in record.work:
+            is_delivered = delivered_share >= MIN_DELIVERED_SHARE
+            credit = price * min(1, (delivered_share + excused_share) / full_share)
+            self.counts["contributions with a reduced price"] += bool(updates) and is_delivered and credit < price
             for sequence, update_id, version, batch_ids, is_sampled in updates:
                 for batch_id in batch_ids:
                     key = batch_id, record.stage
                     self.require(key not in self.hops, f"promise 3: {subject} repeats batch {batch_id}")
-                    self.hops[key] = Hop(node_id, sequence, record.step, is_sampled, delivered_share >= 0.5)
+                    self.hops[key] = Hop(node_id, sequence, record.step, is_sampled, is_delivered, credit)
                     self.saved_batches.add(batch_id)
                     self.check_hop(record, node_id, batch_id, version, self.submissions.get(update_id.hex()))
 
@@ -216,6 +227,8 @@ class CrossCheck:
             if not hop or (hop.node_id, hop.step) != (int(row["node_id"]), int(row["step"])):
                 self.violations.append(f"promise 4: the ledger row {key} is repeated or is not a saved hop")
                 continue
+            is_priced = abs(float(row["credit"]) - hop.credit) <= 1 / PRICE_SCALE
+            self.require(is_priced, f"promise 4: {key} has the credit {row['credit']} instead of {hop.credit}")
             update = hop.node_id, hop.sequence
             is_sampled = hop.is_sampled or update in self.sampled_updates
             is_unverified = is_sampled and update not in self.passed_updates

@@ -152,7 +152,7 @@ SCHEDULES = {
             schedule_command(235, "admin finish lab"),
         ],
     ),
-    # The six hosts lose power at 25 s and then every 25 s until 125 s, with their workers frozen since a submission.
+    # The six hosts lose power at 25, 50 and 75 s, and all machines at 100 and 125 s. Workers freeze at a submission.
     "submission_power_loss": Schedule(
         200,
         {5: ("bad_aggregate", 130)},
@@ -161,7 +161,7 @@ SCHEDULES = {
             schedule_command(175, "admin finish lab"),
         ],
     ),
-    # The lab loses power at 55 s, after a conviction that reached no coordinator. The cheater never returns.
+    # All machines lose power at 55 s, after a conviction that reached no coordinator. The cheater never returns.
     "conviction_power_loss": Schedule(
         125,
         {4: ("zero_update", 35)},
@@ -204,6 +204,21 @@ SCHEDULES = {
             schedule_command(132, "ledger unverified lab"),
             schedule_command(134, "admin compensate lab --all --reason forced"),
             schedule_command(138, "admin compensate lab --all --reason repeated"),
+        ],
+    ),
+    # Forgers of unpaid values, followed by shorter versions of the faults in earlier_faults.
+    "forged_tiles": Schedule(
+        290,
+        {4: ("bad_aggregate", 20), 5: ("withhold_evidence", 20), 6: ("bad_contribution", 20)},
+        [
+            *partition_machines(90, 40, ["leader"], ["follower"]),
+            *partition_machines(140, 30, HOSTS[:2], HOSTS[2:]),
+            Action(180, 35, ["leader"], "shift_clock", -DAY_S),
+            Action(185, 30, HOSTS[2:], "kill_stage", 1),
+            Action(222, 5, ["leader"], "shift_clock", 60 * DAY_S),
+            schedule_command(232, "ledger export lab --accounts --since 2027-01-01 --before 2027-02-01"),
+            schedule_rollback(240),
+            schedule_command(260, "admin finish lab"),
         ],
     ),
 }

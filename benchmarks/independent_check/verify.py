@@ -15,9 +15,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from pathlib import Path
 
-from msgspec.msgpack import decode
-
-from benchmarks.cross_check import CrossCheck, Record
+from benchmarks.cross_check import CrossCheck
 from benchmarks.independent_check.schedules import DAY_S, OPERATOR
 
 MIN_REPORTED_GAP_S = 8
@@ -74,6 +72,17 @@ class RecordCheck(CrossCheck):
             exports.append((event["time"], credit))
         self.counts["polled ledgers"] = len(exports)
 
+    def check_balances(self):
+        """After the end of a run, each node's last polled balance is the sum of its hops, rounded down."""
+        credit = Counter()
+        for row in self.read_ledger_rows():
+            credit[int(row["node_id"])] += float(row["credit"]) * (row["state"] == "final")
+        rows = [json.loads(line) for line in self.list_replies("--format jsonl")[-1]["stdout"].splitlines()]
+        for row in rows if not any(row["pending"] for row in rows) else ():
+            self.require(abs(credit[row["node_id"]] - row["final_hops"]) < 1, f"promise 4: no hops sum to {row}")
+            self.require(row["compensation"] <= row["unverified"], f"the compensation exceeds the loss in {row}")
+            self.counts["summed balances"] += 1
+
     def check_polled_steps(self):
         statuses = []
         for event in self.list_replies("--json"):
@@ -95,7 +104,7 @@ class RecordCheck(CrossCheck):
             listings = [event["files"] for event in starts if abs(event["time"] - restart_time) < RESTART_SPREAD_S]
             step = max(step for step, save_time in self.save_times.items() if save_time < restart_time)
             (entry,) = (entry for entry in self.entries if entry["type"] == "StepSaved" and entry["step"] == step)
-            for record in (Record(*decode(self.blobs[digest])) for digest in entry["record_digests"]):
+            for record in map(self.read_record, entry["record_digests"]):
                 pattern = re.compile(rf"/({record.update_root.hex()}|{record.weights_root.hex()})\.blob [1-9]")
                 host_count = sum(any(map(pattern.search, files)) for files in listings)
                 self.require(host_count >= 3, f"promise 1: {step=} of stage {record.stage} has {host_count=}")
@@ -116,8 +125,9 @@ class RecordCheck(CrossCheck):
         counts = defaultdict(Counter)
         for row in self.read_ledger_rows():
             counts[int(row["node_id"])][row["void_reason"] or row["state"]] += 1
+        expected_states = {"final", "unverified" if self.list_replies("--force") else "pending"}
         for node_id in filter(self.is_honest, counts):
-            is_paid = counts[node_id].keys() <= {"final", "pending"}
+            is_paid = counts[node_id].keys() <= expected_states
             self.require(is_paid, f"rule 6: the honest node {node_id} has the hops {dict(counts[node_id])}")
         lost_ids = {event["flagged_id"] for event in self.events["convicted"]} - self.flagged_ids
         self.require(not lost_ids, f"rule 6: the convictions of the nodes {lost_ids} are not in the log")
@@ -164,6 +174,7 @@ def main():
     check.check_ledger()
     check.check_outcomes()
     check.check_polled_ledgers()
+    check.check_balances()
     check.check_polled_steps()
     check.check_copies()
     check.check_commands()

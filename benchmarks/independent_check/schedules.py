@@ -197,7 +197,7 @@ SCHEDULES = {
         145,
         {9: ("zero_update", 24)},
         [
-            Action(22, 110, OPERATOR, "kill_processes", "referee"),
+            Action(22, 20, OPERATOR, "kill_processes", "referee"),
             Action(33, 150, HOSTS[:5], "kill_processes", "worker", SUBMISSION),
             schedule_command(35, "admin finish lab"),
             schedule_command(122, "admin finish lab --force"),

@@ -146,6 +146,25 @@ def test_operator_can_end_a_settlement_without_any_worker(tmp_path, monkeypatch)
     assert f"credits of {len(audited_ids)} nodes" in warning
 
 
+def test_operator_can_end_a_settlement_whose_last_step_no_referee_can_copy(tmp_path):
+    with start_case(tmp_path, "zero_update", {"probation_audit_rate": 0.02}, probability=0.0) as case:
+        case.oracle.listeners.remove(case.boundary.check_entry)
+        case.wait_for_steps(4)
+        case.world.kill_machine(*case.world.referees, is_silent=False)
+        case.wait_for_steps(2)
+        case.operate_run(FinishRequested())
+        wait_for_entry(case, "TrainingEnded")
+        for machine in case.world.workers:
+            case.world.kill_machine(machine, is_silent=False)
+        assert "that step only on the workers" in case.state.describe_stop()
+        unaudited_ids = case.state.nodes.keys() - list_audited_ids(case)
+        assert unaudited_ids
+        case.operate_run(FinishRequested(is_forced=True))
+        wait_for_entry(case, "RunFinished")
+    credits = [case.state.ledger.get_credit(node_id) for node_id in unaudited_ids]
+    assert any(credit.final for credit in credits) and not any(credit.pending or credit.void for credit in credits)
+
+
 def test_finish_waits_for_a_referee_that_is_down_with_a_stored_flag(tmp_path, monkeypatch):
     with start_case(tmp_path, "zero_update", {"audit_rate": 1.0}, probability=0.0) as case:
         world, (referee,), (node_id,) = case.world, case.world.referees, case.list_cheater_ids()

@@ -47,7 +47,7 @@ def add_commands(subparsers: Subparsers) -> None:
     target.add_argument("--step", metavar="N", type=parse_index, help="`admin steps` lists the choices")
     target.add_argument("--cancel", action="store_true", help="abandon a rollback that is not saved yet")
     parsers["finish"].add_argument(
-        "--force", action="store_true", help="stop waiting for the last audits; their nodes' credit becomes unverified"
+        "--force", action="store_true", help="stop waiting for referees and audits; unaudited credit is unverified"
     )
     parsers["evidence"].add_argument("node_id", metavar="NODE", type=parse_index)
     parsers["evidence"].add_argument("--output", metavar="FILE", type=Path, help="(default: evidence-NODE.bin)")

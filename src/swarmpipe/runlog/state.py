@@ -166,12 +166,13 @@ class RunState(msgspec.Struct):
 
     def describe_stop(self) -> str:
         """Return stop_reason, with what the operator needs to know about a settlement."""
-        if self.phase != "settling" or not self.is_step_evaluated:
+        if self.phase != "settling":
             return self.stop_reason
         late_ids = sorted({check.opened.node_id for check in self.ledger.iterate_open_checks() if check.state})
         names = ", ".join(map(str, late_ids[:5])) + (" and others" if late_ids[5:] else "")
         detail = f"; the audits of node {names} are late" if late_ids else ""
-        return f"{self.stop_reason}{detail} (admin finish --force ends the wait, and leaves open audits unverified)"
+        cost = "open audits unverified" + ("" if self.is_step_evaluated else " and that step only on the workers")
+        return f"{self.stop_reason}{detail} (admin finish --force ends the wait, and leaves {cost})"
 
     @property
     def step_interval_s(self) -> float:

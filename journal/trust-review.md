@@ -76,3 +76,40 @@ Honest gradients partly oppose a forged contribution, but nothing opposes a forg
 In simulations at the default rates, one of eight aggregators negated one tile from step 25 on. Before, it was flagged in three of six seeds within 45 steps, and one run diverged by 2.1 nats.
 Now it was flagged in all eleven, after 1 to 20 forgeries. The loss rose by at most 0.19, as it does in runs without a forgery.
 In four honest simulations of 1,000 steps, no row reached half of its bound. The median clipped no contribution to a whole vocabulary, and at most 0.13% of those to tiles of 32 rows.
+
+## The second review
+
+Another reader, who had written none of the code, examined ba503b3 and then each fix. Figures come from one to four simulated seeds of at most 80 steps with the minimal model, or from one supervisor's
+state machine. The cheaters were 3% to 25% of the workers. The figures show mechanisms, and no long-run loss. `test_coalition_cases.py` and `test_coalitions.py` repeat seven of the cases.
+
+| Attack | Before | Rule | After |
+|---|---|---|---|
+| An auditor reports twice that evidence is arriving slowly | Its honest subject was excluded, and earned 15 credits instead of 66 | Exclusion needs two verifiers, and then the referee is asked | No update became stale |
+| An aggregator forges its own contribution, and serves the tile's check after K + 3 steps | 116 forgeries at `audit_rate = 0.3`, without a penalty | Contributions are kept for as long as the tile's check is open | Flagged after 12 |
+| A new key uses one large forgery as its stake, and withdraws its small ones during the forfeiture | Final credit for 1 or 2 forged hops | A forfeiture covers all sessions and all earlier versions | None |
+| An equivocated gradient has the oldest version, so it looks stale before its hop is submitted | 21 and 17 forgeries without a loss of credit (screens off) | The lease in the log defines a conflict | The escrow is void |
+| A partner passes the forgery of a key without escrow, which withholds it from all others | 162 of 1,200 hops were paid twice | Such a pass is always replayed | None with one partner |
+| Two screeners accuse a partner in turn, which serves its true evidence late | 151 honest hops became stale, and 86% of the goodput remained | After a false alarm, a node defers no other's updates | None, and 95% |
+| An aggregator omits one contributor of five | 100 credits for 121 saved hops | The price ignores the worst 5% of the aggregators | Full pay |
+| An aggregator forges tiles, and feigns a crash at each check | 60 and 48 forged tiles in 60 steps | A second lost check ends that duty for 640 steps | 24, without a flag |
+| A subject gives its witness to a partner, and refuses other auditors or raises its own rate with false losses | 12% more pay for a new key's first update | Provoked audits are unpaid | 7.5% |
+| One replica of 20 forges its contribution to the head alone | 0.04 to 0.10 nats, and two of three were unflagged after 60 steps | Every checked tile outside the blocks leads to its contributions | Flagged after 1 to 11 steps, without a higher loss |
+| Many peers hold unfinished frames up to a node's memory limit (real sockets, smaller limits) | 10 of 10 larger replies lost their connection | The limit closes a connection by bytes times age | None did |
+
+Five first fixes failed against a variant: two auditors instead of one, a withdrawal during the round, an earlier check of the same receipt, a restart before the equivocation, and a higher rate for
+attestations, which convicted nobody because the subject withheld the evidence. Most findings had one cause: the subject chose the field, the delay or the session that decided how it was judged.
+
+**What held.** No attack got an honest node flagged or its escrow voided, and none raised an exception in the lab. In 2,160 passes on denormal, zero and unevenly scaled inputs, five builds of the
+kernels gave equal bits, recorded or interpreted. So did 3,850 aggregations of arbitrary contributions, two thirds of them entropy-coded. Relayed publications and rate limits were only read, and no attack was combined with a failover.
+
+**What remains.**
+
+| Way | Evidence | Judgement |
+|---|---|---|
+| A worker returns zero gradients to a partner, whose true passes then need no backward compute | 22 to 41 such hops were paid, and the sender lost no credit (screens off) | A fault against rule 5. The consumer has no stake in its input, and the sender can feign a crash |
+| A feigned crash prevents the flag for any unpaid statement, and for equivocations in the step of a restart | Tiles, contributions and gradients were forged without a flag or void credit | A choice, and not inherent in sampling: a fine would also hit real crashes. Suspensions bound it |
+| A forger that is silent until the run ends gets `unverified` credit | 129 and 218 credits, with 50 and 127 forged hops | It pays only if the operator compensates it |
+| A partner is paid for a witness that it did not compute, and two partners can pass a new key's forgery | 7.5% of a first update; one key in 140 (arithmetic) | A fault against rule 5, which follows from paid audits by peers and keys without a deposit |
+| A forgery lasts until it is sampled | A block's contribution was unflagged after about 60 steps in three of four seeds, without a visible loss | Inherent in sampling |
+| A worker applies no local updates and passes screens unseen, at the same pay | Read | A small fault against rule 5 |
+| A partner's false alarm stops a forger's hops from being deferred, and a false report of withheld evidence leaves the next auditor unpaid | Read | These are costs of two of the fixes |

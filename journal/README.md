@@ -42,6 +42,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [activation-compression](activation-compression.md): how many bits an activation needs
 - [quantizer-kernels](quantizer-kernels.md): the fixed-rate formats of activations and tiles
 - [entropy-coding](entropy-coding.md): variable-rate tensors, and fewer bits for gradients
+- [small-hops](small-hops.md): recorded passes, the rates of deep small models, and short runs against 0.3.0
 - [row-prediction](row-prediction.md): predicting a row from its whole sequence
 - [noise-gradient](noise-gradient.md): training the model to tolerate more quantization noise
 - [real-size-averaging](real-size-averaging.md): averaging 834M parameters at 40 Mbps

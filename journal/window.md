@@ -73,7 +73,7 @@ audit rate high for longer. Four gain 0.006 nats over two in emulation, so `tiny
 
 ## Results
 
-[The long runs](../docs/benchmarks.md#a-long-run) miss 0.2.0's loss in half its time. The copy of 0.2.0 detected the CPU without torch, and was otherwise unchanged.
+The long runs of 7944c3b missed 0.2.0's loss in half its time, with 2.75 to 2.79 against 2.71 to 2.74, and 3.20 against 2.75 in 24 stages. [Small hops](small-hops.md) continues from there. The copy of 0.2.0 detected the CPU without torch, and was otherwise unchanged.
 
 | Relative to 0.2.0: 8 stages; 24 stages | 0.3.0 | 7944c3b |
 |---|---|---|

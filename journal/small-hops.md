@@ -60,7 +60,7 @@ A long run with 8-bit contributions gets the wider links, published tiles and of
 In `upload_bound.toml`, about 67 microbatches were in flight against a critical batch of 29, because the smallest window assumed uplinks that carry only hops.
 Deducting a step's other uploads gave 79 steps instead of 53, and a loss of 1.336 instead of 1.375 (one run each; the rates fell by a tenth too).
 
-Runs of up to 200 steps also take the rates and initial scales of 0.3.0 (`SHORT_RUN_VALUES`). **The evidence for that is weak.** On `peer.toml`, single runs ended at 1.17 to 1.20 with the
+Giving runs of up to 200 steps the rates and initial scales of 0.3.0 (fb9618f) showed no net gain, so it was removed. On `peer.toml`, single runs ended at 1.17 to 1.20 with the
 long-run values, at 1.18 with the old scales, and at 1.12 with the old scales and rate, at unequal goodputs. On `upload_bound.toml`, parts of that set gave 1.339 to 1.343 against 1.336 to 1.343, and the whole set 1.340 to 1.360.
 Tokens and steps there now nearly equal those of 0.3.0. I did not find the cause of the remaining 0.03 nats. On `peer.toml`, audits took 1.4 to 2.2 times the CPU time of 0.3.0 for each hop.
 

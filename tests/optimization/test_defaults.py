@@ -80,15 +80,12 @@ def test_deep_model_has_a_lower_rate_in_its_residual_outputs(values):
     assert create_tiny_config(**values).optimizer.residual_rate_ratio == 0.5
 
 
-def test_formats_and_short_run_values_follow_the_length():
+def test_formats_follow_the_length():
     def get_values(model, total_steps, **values):
         return create_config({"model": model, "stage_count": 8, "total_steps": total_steps, **values}).get_values()
 
     assert [get_values("tiny", count)["published_bits"] for count in (100, 1000)] == [2, 8]
     assert get_values("tiny", 1000, contribution_bits=4)["activation_bits"] == 4.5
-    assert [get_values("small", count)["momentum"] for count in (100, 1000)] == [0.9, 0.85]
-    assert get_values("small", 100, width=128)["momentum"] == 0.85
-    assert get_values("small", 100, momentum=0.5)["momentum"] == 0.5
 
 
 @pytest.mark.parametrize(("query_key_norm", "expected_ratio"), [(False, 0.66), (True, 1.0)])

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from swarmpipe.config.optimizer import OptimizerConfig
-from swarmpipe.config.presets import PRESETS, SHORT_RUN_VALUES
+from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.rates import compute_default_rates, estimate_step_count
 from swarmpipe.config.run import RUN_KEYS, RunConfig
 from swarmpipe.config.verification import HOLDING_S
@@ -19,7 +19,7 @@ PLACEHOLDER_VALUES = {"activation_bits": 8, "holding_steps": 1} | {
     field.name: 1 for field in msgspec.structs.fields(OptimizerConfig) if field.required
 }
 LONG_RUN_WIDTH = 2048
-SHORT_RUN_STEP_COUNT, LONG_RUN_STEP_COUNT = 200, 500
+LONG_RUN_STEP_COUNT = 500
 WIDE_BITS = {"activation_bits": 7.0, "gradient_bits": 6.0, "published_bits": 8, "offset_bits": 4}
 
 
@@ -43,13 +43,6 @@ def get_default_noise_gain(config: RunConfig) -> float:
     return round(min(1, 0.2 / total_noise_power), 2)
 
 
-def get_short_run_values(config: RunConfig) -> dict[str, Any]:
-    """They were tuned only on new models of the preset's own width."""
-    model, is_short = config.model, estimate_step_count(config) <= SHORT_RUN_STEP_COUNT
-    is_tuned = is_short and model.width == PRESETS[model.preset]["width"] and not model.initial_weights
-    return SHORT_RUN_VALUES.get(model.preset, {}) if is_tuned else {}
-
-
 def create_config(values: Mapping[str, Any]) -> RunConfig:
     """Merge values over the defaults of the preset values["model"], and validate the result."""
     model = values.get("model")
@@ -66,6 +59,6 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
         bits = get_default_bits(config)
         bits["noise_gradient_gain"] = get_default_noise_gain(RunConfig({**base_values, **bits, **values}))
         preset["holding_steps"] = math.ceil(HOLDING_S / config.optimizer.step_interval_s)
-        return RunConfig({**bits, **preset, **compute_default_rates(config), **get_short_run_values(config), **values})
+        return RunConfig({**bits, **preset, **compute_default_rates(config), **values})
     except msgspec.ValidationError as error:
         raise UserError(f"invalid run configuration: {error}") from error

@@ -66,18 +66,3 @@ PRESETS: dict[str, dict[str, Any]] = {
         "snapshot_steps": 48,  # journal/disk-wear.md
     },
 }
-
-# These replace defaults that were tuned on 1,000 steps or more, in a much shorter run; journal/small-hops.md.
-SHORT_RUN_VALUES: dict[str, dict[str, Any]] = {
-    "small": {
-        "learning_rate": 0.004,
-        "weight_decay": 1.5,
-        "head_rate_ratio": 2.0,
-        "momentum": 0.9,
-        "gradient_weight": 0.5,
-        "decay_fraction": 0.5,
-        "initial_embedding_rms": 0.6,
-        "initial_input_scale": 1.0,
-        "initial_residual_scale": 1.0,
-    },
-}

@@ -31,6 +31,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [staleness-and-local-steps](staleness-and-local-steps.md): K, local steps and the step interval
 - [deep-pipelines](deep-pipelines.md): the oscillating loss of 24 stages
 - [long-runs](long-runs.md): the token multiplier, the preconditioner, the budget of bytes, and rates for 1,000 steps or more
+- [token-ladder](token-ladder.md): what each part of the swarm costs against synchronous Muon, and the output preconditioner
 - [learning-rates](learning-rates.md): one rule for the rates, from width, tiles and run length
 - [short-step-tuning](short-step-tuning.md): retuning for short steps and discarded state
 - [delay-and-compression](delay-and-compression.md): attempts to close the gap to synchronous Muon, and a long run against 0.2.0
@@ -47,6 +48,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [noise-gradient](noise-gradient.md): training the model to tolerate more quantization noise
 - [real-size-averaging](real-size-averaging.md): averaging 834M parameters at 40 Mbps
 - [averaging-bits](averaging-bits.md): whitened 1-bit contributions, half-bit published tiles, and slow uplinks
+- [contribution-coding](contribution-coding.md): entropy-coded principal components, and two bits for the published vocabulary
 
 ## The model and its kernels
 

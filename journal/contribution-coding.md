@@ -1,6 +1,6 @@
 # Contributions as entropy-coded principal components
 
-**Problem.** In [the ladder](token-ladder.md) from the swarm to synchronous Muon, exact contributions gained the most, 0.044 nats. That was too much for a 2-bit quantizer,
+**Problem.** Of [the parts](token-ladder.md) that separate the swarm from synchronous Muon, exact contributions alone gained the most, 0.044 nats in two seeds. That was too much for a 2-bit quantizer,
 whose noise is 0.13 of the signal's power.
 
 **Method.** I took 24 replicas' gradients, of 1,280 tokens each, from three stages of `tiny` after 400 steps, and quantized their 16-row tiles. The noise was measured after

@@ -3,7 +3,7 @@
 **Problem.** Every default of 0.3.0 was chosen on about 100 steps. Over 1,000 steps with the formats of `20b`, it ended at 2.984 in 8 stages and 2.602 in 24,
 and over 4,000 steps at 2.824. The goal was a [token multiplier](../docs/design/convergence.md) of 1.3 at 1,000 steps in 24 stages, and of 1.6 at 4,000 steps.
 **Both goals are missed.** In 24 stages the multiplier fell from 2.9 to 1.7; the 2.9 is that one earlier run, without crashes, against today's reference.
-[Benchmarks](../docs/benchmarks.md#convergence) has the final figures.
+[A second study](token-ladder.md) has since changed several of the choices below.
 
 **Method.** All figures are emulated, in nats of held-out loss. Unless stated, a run has `tiny` with the norms and formats of `20b`, 8 stages of 8 replicas,
 16-row tiles, 1,000 steps of 10,240 tokens of English, and a flag in each stage about every 30 steps. Sweeps used faster passes and a batched floating-point copy
@@ -136,7 +136,7 @@ Three measured runs of `long_run.toml` ended at 2.785, 2.759 and 2.754 after 10.
 They do not confirm the figures for `20b`: they have the wider formats of `tiny`, no flags and only 650 to 750 steps, and the reference was not tuned again for a model without norm gains.
 
 One run of `long_run_20b_formats.toml`, stopped and resumed at step 777, gave 1.8 without faults, where the emulation gives 1.54. It had 3 replicas a stage instead of 8,
-and steps 1.5 times as large as the reference's. I did not emulate that shape, so the difference is unexplained.
+and steps 1.5 times as large as the reference's. [The second study](token-ladder.md#real-swarms-against-the-emulation) emulates that shape.
 
 ## The critical batch
 

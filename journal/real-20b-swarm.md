@@ -126,7 +126,8 @@ Each run showed a fault, which the next commit fixes. The changes were not run o
 | Recomputation in the middle stage | An audit evicted every trace, and a newcomer audits for much of the time. It now leaves room for three, which costs 7 GB of writes a day at the usual audit rate | 4.0% and 7.6% of the cores | 1.1% |
 | A high loss at step 3 | The schedule's warm-up multiplied that of a new optimizer state, so the first steps had 1/9 and 4/9 of the rate | 8.38 | 7.93 |
 
-Omissions count toward an aggregator's suspension, so the first row is the likely cause of the one at fd93b8f, whose logs are gone. The last stage still omits 3% of its contributions, and I did not find out why.
+Omissions count toward an aggregator's suspension, so the first row is the likely cause of the one at fd93b8f, whose logs are gone. The last stage still omitted 3% of its contributions.
+The pace counted tiles, and those of the head come last and are twice as large, which puts the deadline at 0.98 of the transfer (computed). It now counts bytes, which has not run at this size.
 
 An emulated twin of this swarm suspended an honest replica in two of eight seeds of 15 steps. There, the schedule also divided the small model's bytes by a rate that was scaled for tensors, and was about ten times too short.
 With both fixes, none of the eight has a suspension. Its `tiny` model fails honest screens up to 28 times, and the disputes make up to a tenth of the hops stale. With much lower rates it fails none, and neither did the real runs.

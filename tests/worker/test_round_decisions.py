@@ -1,6 +1,7 @@
 """The worker's decisions in a round, with explicit times."""
 
 import asyncio
+import itertools
 import math
 from unittest.mock import AsyncMock, Mock
 
@@ -51,9 +52,9 @@ LAST_INDEX = len(NODE_IDS) - 1
 PAYLOAD = encode_tile(np.ones((TILE.row_count, TILE.column_count), np.float32), CONFIG.optimizer.contribution_bits)
 
 
-def add_input(machine, node_id, now, payload=PAYLOAD):
-    statement = ContributionStatement(PLAN.round_id, 0, [b"update"], hash_bytes(payload))
-    machine.add_input(0, Signer(node_id, bytes(32)).sign(statement), payload, now)
+def add_input(machine, node_id, now, payload=PAYLOAD, tile_index=0):
+    statement = ContributionStatement(PLAN.round_id, tile_index, [b"update"], hash_bytes(payload))
+    machine.add_input(tile_index, Signer(node_id, bytes(32)).sign(statement), payload, now)
     return machine.take_effects(now)
 
 
@@ -83,6 +84,15 @@ def test_own_contribution_does_not_shorten_the_deadline_of_those_at_a_steady_pac
         effects = add_input(machine, node_id, 10.0 * index)
         assert effects or machine.wake_time >= MARGIN_RATIO * 40
     assert list_contributor_ids(effects) == list(CONTRIBUTORS)
+
+
+def test_small_tiles_that_arrive_first_do_not_shorten_the_deadline_of_a_large_one():
+    large_tile = max(LAYOUT.tiles, key=lambda tile: tile.size)
+    duties = [TileDuty(100 if tile.index in (0, 1, 2, large_tile.index) else 101) for tile in LAYOUT.tiles]
+    machine = RoundMachine(LAYOUT, 100, msgspec.structs.replace(PLAN, tiles=duties), 0.0)
+    for index, node_id in itertools.product(range(3), CONTRIBUTORS):
+        add_input(machine, node_id, 10.0 * (index + 1), tile_index=index)
+    assert machine.wake_time > 30 + 10 * large_tile.size / TILE.size
 
 
 def test_first_tile_of_an_aggregator_closes_without_the_margin():

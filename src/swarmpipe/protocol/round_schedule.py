@@ -30,7 +30,7 @@ class Deadline:
     projected_s: float = math.inf  # the phase's duration at the best pace that its messages have had
 
     def record_progress(self, now: float, arrived_count: int, awaited_count: int, own_count: int = 0) -> None:
-        """own_count of the arrived messages crossed no link, so they count for the quorum but not for the pace."""
+        """The counts are of messages or bytes. own_count of those that arrived crossed no link, and set no pace."""
         if arrived_count > own_count and arrived_count >= QUORUM_FRACTION * (arrived_count + awaited_count):
             duration_s = (now - self.start_time) * (1 + awaited_count / (arrived_count - own_count))
             self.projected_s = min(self.projected_s, duration_s)

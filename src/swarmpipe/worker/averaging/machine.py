@@ -7,6 +7,7 @@ import math
 from dataclasses import dataclass, field
 
 from swarmpipe.model.layout import StageLayout, get_published_tile_size
+from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.protocol.blobs import Blob, get_digest, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.round_schedule import (
@@ -64,8 +65,8 @@ class Gathering:
     deadline: Deadline
     inputs: dict[int, dict[int, AggregateInput]]  # by the index of an open tile, and by contributor
     awaited_ids: dict[int, set[int]]  # by the index of an open tile
-    input_count: int = 0
-    own_input_count: int = 0
+    input_bytes: int = 0
+    own_input_bytes: int = 0
 
 
 @dataclass
@@ -97,6 +98,7 @@ class RoundMachine:
             {index: set(plan.contributors) for index in self.own_indices},
         )
         self._layout = layout
+        self._input_sizes = {i: get_tile_contribution_size(layout.config, layout.tiles[i]) for i in self.own_indices}
         self._start_time = now
         self._gathering_s = 0.0  # until the latest contribution of another replica arrived
         self._node_id = node_id
@@ -116,10 +118,10 @@ class RoundMachine:
         if not isinstance(phase := self.phase, Gathering) or tile_index not in phase.inputs:
             raise UnavailableError(f"tile {tile_index} is closed")
         is_new = phase.inputs[tile_index].setdefault(node_id, item) is item
-        phase.input_count += is_new
+        phase.input_bytes += is_new * self._input_sizes[tile_index]
         phase.awaited_ids[tile_index].discard(node_id)
         if node_id == self._node_id:
-            phase.own_input_count += is_new
+            phase.own_input_bytes += is_new * self._input_sizes[tile_index]
         else:
             self._gathering_s = now - self._start_time
 
@@ -203,8 +205,8 @@ class RoundMachine:
                 phase.unvalidated[index] = payload
 
     def _advance_gathering(self, phase: Gathering, now: float) -> list[Effect]:
-        awaited_count = sum(map(len, phase.awaited_ids.values()))
-        phase.deadline.record_progress(now, phase.input_count, awaited_count, phase.own_input_count)
+        awaited_bytes = sum(len(ids) * self._input_sizes[index] for index, ids in phase.awaited_ids.items())
+        phase.deadline.record_progress(now, phase.input_bytes, awaited_bytes, phase.own_input_bytes)
         effects: list[Effect] = []
         for position, index in enumerate(self.own_indices):
             if index not in phase.inputs:

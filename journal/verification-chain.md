@@ -91,3 +91,14 @@ All are at or shortly after 75c027c. Shares include audits, screens and probes. 
 - One real run of `trust.toml` had no violation, no honest flag and no dishonest credit. Three subtle cheaters were flagged after 50, 52 and 121 s.
 - Checks download more. In `peer.toml`, `FetchChunks` rose from 510 to 909 MB, a fifth of the upload. At `20b`, one audit is about 800 MB instead of 310 MB (projected).
 - The code for verification, admission and penalties shrank from 5,702 lines to about 5,020.
+
+The rules of [both reviews](trust-review.md) raised the share in `trust_calm.toml` to 4.2% after 60 s, and 9.0% in the whole run. They add checks of single passes, of tiles and of newcomers' attestations, whose
+separate costs were not measured. Honest screens also failed 51 times instead of 10. The projection test is not the cause: it added no alarm to the 102 of three simulations. Those rules and the new deadlines added about 460 lines.
+
+## The next design: dithering
+
+A partner's trivial input makes a true pass cheap. With subtractive dithering, the sender adds noise before it quantizes, and the receiver subtracts the same noise, which the lease, the stage and the direction seed.
+The quantization error keeps its variance, but every decoded tensor is dense and differs between leases, so zeros, repeated rows and cached results save nothing.
+
+This is not built. At about 1 ns a value, the four tensors of a `20b` hop would take 50 ms of one core, and those of a `tiny` hop 0.3 ms (estimated). It changes the wire format, and needs a lower bound on each row's
+quantization step, or a sender could make the noise vanish in int8.

@@ -2,7 +2,7 @@
 
 **Problem.** After [the first study](long-runs.md), the token multiplier was 1.69 at 1,000 steps in 24 stages and 2.08 at 4,000 steps. The goals were 1.3 and 1.6.
 **Both are missed again, at 1.71 and 1.84.** In 24 stages the swarm gained only 0.010 nats, and the reference gained as much from the changes that apply to it.
-Sweeps in 8 stages had shown 0.03. I did not find why that fails to carry over, and the next sweep should have 24 stages.
+In 8 stages the production code gains 0.03, from 2.742 to 2.714 (two seeds), as the sweeps predicted. I did not find why that fails to carry over, and the next sweep should have 24 stages.
 
 **Method.** Unless stated, figures are emulated in 8 stages, on 1,000 steps of English, with faster passes and a floating-point copy of the optimizer. Three sweeps of 32, 72 and 72 runs
 set 19 to 37 options at random, and a regression gave each one's effect. `benchmarks/convergence/long_tuning_results.jsonl` has these runs, under the option names of that copy.
@@ -83,7 +83,7 @@ Production code with int8 products: 2 stages of 2 replicas, tiles of 1/16 of the
 | Width | The earlier rule, with the new contributions | Twice its rates | All changes |
 |---|---|---|---|
 | 512 | 2.568 | 2.642 | 2.507 |
-| 1,024 | 2.430 | | |
+| 1,024 | 2.430 | | 2.403 |
 
 At width 5,888, one run had a loss of 8.09 at step 3, against 7.41 and 7.69 for 0.3.0. Its first steps had two warmups, which multiplied, and `warmup_steps` is now 0.
 [Later alternated runs](../docs/benchmarks.md#three-stages-on-separate-machines) gave 7.93 to 8.38, and 0.3.0 gave 8.07 to 8.25. No long run has that width.

@@ -28,7 +28,6 @@ class Urgency(IntEnum):
     UPDATE = 0
     SCREEN = 1  # and the passes that would be stale after the next cutoff
     PASS = 2
-    IDLE = 3
 
 
 class JobTimes(NamedTuple):

@@ -75,3 +75,33 @@ Suspensions double, so the rows with them improve in a longer run. Those without
 - **Forks** still come from the last stage's claims, since their aborts are reported on the wrong edge. One duplicate of a sender in a step is an ordinary retry.
 - **Absent signers.** An offline key could sign any activation for a colluder, since a permit outlasts its session: 41 of 68 such hops were paid. A path now gets no grant if one of its nodes has been
   absent or unwired for more than K steps, and none of 67 did. A key that shows itself as working gets those K steps again, until its restarts suspend it.
+
+## A likelihood ratio instead of a difference
+
+The sections above describe the first test of 0.4.0, which subtracted the peers' failure rate and a tolerance. It failed in both directions. It never suspended workers that dropped 7%,
+and it suspended honest ones in three of 4,000 seeds.
+
+| Seed at 1032e1f | Cause | Change |
+|---|---|---|
+| 1760210 | A node had one outcome in two steps, behind an overloaded stage whose gradients were often late. A sum of differences then drifts to any threshold | Scores are log-likelihood ratios for eight times the peers' odds, whose rate is also averaged over eight steps |
+| 1800011, 1830095 | A cheater caused duplicates. The honest last-stage replica that lost the claim aborted, which counted against its edge | Lost claims count against nobody. A fork to two receivers counts only against the one with more forks |
+
+Routers used to avoid a successor for losses anywhere on the path. That starved a coalition's victim, and so kept the coalition's own failure rate below the tolerance.
+They now leave lost and late gradients to the supervisor. Each step toward that exposed another fault (simulated with `strategies_deep.toml`, one run each, unless stated).
+
+| Attempt | What went wrong | Change |
+|---|---|---|
+| Routers ignore losses | The victim was suspended: its own mean round trip had grown, so only its predecessors saw its gradients as late | The limit follows the stage's median |
+| The same | Seven black holes left 22 microbatches a step in the weakest stage, of about 45, over the first 57 steps. Each loss held a slot of the window until a timeout that each loss lengthened | A slot is free after 1.5 round trips, and any gradient resets the timeout: 32 over the first 48 steps |
+| Each microbatch is a sample | Five honest suspensions in 40,000 node-steps (measured, on overloaded machines), since one stall delays the microbatches of all partners. A cheater could also drop everything in one step of eight (arithmetic) | A step is two samples of a node. On 118 recorded steps, the highest honest score fell from 0.31 to 0.05 of the limit |
+| False notices are failures | A fast honest replica with slow successors saw them often, and was suspended | Notices were removed |
+| Any omitted contribution is a failure | Honest uplinks at half the median were suspended while they delivered 70% | A slow uplink that delivers half is excused. Its pay falls anyway |
+
+Six other real runs with 192 workers had no suspension for `sending` or `receiving` in 60,000 node-steps, even with each microbatch as a sample. The overloaded run was not repeated.
+Uplinks that deliver less than half are still suspended: ten times in 48 simulated steps, with six such workers among 40. An aggregator that omits one contributor a round now loses its duty after 7 or 8 steps instead of 27 to 32.
+
+A delay below the limit is still judged by the routers alone, so it can starve a victim. Ignoring it would let 5% of the workers about double every round trip (arithmetic).
+Locating delays as losses are located would need each replica's timing of each microbatch, and is not built.
+
+Workers outside a stage now share eight peers' fetch limits. A common limit for all peers was rejected, because flooders could then make a node fail its auditors.
+A fetch over the limit waits, since a refusal counted as an unanswered check.

@@ -143,3 +143,42 @@ on one machine.
 
 Goodput is 11 to 15% lower with the faults. The loss barely shows it, because it follows the number of steps and the
 learning-rate schedule more than the tokens in a step.
+
+## Where the goodput goes under churn
+
+A model that only sums the working replicas' capacities reproduces most of the loss. Its cells are the weakest stage's capacity over the initial mean, with the scenarios' own arrivals, departures and cheaters.
+
+| | `scale_model_churn.toml` | `emulated_20b.toml` |
+|---|---|---|
+| The calm twin | 0.91 | 0.93 |
+| All present machines, if they could be divided freely | 1.02 | 0.95 |
+| Instant joins and moves | 0.98 | 0.91 |
+| Joins and moves that take 3 s | 0.85 | 0.85 |
+| The joins as measured (3 and 15 s), without moves | 0.83 | 0.75 |
+| The same with moves that drain for three steps, as first built | 0.76 | 0.71 |
+
+Removed machines therefore cost at most 5%. The rest is granularity: a departure takes an eighth of a stage, and one happens every 1.25 or 4 s. With joins of 3 s, the model allows 92 to 93% of the twin
+before any work is lost and before newcomers' audits, which took another 12% of the compute in the longest pair.
+
+| Change | Gain by itself (measured, one run each unless stated) |
+|---|---|
+| A small snapshot comes from all sources. An emulated joiner had fetched 3.3 GB from one | The 90th percentile of a join fell from 23 to 8 s |
+| The window follows each stage's capacity over eight steps | None in goodput, on machines that were 7% slower in that run |
+| Updates are submitted 1.6 instead of 1.2 closing times early | 302 stale updates against 378 |
+| Expiring hops overtake others, the cutoff awaits 98% of the returns and waits after a flag, and gradients in a killed replica's queue are repaired; not measured apart | See below |
+
+Those last four changes (7b484fc) alternated with their parent on one machine with 32 cores, in 160 s of `scale_model_churn.toml`.
+
+| | Before | After |
+|---|---|---|
+| Tokens a second | 4,122; 4,514; 4,513 | 4,349; 4,907; 4,929 |
+| Honest hops unpaid | 5.7; 4.2; 4.6% | 4.1; 3.2; 2.9% |
+| Missing pairs | 3.6; 2.4; 2.7% | 2.1; 1.9; 1.6% |
+
+In an earlier run, about 1.5% of the hops had crossed a flagged node, and 1.2% were a killed replica's own. Promise 4 pays neither, so this scenario's floor is near 2.7%.
+
+Faster passes then made it worse again: 7.0% were unpaid in 480 s. Updates had grown to 17 hops and audits to 23% of the compute, so little idle time remained to repeat the valid hops after a flag.
+Those passes now have the priority of others, or a higher one when they expire.
+
+A tile's first state after a start or a flag has no backup for about a step. Waiting for that backup before the commit would add 30 s to such a save with eight replicas of `20b` (arithmetic), to protect
+one step's momentum, and was not built.

@@ -162,7 +162,9 @@ with the same memory (measured, on a shared machine). The production ledger and 
 
 ## The search at 1032e1f
 
-3,994 of 4,000 further seeds passed. The six failures are not diagnosed.
+3,994 of 4,000 further seeds passed. [Blame](blame.md#a-likelihood-ratio-instead-of-a-difference) and [scheduled saves](scheduled-saves.md#the-losing-side-of-a-partition) have the causes of the first four failures.
+In 1840084, the forger was silent, and its unanswered attempts belonged to different checks, which now add up. In 1840273, the checker took escrow that an open dispute held for pay.
+The threshold for a controlled seed's loss is now the rule's 0.02, without an allowance for noise.
 
 | Seeds | Finding |
 |---|---|

@@ -175,3 +175,26 @@ two crashes and two freezes of the leader left gaps of 5.5 to 7.4 s between save
 Rendezvous hashing was rejected on paper. With six tiles an aggregator on average, the busiest of 160 would have about 13, and each join would move
 tiles away from their states. Three exemptions let a barred replica keep its tiles: an outage, a handover and an overdue audit. They are now one rule. A
 holder of the only newest state keeps the tile for at most four rounds.
+
+## Why more falsified hops were saved
+
+The deferred flags were not the cause. In seeds 2 and 3 of `flags_during_saves.toml`, 98% of those hops came from two strategies that no screen recognizes. Whole updates are sampled, so
+such a forger escapes for (hops of an update) / (audit rate) hops, and updates had grown from 2.7 to 6.3 hops. Simulated, seeds 1, 2 and 3:
+
+| | Falsified saved hops | Tokens a second |
+|---|---|---|
+| 0.3.0 | 411; 478; 255 | 4,604; 5,044; 5,111 |
+| Single passes are sampled too, at a third of `audit_rate` | 760; 307; 462 | 5,465; 5,568; 5,941 |
+| The same at the whole rate | 549; 1,203; no result | 5,547; 6,040 |
+| **At half of the rate, with uniform gaps** | 795; 301; 209 | 5,797; 6,204; 6,104 |
+
+Independent draws have a long tail: the 1,203 come from one forger that escaped for 306 hops. Uniform gaps bound that at 200. The mean is still 14% above 0.3.0's, or 4% below it for each saved token, and three
+runs cannot tell the two apart. Only forward passes are sampled this way, except in the last stage.
+
+## The losing side of a partition
+
+Its aggregators are no longer suspended. One that has not stored the others' tiles gets none until it stores a result, and its failure is one outcome of the statistical test, so feigning
+that costs three rounds' tiles. In 24 cases of `benchmarks/partitions.py` (simulated), suspensions from aggregating fell from 136 to 6, the longest gap between saves from 95 to 57 s, and the cases
+without a recovery from two to none. The median gap rose from 12 to 15 s, and the median recovery from 27 to 39 s. The routers changed in between too.
+
+A sole contributor could also fail rounds until another replica had work (seed 1770150). After three failed rounds, the stage now prepares the step without one or two such contributors.

@@ -172,3 +172,13 @@ The threshold for a controlled seed's loss is now the rule's 0.02, without an al
 | 1770150 | A stage needed six rounds for one step |
 | 1840084 | Twelve steps saved forged updates of a node that restarts to withhold evidence |
 | 1840273 | An update was paid although its node sent a forged gradient, and then kept that receipt's evidence from the lab |
+
+## The search at 681a50f
+
+2,092 of 2,096 further seeds passed. Seeds that were still running when the search ended are not counted.
+
+| Seeds | Finding | Cause |
+|---|---|---|
+| 5292003, 5321081 | `unknown_path_node` did damage in 7 and 9 steps without a penalty | Its receipt is not provably false. Routers avoid it after a rejection, so the test gets few samples. Without that avoidance, the first seed still fails. Not fixed |
+| 6000043 | The CPU limit | It has 22 workers, many tiles and `audit_rate=1`, and ran on an overloaded machine |
+| 6000292 | No referee judged a false accusation of an honest node | The check went back to peers, two of which passed it. The dispute was probably lost before it reached the log, while the coordinator's disk was slow. Not fixed |

@@ -179,6 +179,26 @@ The threshold for a controlled seed's loss is now the rule's 0.02, without an al
 
 | Seeds | Finding | Cause |
 |---|---|---|
-| 5292003, 5321081 | `unknown_path_node` did damage in 7 and 9 steps without a penalty | Its receipt is not provably false. Routers avoid it after a rejection, so the test gets few samples. Without that avoidance, the first seed still fails. Not fixed |
+| 5292003, 5321081 | `unknown_path_node` did damage in 7 and 9 steps without a penalty | Its receipt is not provably false. Routers avoid it after a rejection, so the test gets few samples, and a supervisor's restart discarded some. Without that avoidance, the first seed still fails. Not fixed |
 | 6000043 | The CPU limit | It has 22 workers, many tiles and `audit_rate=1`, and ran on an overloaded machine |
-| 6000292 | No referee judged a false accusation of an honest node | The check went back to peers, two of which passed it. The dispute was probably lost before it reached the log, while the coordinator's disk was slow. Not fixed |
+| 6000292 | `check` reports that no referee judged a false accusation of an honest node | A false positive of the checker: the referee judged it and convicted the accuser, but the supervisor had restarted. Not fixed |
+
+In 6000292, node 107 accused node 106 at 8.430 s. The coordinator lost power 24 ms later, when the referee's assignment was sent but the dispute was not yet logged.
+The referee convicted 107 at 9.495 s, and the flag was logged at 9.737 s. The new supervisor reopened the check as undisputed, two peers passed it, and 106 was correctly paid.
+`check_lab_failures` learns of a referee's pass only from the supervisor's `audit_verdict` event, which the restart prevented. To fix it, the referee's `convicted` event
+would have to name the subject and the check. A crash before both the assignment and the log entry would lose a dispute, and peers would repeat the check (from the code, not observed).
+
+`unknown_path_node` appends one id to its path. Before the last stage, that id could be a substitute's, so `is_receipt_possible` accepts it and only the statistical test remains.
+That test evaluates a report at the first saved step after `heartbeat_timeout_s`, and gives no score until a node has three partners. Pending reports and the scores of pairs
+exist only in the supervisor's memory, and a node's score is logged one step late.
+
+| Seed | Altered messages, with retries | Failures scored for `receiving` | Highest score, of a limit of 1 | Lost in the restart |
+|---|---|---|---|---|
+| 5292003 | 36 | 4 with three partners before the restart, and 2 with two after it | 0.40 | The score of step 7 |
+| 5321081 | 25 | None before the restart, and 2 with two partners after it | 0 | Any reports of the three routers that had rejected its gradients |
+
+| Option (compared by reasoning) | Why not |
+|---|---|
+| Log the scores of pairs | The first seed would still reach only 0.40, and the second had none to log |
+| Treat an unknown id as a proven offense | A supervisor whose log is behind would penalize an honest node, and the cheater could append a known id instead |
+| Treat a receipt that contradicts its grant as a proven offense | A receipt does not name its grant, so a reporter could pair an honest receipt with another grant of the batch. Naming it changes the wire format |

@@ -55,6 +55,14 @@ Unless stated, links have 7 + 6 bits, published tiles and updates 8, and offsets
 Both rates now fall with the block count, by a third in 24 blocks. The [long sweeps](long-runs.md) used `query_key_norm` and did not need that, so such models keep their rates. I did not test whether the norms are the cause.
 A long run with 8-bit contributions gets the wider links, published tiles and offsets. Their gain of 0.02 is near the noise of one seed.
 
+Both choices hold in 1,000 emulated steps of 6,144 tokens, with 3 replicas in 24 stages and no faults (`python -m benchmarks.convergence.run`, 71d7d4c):
+
+| Settings | Held-out loss, seeds 1 and 2 |
+|---|---|
+| The defaults | 2.707, 2.699 |
+| Rates that ignore the block count | 2.741, 2.713 |
+| The former formats | 2.732, 2.728 |
+
 ## Short runs of `small`
 
 In `upload_bound.toml`, about 67 microbatches were in flight against a critical batch of 29, because the smallest window assumed uplinks that carry only hops.

@@ -53,3 +53,15 @@ shortcuts together cut screens from 1.74% to 1.13% of compute:
 Colluders and stale weights had a median error of 0.24, against 0.06 for honest nodes and an alarm at 0.55. Two consecutive
 unusual screens now draw the next update. The eight colluders of `detection.py --kind subtle` were flagged after a median
 of 37 dishonest updates before this change (seed 1) and 13 after it (seed 2); `stale_weights` after 31 and 17.
+
+## False alarms in the first steps
+
+`trust_calm.toml` was simulated with 6 replicas a stage, one coordinator and `job_s=0.02`. Seeds 13, 1 and 2 raised 3, 3
+and 2 honest alarms at 620a99f, and 8, 13 and 17 shortly after 851b899. Of those 38, 33 were `screen_activation` in steps
+1 to 5, and 5 were `screen_gradient` of the last stage by step 11. Seed 13 had no alarm from step 8 to step 58; the other
+seeds ran 13 or 14 steps. Seed 13 had none in 14 steps with `local_learning_rate=0.0002`, or with `warmup_steps=20`. This
+suggests that the local offset, which a screen omits, dominates the change that an untrained stage makes to its input.
+
+The commit that raised the count is not isolated. bf1e184, 3180ad0 and 218d9bc precede 620a99f. Seed 13 already had 8
+alarms at the parent of fb9618f, against 10 at 7944f86, and 9 with `initial_embedding_rms=0.6`. Neither `screens.py` nor
+`screening.py` changed between 620a99f and that parent. Stale hops in emulated runs were not measured.

@@ -1,7 +1,7 @@
 # 10,000 workers
 
 **Problem.** Run 10,000 real workers with every kind of fault, and compare their goodput with that of 240. The plan was
-1,000 machines. The run had 34 machines with 234 cores, once. Figures are measured unless labelled
+1,000 machines. The run of 0.3.0, which the first sections describe, had 34 machines with 234 cores. [That of 0.4.0](#the-run-of-040) had 331. Figures are measured unless labelled
 otherwise, and the machines' speeds differ by up to a factor of two.
 
 ## Fitting the run to the budget
@@ -83,6 +83,42 @@ isolated. That check now sums only the edges of forking nodes, and a process is 
 
 **Each change of leader discarded the planned moves.** A plan drains for three steps and lived only in the leader's memory. Plans of 68, 43 and 155
 moves were lost to the crash, the needless change and the partition. The entry that starts a drain now holds the plan; that has not run at this size either.
+
+## The run of 0.4.0
+
+[The benchmarks](../docs/benchmarks.md#scale) have its table. At most 500 machines were available. No rehearsal had a violation or an honest flag.
+
+| Rehearsal, one run each | Result |
+|---|---|
+| 1,008 workers with every strategy, simulated | 11 steps in 180 s |
+| 1,008 workers on 55 machines | 1.41 tokens/s a worker, with a window of 6; 30 MiB and about 0.012 cores each |
+| Three stages of 417, at the full rate of microbatches | Supervisors used 0.23 to 0.38 cores |
+| A mean delay of 1 s for the first packet between two nodes, simulated | 1.5% less goodput. In the real run, a probe of random machines took 0.06 s at p99, and at most 0.4 s |
+
+**The first attempt, on 500 machines, never reached step 0.** I had rehearsed the load on a stage, but not 10,000 admissions. At 400 starts a second, the coordinators were saturated, and three of their
+machines lost over half of their CPU time to other tenants. Requests timed out after 8 s and were repeated. About 4,400 workers had registered when the others gave up after 120 s. 0.3.0 had
+managed that rate on 34 machines, so this is probably a regression. It is not fixed. At 70 a second, the leader still used a whole core, and its profile had three costs that grow with the swarm:
+
+| Function | Share of the samples |
+|---|---|
+| `count_hosts`, mostly from the check whether the run can start, ten times a second | 21% |
+| `_count_sockets`, for each new connection | 15% |
+| `SubflowDialer.accept_subflow`, for each new connection | 10% |
+
+**The second attempt** had 323 two-core machines for the workers, and saved 12 steps.
+
+| Event | Result |
+|---|---|
+| The leader crashes at 60 s | No gap above 18 s, where the median was 17 s |
+| Cheaters start at 75 and 165 s | 153 of 500 were flagged. One `mutate_messages` cheater crashed |
+| 138 replicas of stage 9 are killed from 120 s | Traffic left within 1 s. The leader moved 98 replicas there after the step at 156 s, but the partition began before they were all in a saved step |
+| A quarter of the hosts and two coordinators are cut off from 180 to 220 s | A gap of 38 s. In the remaining 20 s, 731 of 2,388 workers completed a hop again, so the run does not show a full recovery |
+
+Each coordinator peaked at a whole core, and averaged 0.5 to 0.6. The first step had no token that every stage saved, which explains much of the difference between 87% and 94%.
+
+**The violations are not diagnosed.** Two of the three `unknown_path_node` cheaters that started at 75 s falsified 41 and 48 receipts without a penalty. By reading, a path with one more node
+could name a substitute, so the receipt proves nothing, and only the statistics of lost microbatches remain. The twin for the same machines failed to start, because they lacked etcd, so the table
+compares with an earlier run on one-core machines.
 
 ## What more volunteers buy
 

@@ -70,7 +70,8 @@ class LedgerIndex:
 
     def create_rows(self, entry_count: int, node_count: int) -> Iterator[IndexRow]:
         """Yield the rows that extend the stored index to entry_count entries."""
-        yield "saves", entry_count - 1, encode(_list_saves(self.recent_frames))
+        if saves := _list_saves(self.recent_frames):  # If stored_count == entry_count, this row exists already.
+            yield "saves", entry_count - 1, encode(saves)
         for frame in self.recent_frames:
             yield "changes", frame.entry_index, encode(frame)
         if self.archive.measure_index_rows("pages") >= max(MIN_CHANGE_BYTES, CHANGE_BYTES_PER_NODE * node_count):

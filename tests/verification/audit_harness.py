@@ -1,6 +1,7 @@
 """One stage's admission and audit decisions, with a real log state and scripted workers and verifiers."""
 
 import itertools
+import math
 import random
 
 from msgspec.structs import replace
@@ -58,6 +59,7 @@ class Harness:
             send=lambda node_id, message: self.sent.append((node_id, message)),
             emit=lambda event, **fields: None,
             now=100.0,
+            max_tick_interval_s=math.inf,  # One call of advance stands for many ticks.
         )
         self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in range(100, 100 + node_count)}
         for node_id, signer in self.signers.items():

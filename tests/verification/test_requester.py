@@ -1,7 +1,7 @@
 """How a verifier downloads evidence."""
 
 import asyncio
-from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -17,12 +17,16 @@ from swarmpipe.verification.materials import ChunkFetcher, UnansweredError, With
 CONFIG = create_config({"model": "20b", "stage_count": 24})
 
 
-@pytest.mark.parametrize(("reason", "expected"), [("not held", WithheldError), (FULL_QUEUE_REASON, UnansweredError)])
-def test_full_send_queue_is_not_withholding(tmp_path, reason, expected):
-    async def refuse_call(*arguments):
-        raise RefusedError(f"refused the request: {reason}")
-
-    requester = create_requester(SimpleNamespace(call=refuse_call), Contact(100, "", 0), 1.0)
+@pytest.mark.parametrize(
+    ("reply", "expected"),
+    [
+        (Chunks([]), WithheldError),
+        (RefusedError(FULL_QUEUE_REASON), UnansweredError),
+        (RefusedError("the receiver's system failed: Too many open files"), UnansweredError),
+    ],
+)
+def test_only_a_reply_without_the_chunks_is_withholding(tmp_path, reply, expected):
+    requester = create_requester(mock.Mock(call=mock.AsyncMock(side_effect=[reply])), Contact(100, "", 0), 1.0)
     with pytest.raises(expected) as raised:
         asyncio.run(ChunkFetcher(requester, CONFIG, tmp_path).fetch_chunk(b"root"))
     assert raised.type is expected

@@ -44,6 +44,7 @@ class Register(Message, frozen=True):
 
     contact: Contact
     incarnation: Count
+    entry_count: Count = 0  # of the reply that opened the previous session; a supervisor with a shorter log refuses
 
 
 class StepSummary(Message, frozen=True):
@@ -67,11 +68,12 @@ class StageView(Message, frozen=True):
     rate_factor: float  # of the local learning rate
     min_version: int = 0  # after a rollback or new settings, older work is stale, whatever max_staleness is
     phase: RunPhase = "training"
-    settings_step: int = 0  # when it changes, the receiver registers again to get the new configuration
+    settings_step: int = 0  # the first version of work with the present settings
     replica_count: int = 1
     key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
     round_trip_s: float = 0.0  # the stage's median of PipelineReport.round_trip_s, or 0
     first_aggregators: list[Contact] = []  # until the run's first round with contributions
+    settings_count: int = 0  # of applied changes; when it rises, the receiver registers again to get the configuration
 
 
 class Welcome(Message, frozen=True):
@@ -87,7 +89,8 @@ class Welcome(Message, frozen=True):
 class RegisterReply(Message, frozen=True):
     welcome: Welcome | None = None
     redirect: Contact | None = None
-    rejection: str = ""  # final: the node is flagged or revoked
+    rejection: str = ""  # final: the node is flagged, or it is revoked and has no open check
+    entry_count: int = 0  # of the supervisor's log, with a welcome
 
 
 class HopFailure(Message, frozen=True):

@@ -79,8 +79,10 @@ class SubjectClient:
     async def _wait_for_outage(self, assignment: AuditAssignment) -> None:
         upload = self._uploads[assignment.task.node_id]
         while True:
-            byte_count = upload.byte_count
+            byte_count, start_time = upload.byte_count, time.monotonic()
             await asyncio.sleep(PROBE_TIMEOUT_S)
+            if time.monotonic() > start_time + 2 * PROBE_TIMEOUT_S:  # This process was paused, and read no reply.
+                return
             if upload.byte_count == byte_count and not await self._probe_routes(assignment):
                 return
 

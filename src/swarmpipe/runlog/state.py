@@ -207,6 +207,9 @@ class RunState(msgspec.Struct):
         node_id = FIRST_COORDINATOR_ID + self.supervisor_indices[stage_index]
         return self.list_supervisor_contacts(coordinators).get(node_id)
 
+    def is_supervisor(self, node_id: int, stage_index: int) -> bool:
+        return bool(self.supervisor_indices) and node_id == FIRST_COORDINATOR_ID + self.supervisor_indices[stage_index]
+
     def get_config(self, version: int) -> RunConfig:
         """Return the settings of the passes that used the weights of this step."""
         return next((config for stop_step, config in self.earlier_configs if version < stop_step), self.config)

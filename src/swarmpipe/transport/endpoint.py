@@ -27,7 +27,7 @@ from swarmpipe.transport.certificates import (
 )
 from swarmpipe.transport.circuits import CircuitSwitch
 from swarmpipe.transport.connection import DEFAULT_MAX_FRAME_BYTES, Connection, NodeState, Registration
-from swarmpipe.transport.errors import CallTimeoutError
+from swarmpipe.transport.errors import CallTimeoutError, RefusedError
 from swarmpipe.transport.frames import Priority, Signal, encode_signal
 from swarmpipe.transport.handshake import HandshakeCallback, open_stream
 from swarmpipe.transport.link import Link, convert_mbps
@@ -384,7 +384,9 @@ class Endpoint:
         except TimeoutError:
             outcome = CallTimeoutError(f"{_describe_contact(contact)} did not answer within {DIAL_TIMEOUT_S:.3g} s")
         except UnavailableError as error:
-            outcome = type(error)(f"cannot connect to {_describe_contact(contact)}: {error}")
+            # Only a relay can refuse a dial, and a RefusedError would tell the caller that contact has answered.
+            error_type = UnavailableError if isinstance(error, RefusedError) else type(error)
+            outcome = error_type(f"cannot connect to {_describe_contact(contact)}: {error}")
         finally:
             if isinstance(outcome, UnavailableError):
                 outcome = self._pool.get_connection(contact.node_id) or outcome

@@ -22,7 +22,6 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MAX_RESIDENT_BYTES
 from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.transport.endpoint import Endpoint
-from swarmpipe.transport.errors import FULL_QUEUE_REASON, RefusedError
 
 T = TypeVar("T")
 
@@ -43,7 +42,7 @@ class UnansweredError(Exception):
 
 
 class WithheldError(UnansweredError):
-    """The subject is reachable, but replied without the data."""
+    """The subject's own Chunks reply lacks the data."""
 
 
 class MissingWeightsError(Exception):
@@ -55,17 +54,11 @@ class UnsavedStepError(MissingWeightsError):
 
 
 def create_requester(endpoint: Endpoint, contact: Contact, timeout_s: float) -> RequestChunks:
-    """Return a function that asks contact for chunks. A refusal counts as a reply without data."""
+    """Return a function that asks contact for chunks.
 
-    async def request_chunks(request: FetchChunks) -> Chunks:
-        try:
-            return await endpoint.call(contact, request, Chunks, timeout_s)
-        except RefusedError as error:
-            if str(error).endswith(FULL_QUEUE_REASON):  # a busy holder is treated like a silent one
-                raise
-            return Chunks([])
-
-    return request_chunks
+    Only contact's own Chunks can withhold data. A refusal raises UnavailableError, like a timeout.
+    """
+    return lambda request: endpoint.call(contact, request, Chunks, timeout_s)
 
 
 class ChunkFetcher:

@@ -181,7 +181,7 @@ class Worker:
             await self.endpoint.close()
 
     def _serve_evidence(self, connection: Connection, request: FetchChunks) -> Chunks:
-        """Answer until the first replica does. An audit can overtake the Welcome, and a refusal forfeits credit."""
+        """Answer until the first replica does. An audit can overtake the Welcome, and a revoked node gets none."""
         return select_chunks(self._evidence.get(request.root), request)
 
     def _record_start_error(self, error: str) -> None:
@@ -195,7 +195,7 @@ class Worker:
         if (
             context is None
             or context.stage_index != welcome.stage_index
-            or context.view.settings_step < welcome.view.settings_step
+            or context.view.settings_count < welcome.view.settings_count
         ):
             try:
                 self._start_replica(welcome)

@@ -100,7 +100,7 @@ class Replica:
                 self.context.session.send(update.create_submission(self.evidence.get_admission(update.update_id)))
 
     def handle_view(self, connection: Connection, view: StageView) -> None:
-        if view.settings_step > self.context.view.settings_step:
+        if view.settings_count > self.context.view.settings_count:
             self.context.session.register_again()
         else:
             self.set_view(view)

@@ -42,6 +42,7 @@ class Session:
         self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
         self._interval_s = HEARTBEAT_INTERVAL_S
         self._expiry_time = math.inf
+        self._entry_count = 0  # of the latest supervisor's log, which keeps this node from returning to a deposed one
         self.needs_welcome = False
         self._is_dialable = False  # Peers cannot dial a worker behind NAT until a relay has answered it.
         self._changes = Notifier()
@@ -137,7 +138,7 @@ class Session:
         backoff_s = MIN_BACKOFF_S
         try:
             while True:
-                message = Register(await get_contact(), self.incarnation)
+                message = Register(await get_contact(), self.incarnation, self._entry_count)
                 self._is_dialable |= bool(message.contact.host or not message.contact.relay)
                 if not candidates:
                     rotation.sort(key=lambda contact: contact.node_id in attempts)
@@ -157,6 +158,7 @@ class Session:
                     for node_id in [node_id for node_id, task in attempts.items() if task.done()]:
                         reply = self._read_reply(attempts.pop(node_id))
                         if reply.welcome:
+                            self._entry_count = reply.entry_count
                             return contacts[node_id], reply.welcome
                         if reply.redirect:  # if that fails, further redirects are what makes the leader move the stage
                             backoff_s = min(backoff_s, HEARTBEAT_INTERVAL_S)

@@ -4,7 +4,8 @@
     Queued -> WithReferee  a pass or withheld evidence closes it, and a flag does so in the log; all else returns
 
 A check also closes in any phase at its deadline. Time counts toward it only once the observer that missed the subject
-is known to have reached other workers meanwhile: the supervisor for an absence, and the referee for silence.
+is known to have run and to have reached other workers meanwhile: the supervisor for an absence, and the referee for
+silence. Only _close_unserved voids credit, after the subject's own reply to the referee or after such a deadline.
 """
 
 from collections import Counter, defaultdict
@@ -104,7 +105,7 @@ class CheckTable:
 
         The referee has slots of its own, or new checks would wait behind it until no peer has their weights.
         """
-        checks = self._checks_by_node[node_id] if node_id in self._stage.members else []
+        checks = self._checks_by_node[node_id] if self._stage.get_subject(node_id) else []
         slot_count = SETTLEMENT_SLOT_COUNT if self._stage.state.has_training_ended else UPLOAD_SLOT_COUNT
         if any(outcome == "unanswered" for check in checks for _, outcome in check.failures):
             slot_count = 1
@@ -140,7 +141,7 @@ class CheckTable:
         for check in self.checks.values():
             if isinstance(check.phase, WithReferee) and check.check_id not in running_ids:
                 self._waiting_s.pop(check.node_id, None)
-                check.progress.was_delayed |= check.node_id in self._stage.members
+                check.progress.was_delayed |= self._is_subject_connected(check)
                 self._end_attempt(check, None)
             elif isinstance(check.phase, Queued):
                 check.phase = Queued()
@@ -148,7 +149,7 @@ class CheckTable:
     def tick(self) -> None:
         stage = self._stage
         elapsed_s, self._tick_time = stage.now - self._tick_time, stage.now
-        self._count_elapsed_time(elapsed_s)
+        self._count_elapsed_time(min(elapsed_s, stage.max_tick_interval_s))
         for check in list(self.checks.values()):
             if check.check_id in self.checks:  # An expired check closes the others of its subject.
                 self._expire_attempt(check)
@@ -232,6 +233,7 @@ class CheckTable:
             or check.is_overdue
             or (bool(failed_ids) and len(self._list_unserved_ids(check.node_id)) >= PEER_ATTEMPT_COUNT)
             or "failed" in check.referee_outcomes
+            or check.node_id in stage.revoked_subjects  # Workers refuse it.
             # In these two cases no replica has the weights.
             or check.task.stage_index != stage.stage_index
             or stage.state.step - check.opened.step > stage.config.revertible_step_count
@@ -303,9 +305,9 @@ class CheckTable:
             if verdict.outcome == "failed":  # The check stays open until the flag is in the log.
                 check.progress.is_disputed = True
             elif verdict.outcome != "unanswered":
-                check.progress.was_delayed |= check.node_id in self._stage.members
+                check.progress.was_delayed |= self._is_subject_connected(check)
             else:
-                check.progress.was_delayed &= verdict.has_progress or check.node_id not in self._stage.members
+                check.progress.was_delayed &= verdict.has_progress or not self._is_subject_connected(check)
                 self._advance_deadlines(check.node_id, waiting_s, can_end_settlement=not verdict.has_progress)
         self._update_exclusions()
 
@@ -322,7 +324,7 @@ class CheckTable:
             return
         for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
             checks = self._checks_by_node[node_id]
-            if node_id not in stage.members:
+            if not stage.get_subject(node_id):
                 self._waiting_s[node_id] = previous_waiting_s.get(node_id, 0.0)  # A reconnection must not reset it.
                 self._advance_deadlines(node_id, elapsed_s, can_end_settlement=True)
             elif any(check.is_overdue or isinstance(check.phase, WithReferee) for check in checks):
@@ -352,9 +354,9 @@ class CheckTable:
             if progress.unanswered_s > state.config.verification.audit_deadline_s:
                 self._close_unserved(check, "unverified" if progress.was_delayed else "expired", "the deadline passed")
             elif progress.settlement_s > get_settlement_deadline_s(state.step_interval_s):
-                is_evasion = progress.is_disputed and node_id in self._stage.members
+                is_evasion = progress.is_disputed and self._is_subject_connected(check)
                 self._close_unserved(check, "expired" if is_evasion else "unverified", "the settlement has ended")
-            elif is_old and not (check.is_durable or node_id in self._stage.members):
+            elif is_old and not (check.is_durable or self._is_subject_connected(check)):
                 self._cancel_check(check, is_lost=True)
 
     def _update_exclusions(self) -> None:
@@ -401,7 +403,7 @@ class CheckTable:
 
         A crash loses evidence that was only in memory, so then the node is suspended but keeps its credit.
         """
-        stage, node_id, member = self._stage, check.node_id, self._stage.members.get(check.node_id)
+        stage, node_id, member = self._stage, check.node_id, self._stage.get_subject(check.node_id)
         if check.progress.is_disputed and outcome == "expired":
             self._suspicion_steps[node_id] = check.opened.step + stage.config.pipeline.max_staleness
         if check.origin.incarnation not in (None, member.incarnation if member else None):
@@ -451,6 +453,9 @@ class CheckTable:
         del self.checks[check.check_id]
         self._checks_by_node[check.node_id].remove(check)
         self.changed_ids.add(check.node_id)
+
+    def _is_subject_connected(self, check: Check) -> bool:
+        return self._stage.get_subject(check.node_id) is not None
 
     def _needs_pass(self, node_id: int) -> bool:
         has_expired = any(closed.outcome == "expired" for _, closed in self._results.get(node_id, {}).values())

@@ -127,6 +127,10 @@ class AuditScheduler:
             self._processes[node_id] = Process(member.incarnation, start_step, arrival_step, step)
         self._send_retention(node_id, [update.admission for update in member.submitted.values() if update.admission])
 
+    def has_checks(self, node_id: int) -> bool:
+        """Return whether the node may still have to serve evidence, here or after a failover."""
+        return bool(self._checks.list_retained_checks(node_id))
+
     def on_referee_started(self, running_ids: Collection[bytes] = ()) -> None:
         """running_ids are the tasks that other referees still have."""
         self._checks.retry_referee_tasks(running_ids)
@@ -210,8 +214,8 @@ class AuditScheduler:
 
     def is_settled(self) -> bool:
         """Return whether nothing remains that could change this stage's credit."""
-        members, checks = self._stage.members, self._checks.checks.values()
-        has_open_check = any(check.is_durable or check.node_id in members for check in checks)
+        checks = self._checks.checks.values()
+        has_open_check = any(check.is_durable or self._stage.get_subject(check.node_id) for check in checks)
         return not (has_open_check or self._screens.screens or any(self._checks.iterate_unlogged_events()))
 
     def get_outcomes(self) -> AuditOutcomes:

@@ -85,12 +85,14 @@ class Verifiers:
         first_s = self._get_timeout_s(task)
         timeout_s = min(first_s * (1 << min(failure_count, MAX_TIMEOUT_DOUBLINGS)), max(2 * first_s, MAX_DOUBLED_S))
         signer_ids = () if is_referee else _list_signer_ids(task)
+        subject = stage.get_subject(task.node_id)
+        assert subject is not None
         assignment = AuditAssignment(
             task_id=task_id,
             stage_index=stage.stage_index,
             task=task,
             seed=stage.secret.derive("seed", task_id),
-            contact=stage.members[task.node_id].contact,
+            contact=subject.contact,
             public_keys={key: nodes[key].public_key for key in signer_ids if key in nodes},
             timeout_s=timeout_s,
             is_urgent=is_urgent,

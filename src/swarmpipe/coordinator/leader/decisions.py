@@ -61,6 +61,10 @@ class Leader:
         # Passes count once, so only a supervisor that has seen every entry with them knows which ones the log lacks.
         if isinstance(entry, entries.StepSaved) or self.state.has_training_ended:
             self._audits_entry_count = self.state.entry_count
+        if isinstance(
+            entry, entries.RolesAssigned
+        ):  # Senders may be deposed now, and the others repeat their messages.
+            self._prepared, self.pending_audits = {}, {}
         if isinstance(entry, entries.AuditsRecorded):
             self.pending_audits.pop(entry.stage_index, None)
         if isinstance(entry, entries.StepSaved):

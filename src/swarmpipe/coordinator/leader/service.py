@@ -77,9 +77,11 @@ class LeaderService:
         self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.pipeline.max_staleness)
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
-        endpoint.register(StagePrepared, lambda _, message: self.handle_prepared(message), ["coordinator"])
+        endpoint.register(
+            StagePrepared, lambda c, message: self.handle_prepared(c.peer.node_id, message), ["coordinator"]
+        )
         endpoint.register(LeaseBatches, lambda _, message: self.lease_batches(message), ["coordinator"])
-        endpoint.register(RecordAudits, lambda _, message: self.handle_audits(message), ["coordinator"])
+        endpoint.register(RecordAudits, lambda c, message: self.handle_audits(c.peer.node_id, message), ["coordinator"])
         self._register_forwarded(JoinRequest, self._handle_join, "anonymous", JoinReply)
         self._register_forwarded(FlagNode, self._handle_flag_request, "referee", type(None))
         self._register_forwarded(ConfirmVerdicts, self._handle_confirmation, "referee", type(None))
@@ -108,13 +110,14 @@ class LeaderService:
             self._await_referees()
         self._changes.notify()
 
-    def handle_prepared(self, message: StagePrepared) -> None:
-        if self.leader:
+    def handle_prepared(self, sender_id: int, message: StagePrepared) -> None:
+        if self.leader and self._state.is_supervisor(sender_id, message.stage_index):
             self.leader.handle_prepared(message, time.monotonic())
             self._wakeup.set()
 
-    def handle_audits(self, message: RecordAudits) -> None:
-        if self.leader:
+    def handle_audits(self, sender_id: int, message: RecordAudits) -> None:
+        """Workers keep only the evidence that their current supervisor lists, so another's outcomes prove nothing."""
+        if self.leader and self._state.is_supervisor(sender_id, message.entry.stage_index):
             self.leader.pending_audits[message.entry.stage_index] = message
             self._wakeup.set()
 

@@ -3,13 +3,14 @@
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
-from swarmpipe.runlog.entries import AuditsRecorded, CheckClosed, CheckProgress
+from swarmpipe.runlog.entries import AuditsRecorded, CheckClosed, CheckEvent, CheckProgress
 from swarmpipe.runlog.messages import RecordAudits
 
 SEND_INTERVAL_S = 0.2
 # Checks share an entry for this long, which bounds the log's growth while every node is new.
 MIN_CHECK_DELAY_S = 1.0
 CHECK_DELAY_STEPS = 1 / 32
+MAX_PASS_DELAY_STEPS = 2  # If no step is saved for this many intervals, passes get entries of their own.
 
 
 class OutcomeRecorder:
@@ -18,6 +19,7 @@ class OutcomeRecorder:
         self._audits = audits
         self._send_time = stage.now
         self._logged_time = stage.now  # The log had every open check at this time.
+        self._saved_step, self._save_time = stage.state.step, stage.now
 
     def tick(self) -> None:
         stage, state = self._stage, self._stage.state
@@ -29,9 +31,10 @@ class OutcomeRecorder:
             # Penalties alone cause no entry: a node could earn them without end, and so delay the other stages.
             is_due = bool(outcomes.checks) or is_settled != (stage.stage_index in state.settled_stages)
         else:
-            results = (event for event in outcomes.checks if isinstance(event, CheckClosed))
-            passed_ids = {event.check_id for event in results if event.outcome == "passed"}
-            if all(event.check_id in passed_ids for event in outcomes.checks):  # A pass can wait for the next step.
+            if state.step != self._saved_step:
+                self._saved_step, self._save_time = state.step, stage.now
+            waiting_ids = {event.check_id for event in outcomes.checks if self._can_wait_for_step(event)}
+            if all(event.check_id in waiting_ids for event in outcomes.checks):
                 self._logged_time = stage.now
             delay_s = max(MIN_CHECK_DELAY_S, CHECK_DELAY_STEPS * state.step_interval_s)
             has_progress = any(isinstance(event, CheckProgress) for event in outcomes.checks)  # such as a new dispute
@@ -39,3 +42,10 @@ class OutcomeRecorder:
         if is_due:
             entry = AuditsRecorded(stage.stage_index, outcomes, is_settled)
             stage.send(FIRST_COORDINATOR_ID + state.leader_index, RecordAudits(entry, state.entry_count))
+
+    def _can_wait_for_step(self, event: CheckEvent) -> bool:
+        """A failover reopens a check whose pass is not in the log, so its subject must be able to serve it again."""
+        stage, state = self._stage, self._stage.state
+        is_saving = not state.stop_reason and stage.now < self._save_time + MAX_PASS_DELAY_STEPS * state.step_interval_s
+        is_pass = isinstance(event, CheckClosed) and event.outcome == "passed"
+        return is_pass and is_saving and event.node_id in stage.members

@@ -197,9 +197,9 @@ class SupervisorService:
             if contact := self._state.list_supervisor_contacts(self._description.coordinators).get(node_id):
                 self._endpoint.send(contact, message)
         elif self._leader_service and isinstance(message, StagePrepared):
-            self._leader_service.handle_prepared(message)
+            self._leader_service.handle_prepared(self._node_id, message)
         elif self._leader_service and isinstance(message, RecordAudits):
-            self._leader_service.handle_audits(message)
+            self._leader_service.handle_audits(self._node_id, message)
         elif isinstance(message, ReceiptsConsumed) and message.stage_index in self.supervisors:
             self._get_supervisor(message.stage_index).audits.handle(node_id, message)
         elif isinstance(message, StageStatus):
@@ -211,8 +211,7 @@ class SupervisorService:
 
     def _store_status(self, sender_id: int, status: StageStatus) -> None:
         """A deposed supervisor's roster is empty or old, and would unwire the stage."""
-        indices = self._state.supervisor_indices
-        if indices and sender_id == FIRST_COORDINATOR_ID + indices[status.stage_index]:
+        if self._state.is_supervisor(sender_id, status.stage_index):
             self._statuses[status.stage_index] = status
             self.status_times[status.stage_index] = time.monotonic()
 
@@ -233,10 +232,14 @@ class SupervisorService:
         state, node = self._state, self._get_node(connection)
         if not self._is_serving or not state.supervisor_indices:
             raise UnavailableError("this coordinator has no quorum")
-        if rejection := state.get_rejection(node.node_id):
-            return messages.RegisterReply(rejection=rejection)
+        if state.entry_count < message.entry_count:  # Its instructions could contradict those of its successor.
+            raise UnavailableError(f"this coordinator's log is behind entry_count={message.entry_count}")
+        exclusion = state.get_rejection(node.node_id)
+        if node.node_id in state.flags:
+            return messages.RegisterReply(rejection=exclusion)
         if node.stage_index not in self.supervisors:
-            self.redirects[node.node_id] = node.stage_index
+            if not exclusion:
+                self.redirects[node.node_id] = node.stage_index
             return messages.RegisterReply(
                 redirect=state.find_supervisor(node.stage_index, self._description.coordinators)
             )
@@ -248,10 +251,15 @@ class SupervisorService:
         if rejection := self._incarnations.register_incarnation(node.node_id, message.incarnation):
             return messages.RegisterReply(rejection=rejection)
         supervisor = self._get_supervisor(node.stage_index)
+        if exclusion:
+            if supervisor.register_revoked(contact, message.incarnation):
+                raise UnavailableError(f"{exclusion}; keep it running until it has answered its open audits")
+            return messages.RegisterReply(rejection=exclusion)
         view = supervisor.register(contact, node.host_id or get_network(connection.remote_host), message.incarnation)
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
         return messages.RegisterReply(
-            messages.Welcome(state.config, node.stage_index, grant_key, contact, coordinators, view, node.account)
+            messages.Welcome(state.config, node.stage_index, grant_key, contact, coordinators, view, node.account),
+            entry_count=state.entry_count,
         )
 
     def _handle_close(self, connection: Connection) -> None:

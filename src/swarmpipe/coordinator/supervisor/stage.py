@@ -115,7 +115,16 @@ class Supervisor:
         self._is_roster_changed = True
         return self._create_view(node_id, pack_ids(stage.state.recent_flag_steps))
 
+    def register_revoked(self, contact: Contact, incarnation: int) -> bool:
+        """Return whether the node has checks to answer. It gets no session, since only the referee dials it."""
+        stage, node_id = self.stage, contact.node_id
+        stage.revoked_subjects.pop(node_id, None)
+        if has_checks := stage.state.phase != "finished" and self.audits.has_checks(node_id):
+            stage.revoked_subjects[node_id] = Member(contact, "", "", incarnation, stage.now)
+        return has_checks
+
     def remove_member(self, node_id: int, reason: str) -> None:
+        self.stage.revoked_subjects.pop(node_id, None)
         if self.stage.members.pop(node_id, None):
             self.stage.emit("member_lost", member_id=node_id, reason=reason)
             self._is_roster_changed = True
@@ -413,6 +422,7 @@ class Supervisor:
             min_version=state.min_version,
             phase=state.phase,
             settings_step=state.settings_step,
+            settings_count=len(state.earlier_configs),
             replica_count=len(stage.members),
             key_generations=state.key_generations,
             first_aggregators=[member.contact for member in self._custody.first_aggregators],

@@ -47,8 +47,8 @@ def test_stage_without_three_hosts_gets_a_spare_but_never_a_needed_copy():
     assert plan_moves(create_loads([3, 2, 3])) == {}
 
 
-def test_nobody_moves_to_a_stage_without_a_source():
-    assert plan_moves(create_loads([9, 0])) == {}
+def test_stage_without_replicas_is_refilled():
+    assert list(plan_moves(create_loads([9, 0])).values()) == [1] * 4
 
 
 def test_planned_move_is_dropped_when_its_node_has_become_a_needed_copy():

@@ -84,22 +84,33 @@ class CapacityFilter:
         }
 
 
+def exclude_unready_hosts(status: StageStatus, saved_step: int) -> StageStatus:
+    """While a stage cannot save, only a replica with saved_step counts as a host. A download may never end."""
+    if not status.pause_reason:
+        return status
+    replicas = [replace(r, may_hold=False) if r.step < saved_step else r for r in status.replicas]
+    return replace(status, replicas=replicas)
+
+
 def measure_stages(
     stage_count: int, statuses: Mapping[int, StageStatus], arrivals: Mapping[int, int], draining_ids: Collection[int]
 ) -> list[StageLoad]:
     """arrivals maps recently assigned node ids to their stages. A draining replica counts until it has moved."""
     rosters = [statuses[index].replicas if index in statuses else [] for index in range(stage_count)]
     overall = [replica.capacity for roster in rosters for replica in roster if replica.capacity] or [1.0]
+    is_any_working = any(replica.condition == "working" for roster in rosters for replica in roster)
     loads = []
     for index, roster in enumerate(rosters):
         replicas = [replica for replica in roster if arrivals.get(replica.contact.node_id, index) == index]
         registered_ids = {replica.contact.node_id for replica in replicas}
         arriving_count = sum(stage == index and node_id not in registered_ids for node_id, stage in arrivals.items())
         replicas = [replica for replica in replicas if replica.condition != "suspended"]
+        if is_any_working and all(replica.condition != "working" for replica in replicas):  # Idle hosts save nothing.
+            replicas = [replace(r, may_hold=False) if r.condition == "idle" else r for r in replicas]
         capacities = [replica.capacity for replica in replicas if replica.capacity] or overall
         loads.append(load := StageLoad(index, replicas, statistics.fmean(capacities)))
         load.add_arrivals(arriving_count)
-        if any(replica.condition == "working" for replica in replicas):  # otherwise the whole run may be paused
+        if is_any_working:
             leaving = (r for r in replicas if r.condition == "idle" and r.contact.node_id not in draining_ids)
             load.capacity -= sum(replica.capacity or load.replica_capacity for replica in leaving)
     return loads
@@ -120,8 +131,6 @@ def plan_moves(loads: list[StageLoad], draining_ids: Sequence[int] = ()) -> dict
     while len(moves) < max_count:
         receiver = min(loads, key=lambda load: load.rank)
         conditions = ("working", "idle") if receiver.host_count < MIN_HOLDER_COUNT else ("working",)
-        if not any(replica.condition in conditions for replica in receiver.replicas):
-            break  # a mover would have nobody to download from
         candidates = itertools.chain(draining, _iterate_movers(loads, receiver, conditions))
         if (pair := next((pair for pair in candidates if _is_move_allowed(*pair, receiver)), None)) is None:
             break

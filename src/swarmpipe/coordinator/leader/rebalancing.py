@@ -3,7 +3,13 @@
 from collections.abc import Mapping
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.coordinator.leader.placement import CapacityFilter, StageLoad, measure_stages, plan_moves
+from swarmpipe.coordinator.leader.placement import (
+    CapacityFilter,
+    StageLoad,
+    exclude_unready_hosts,
+    measure_stages,
+    plan_moves,
+)
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
@@ -13,6 +19,7 @@ DRAIN_STEPS = 3  # while the mover reports unsaved work
 MAX_DRAIN_STEPS = 8  # while the movers hold every copy of an optimizer state
 ARRIVAL_TIMEOUT_S = 15.0
 MIN_OUTAGE_S = 10.0  # A stage that lacks hosts for this long, and for two steps, gets replicas without a drain.
+MAX_OUTAGE_DOUBLINGS = 5  # of that time, one for each move that no saved step has followed
 
 
 class Rebalancer:
@@ -24,21 +31,24 @@ class Rebalancer:
         self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
         self._capacities = CapacityFilter()
         self._commit_time = self._outage_time = now
+        self._move_count = 0  # of the NodesMoved entries since the latest saved step
 
     def handle_entry(self, entry: entries.Entry, now: float) -> None:
         if isinstance(entry, entries.StepSaved):
-            self._commit_time = now
+            self._commit_time, self._move_count = now, 0
         elif isinstance(entry, entries.NodesAdmitted):
             self._arrivals |= {node.node_id: (node.stage_index, now) for node in entry.nodes}
         elif isinstance(entry, entries.NodesMoved):
             self._arrivals |= {node_id: (index, now) for node_id, index in entry.stage_indices.items()}
-            self._outage_time = now
+            self._outage_time, self._move_count = now, self._move_count + 1
 
     def measure_stages(self, now: float) -> list[StageLoad]:
         state = self._state
         self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}
         arrivals = {node_id: stage_index for node_id, (stage_index, _) in self._arrivals.items()}
         statuses = self._capacities.smooth_statuses(self._statuses, now, state.step_interval_s)
+        if state.step > 0 and not state.rollback:  # Otherwise a replica needs no earlier step.
+            statuses = {index: exclude_unready_hosts(status, state.step) for index, status in statuses.items()}
         return measure_stages(state.config.model.stage_count, statuses, arrivals, state.drain_end_steps)
 
     def propose_entry(self, now: float) -> entries.NodesDraining | entries.NodesMoved | None:
@@ -47,14 +57,16 @@ class Rebalancer:
         is_stopped = state.stop_reason and not (is_urgent and state.rollback)
         is_early = state.step < 0 or (state.step == 0 and not is_urgent)
         elapsed_s = state.training_s + now - self._commit_time
-        if is_stopped or is_early or elapsed_s < state.config.membership.rebalance_after_s:
+        is_unknown = len(self._statuses) < len(loads)
+        if is_stopped or is_early or is_unknown or elapsed_s < state.config.membership.rebalance_after_s:
             self._outage_time = now
             return None
         moves = plan_moves(loads, list(state.drain_end_steps))
         if not is_urgent:
             self._outage_time = now
             return self._advance_drains(moves)
-        is_due = now - self._outage_time >= max(MIN_OUTAGE_S, 2 * state.step_interval_s)
+        delay_s = max(MIN_OUTAGE_S, 2 * state.step_interval_s) * 2 ** min(self._move_count, MAX_OUTAGE_DOUBLINGS)
+        is_due = now - self._outage_time >= delay_s
         return entries.NodesMoved(moves) if moves and is_due else None
 
     def _advance_drains(self, moves: dict[int, int]) -> entries.NodesDraining | entries.NodesMoved | None:

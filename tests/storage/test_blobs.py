@@ -5,7 +5,6 @@ import psutil
 import pytest
 
 from swarmpipe.protocol.blobs import Blob, hash_chunks
-from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.storage.mapped_chunks import MAX_RESIDENT_BYTES
 from swarmpipe.storage.spill import collect_blob
@@ -46,14 +45,14 @@ def test_torn_or_corrupt_file_is_never_verified(tmp_path):
         assert not path.exists()
 
 
-def test_newer_blob_format_is_refused_and_kept(tmp_path):
+def test_blob_with_an_unknown_version_is_missing_and_kept(tmp_path):
     directory = BlobDirectory(tmp_path)
     directory.put(SMALL_BLOB)
     with directory.get_path(SMALL_BLOB.root).open("r+b") as file:
         file.seek(8)
         file.write(b"\x02")
-    with pytest.raises(UserError, match=r"format version 2.*upgrade swarmpipe"):
-        directory.get_verified(SMALL_BLOB.root)
+    assert directory.get_verified(SMALL_BLOB.root) is None
+    assert directory.get(SMALL_BLOB.root) is None and not directory.contains(SMALL_BLOB.root)
     assert directory.list_roots() == [SMALL_BLOB.root]
 
 

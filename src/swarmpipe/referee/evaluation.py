@@ -19,6 +19,7 @@ from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.runlog.referees import POLL_INTERVAL_S, RefereeMonitor
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.transport.endpoint import Endpoint, Priority
 from swarmpipe.verification.materials import MissingWeightsError
 
@@ -158,7 +159,10 @@ class Evaluator:
             return forward_stages(config, get_weights, tokens, evaluation.precision, indices, activations), {}
 
         kind = "heldout" if evaluation.split == "report" else "probe"
-        return await self._threads[evaluation.split].run(kind, compute)
+        try:
+            return await self._threads[evaluation.split].run(kind, compute)
+        except DamagedFileError as error:
+            raise MissingWeightsError(str(error)) from error
 
     async def _compute_remotely(
         self, contact: Contact, evaluation: Evaluation, indices: range, inputs: Sequence[Floats]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import weakref
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -13,11 +14,13 @@ from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source, c
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.replication.snapshot_download import SnapshotDownload
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.storage.files import delete_file
 from swarmpipe.transport.endpoint import Endpoint
 
 MAX_PREFETCH_BYTES = 64 << 20
 JOIN_SOURCE_COUNT = 128  # During averaging, a 40 Mbps source gives a joiner about 1.3 Mbps; journal/join-time.md.
+VERIFICATION_INTERVAL_S = 5.0  # between the checks of a held step's files while no step is stored
 
 
 class StageFollower:
@@ -43,11 +46,32 @@ class StageFollower:
         self._downloaded_step = -1  # of the latest snapshot from peers
         self._sources: list[Source] = []
         self._fetches: dict[int, asyncio.Task[Blob]] = {}  # of updates, by step
+        self._summary: StepSummary | None = None  # of durable_step
+        self._lock = asyncio.Lock()
+        self._update_locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()  # by root
         layout = saved.layout
         self._update_sizes = [get_published_tile_size(layout.config, tile) for tile in layout.tiles]
 
     async def catch_up(self, sources: Sources) -> None:
         """Advance to the last step of sources.history. Raises UnavailableError or OSError; a retry resumes."""
+        async with self._lock:
+            await self._advance_weights(sources)
+
+    async def verify_files(self) -> bool:
+        """Return whether the files of durable_step were intact. Otherwise, write its snapshot from the open weights.
+
+        If that raises UnavailableError or OSError, durable_step is -1 until catch_up has succeeded.
+        """
+        async with self._lock:
+            if self._summary is None or not 0 <= self.durable_step == self.saved.step:
+                return True
+            if not self.saved.is_damaged and await asyncio.to_thread(self.checkpoints.holds_served_step):
+                return True
+            self.durable_step = -1
+            await self._finish_step([self._summary])
+            return False
+
+    async def _advance_weights(self, sources: Sources) -> None:
         history = sources.history
         if not history or self.durable_step >= history[-1].step:
             return
@@ -79,7 +103,7 @@ class StageFollower:
         index = max((index for index, summary in enumerate(history) if not summary.update_root), default=0)
         if index and self._needs_earlier_steps and self.durable_step < history[index - 1].step:
             with contextlib.suppress(UnavailableError):  # open audits may need the steps before the rollback
-                await self.catch_up(Sources(history[:index], [source.contact for source in self._sources]))
+                await self._advance_weights(Sources(history[:index], [source.contact for source in self._sources]))
         return history[index:]
 
     def _is_snapshot_smaller(self, history: Sequence[StepSummary]) -> bool:
@@ -127,16 +151,16 @@ class StageFollower:
     async def _finish_step(self, history: Sequence[StepSummary], is_on_disk: bool = False) -> None:
         """Check the held step against the log, and write its snapshot if one is due or no earlier step is on disk."""
         summary = next((summary for summary in history if summary.step == self.saved.step), None)
-        if summary is None or self.saved.root != summary.weights_root:
+        if summary is None or self.saved.is_damaged or self.saved.root != summary.weights_root:
             step, self.durable_step = self.saved.step, -1
             self.saved.reset()
-            raise UnavailableError(f"the weights in memory do not match step {step}; reloading them")
+            raise DamagedFileError(f"the weights in memory do not match step {step}; reloading them")
         self.on_step(summary)
         has_snapshot = is_on_disk or self.durable_step < 0 or self.checkpoints.is_snapshot_step(summary.step)
         if has_snapshot and not is_on_disk:
             await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
         self.checkpoints.serve_step(summary, self.saved.get_snapshot().digests, has_snapshot)
-        self.durable_step = summary.step
+        self.durable_step, self._summary = summary.step, summary
 
     async def _load_snapshot(self, history: Sequence[StepSummary]) -> None:
         self.durable_step = -1
@@ -181,13 +205,21 @@ class StageFollower:
         snapshot = await download.fetch_snapshot(lambda fraction: setattr(self, "download_fraction", fraction))
         snapshot = await asyncio.to_thread(self.checkpoints.store_snapshot, summary.step, snapshot)
         self.durable_step, self._downloaded_step = -1, summary.step
-        await asyncio.to_thread(self.saved.load_snapshot, summary.step, snapshot.chunks)
+        await asyncio.to_thread(self.saved.load_snapshot, summary.step, snapshot.chunks, snapshot.digests)
         delete_file(path)
 
     async def fetch_update(self, summary: StepSummary, sources: Sequence[Source]) -> Blob:
         """Return the published update of a step, and keep it on disk."""
-        if update := await asyncio.to_thread(self.checkpoints.get_update, summary):
-            return update
+        async with self._update_locks.setdefault(summary.update_root, asyncio.Lock()):
+            if update := await asyncio.to_thread(self.checkpoints.get_update, summary):
+                return update
+            if (update := Blob([b""] * len(self._update_sizes))).root != summary.update_root:
+                update = await self._download_update(summary, sources)
+            await asyncio.to_thread(self.checkpoints.put_update, summary.step, update)
+            # The update is held until the next snapshot, so its file replaces it.
+            return await asyncio.to_thread(self.checkpoints.get_update, summary) or update
+
+    async def _download_update(self, summary: StepSummary, sources: Sequence[Source]) -> Blob:
         # Behind snapshots and audits, an update can take longer than a step, and this node would never catch up.
         download = Download(self.endpoint, sources, summary.update_root, self._update_sizes, is_bulk=False)
         await download.fetch_digests()
@@ -198,7 +230,4 @@ class StageFollower:
             chunks[index] = chunk
 
         await download.fetch_chunks(set(range(len(self._update_sizes))) - chunks.keys(), store_chunk)
-        update = Blob([chunks[index] for index in range(len(chunks))], download.digests)
-        await asyncio.to_thread(self.checkpoints.put_update, summary.step, update)
-        # The update is held until the next snapshot, so its file replaces it.
-        return await asyncio.to_thread(self.checkpoints.get_update, summary) or update
+        return Blob([chunks[index] for index in range(len(chunks))], download.digests)

@@ -5,25 +5,30 @@ that joined between two snapshot steps has the snapshot of a later step there. F
 so a candidate that was never committed is never read. A rollback's step has a snapshot and no update.
 """
 
+import contextlib
 import functools
 from collections import deque
 from collections.abc import Collection, Sequence
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 
 from swarmpipe.model.layout import StageLayout, create_initial_weights
 from swarmpipe.optimization.published import compute_saved_tile
-from swarmpipe.protocol.blobs import Blob, Chunk
+from swarmpipe.protocol.blobs import Blob, Chunk, hash_bytes
 from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.storage.blob_directory import BlobDirectory
+from swarmpipe.storage.checked_blobs import CheckedBlobDirectory, DamagedFileError
 from swarmpipe.storage.computed_chunks import ComputedChunks
-from swarmpipe.storage.files import delete_directory
+from swarmpipe.storage.files import delete_directory, delete_file
 
 SERVED_SEGMENT_COUNT = 3
+
+HashedFiles = Literal["none", "changed", "all"]  # "changed": since their latest hash
 
 
 def get_checkpoint_directory(node_directory: Path, stage_index: int) -> Path:
@@ -39,7 +44,7 @@ class Checkpoints:
         self.pinned_steps: Collection[int] = ()  # restore can rebuild these for as long as they are listed
         self._interval = layout.config.membership.snapshot_steps
         self._retained_steps = max(retained_steps, self._interval)
-        self._segments = {int(path.name): BlobDirectory(path) for path in directory.glob("[0-9]*")}
+        self._segments = {int(path.name): CheckedBlobDirectory(path) for path in directory.glob("[0-9]*")}
         # The steps from a snapshot up to each recent step, with the tile roots of that step.
         self._served_steps: deque[tuple[list[StepSummary], bytes]] = deque(maxlen=self._interval)
 
@@ -48,7 +53,7 @@ class Checkpoints:
         pinned_steps = set(map(self._get_segment_step, self.pinned_steps))
         for index, (step, segment) in enumerate(sorted(self._segments.copy().items(), reverse=True)):
             is_served = includes_old_steps or index < SERVED_SEGMENT_COUNT or step in pinned_steps
-            if is_served and (blob := segment.get(root)):
+            if is_served and (blob := segment.read_unverified(root)):
                 return blob
         for history, tile_roots in self._served_steps.copy():
             if tile_roots and history[-1].weights_root == root:
@@ -59,12 +64,24 @@ class Checkpoints:
         """Make get_blob return this step, if it has tile_roots. Without a snapshot, it must follow the previous one."""
         self._served_steps.append(([summary] if has_snapshot else [*self._served_steps[-1][0], summary], tile_roots))
 
+    def holds_served_step(self) -> bool:
+        """Return whether intact files rebuild the step of the latest serve_step."""
+        history, _ = self._served_steps[-1]
+        return history[-1].step in self.list_held_steps(history, "changed")
+
     def put_update(self, step: int, update: Blob) -> None:
         self._open_segment(step - 1).put(update)
 
-    def get_update(self, summary: StepSummary) -> Blob | None:
+    def delete_update(self, step: int, root: bytes) -> None:
+        delete_file(self._open_segment(step - 1).get_path(root))
+
+    def get_update(self, summary: StepSummary, trusts_cache: bool = True) -> Blob | None:
         segment = self._segments.get(self._get_segment_step(summary.step - 1))
-        return segment.get_verified(summary.update_root) if segment else None
+        return segment.read_verified(summary.update_root, hash_bytes, trusts_cache) if segment else None
+
+    def get_snapshot(self, summary: StepSummary, trusts_cache: bool = True) -> Blob | None:
+        segment = self._segments.get(self._get_segment_step(summary.step))
+        return segment.read_verified(summary.weights_root, hash_weight_tile, trusts_cache) if segment else None
 
     def put_snapshot(self, saved: SavedWeights) -> None:
         """Persist the held step, which saved then reads from its file."""
@@ -77,8 +94,8 @@ class Checkpoints:
         unpinned_steps = set(self._segments.copy()) - set(map(self._get_segment_step, self.pinned_steps))
         for old_step in [old_step for old_step in unpinned_steps if old_step + self._interval <= oldest_step]:
             delete_directory(self._segments.pop(old_step).directory)
-        if (stored := self._open_segment(step).get(snapshot.root)) is None:
-            raise FileNotFoundError(f"the snapshot of step {step} was deleted from {self.directory}")
+        if (stored := self._open_segment(step).read_verified(snapshot.root, hash_weight_tile)) is None:
+            raise OSError(f"the snapshot of step {step} in {self.directory} cannot be read back")
         return stored
 
     def put_candidate(self, step: int, snapshot: Blob) -> None:
@@ -89,19 +106,27 @@ class Checkpoints:
         """Return the steps that each directory can hold."""
         return [range(step, step + self._interval) for step in sorted(self._segments.copy())]
 
-    def list_held_steps(self, history: Sequence[StepSummary]) -> list[int]:
-        """Return the steps of history for which restore would find its files. Their contents are not hashed."""
+    def list_held_steps(self, history: Sequence[StepSummary], hashed_files: HashedFiles = "none") -> list[int]:
+        """Return the steps of history for which restore would find its files. A file with known damage is missing."""
 
         def has_file(step: int, root: bytes) -> bool:
             segment = self._segments.get(self._get_segment_step(step))
             return segment is not None and segment.contains(root)
 
+        def has_update(summary: StepSummary) -> bool:
+            if hashed_files == "none":
+                return has_file(summary.step - 1, summary.update_root)
+            return self.get_update(summary, hashed_files == "changed") is not None
+
+        def has_snapshot(summary: StepSummary) -> bool:
+            if hashed_files == "none":
+                return has_file(summary.step, summary.weights_root)
+            return self.get_snapshot(summary, hashed_files == "changed") is not None
+
         steps: list[int] = []
         for summary in history:
-            step = summary.step
-            is_derived = steps[-1:] == [step - 1] and has_file(step - 1, summary.update_root)
-            if is_derived or has_file(step, summary.weights_root):
-                steps.append(step)
+            if (steps[-1:] == [summary.step - 1] and has_update(summary)) or has_snapshot(summary):
+                steps.append(summary.step)
         return steps
 
     def is_snapshot_step(self, step: int) -> bool:
@@ -110,19 +135,16 @@ class Checkpoints:
     def load_snapshot(self, saved: SavedWeights, history: Sequence[StepSummary]) -> bool:
         """Load the latest intact snapshot of a step in history. Return whether there is one."""
         for summary in reversed(history):
-            segment = self._segments.get(self._get_segment_step(summary.step))
-            blob = segment.get(summary.weights_root) if segment else None
-            if blob is None or list(map(len, blob.chunks)) != [4 * tile.size for tile in self.layout.tiles]:
-                continue
-            saved.load_snapshot(summary.step, blob.chunks)
-            if saved.root == summary.weights_root:
+            if snapshot := self.get_snapshot(summary):
+                saved.load_snapshot(summary.step, snapshot.chunks, snapshot.digests)
                 return True
-            saved.reset()
         return False
 
     def restore(self, history: Sequence[StepSummary]) -> Floats | None:
-        saved = self.rebuild_step(history)
-        return saved.read_weights(saved.step) if saved else None
+        with contextlib.suppress(DamagedFileError):
+            if saved := self.rebuild_step(history):
+                return saved.read_weights(saved.step)
+        return None
 
     def rebuild_step(self, history: Sequence[StepSummary]) -> SavedWeights | None:
         """Rebuild the last step of history, a run of consecutive steps. Return None unless its hash matches."""
@@ -132,7 +154,10 @@ class Checkpoints:
         for summary in history[saved.step - history[0].step + 1 :]:
             if (update := self.get_update(summary)) is None:
                 return None
-            saved.advance(summary, update, b"" if summary is history[-1] else None)
+            try:
+                saved.advance(summary, update, b"" if summary is history[-1] else None)
+            except DamagedFileError:
+                return None
         return saved if saved.root == history[-1].weights_root else None
 
     def create_initial_step(self, saved: SavedWeights) -> None:
@@ -145,7 +170,7 @@ class Checkpoints:
 
         @functools.cache
         def read_blob(root: bytes) -> Blob:
-            if segment is None or (blob := segment.get(root)) is None:
+            if segment is None or (blob := segment.read_unverified(root)) is None:
                 raise UnavailableError(f"step {history[-1].step} is no longer held here")
             return blob
 
@@ -159,8 +184,8 @@ class Checkpoints:
     def _get_segment_step(self, step: int) -> int:
         return step - step % self._interval
 
-    def _open_segment(self, step: int) -> BlobDirectory:
+    def _open_segment(self, step: int) -> CheckedBlobDirectory:
         segment_step = self._get_segment_step(step)
         if segment_step not in self._segments:
-            self._segments.setdefault(segment_step, BlobDirectory(self.directory / f"{segment_step:08d}"))
+            self._segments.setdefault(segment_step, CheckedBlobDirectory(self.directory / f"{segment_step:08d}"))
         return self._segments[segment_step]

@@ -12,6 +12,7 @@ from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.storage.computed_chunks import ComputedChunks
 
 Update = tuple[float, Blob]  # a learning rate and the published tiles
@@ -25,12 +26,13 @@ class SavedWeights:
     """The latest step and a few before it, bit for bit. Thread-safe.
 
     A step is computed tile by tile from an immutable base and the updates since. A base is a snapshot's file, or an
-    array until that is written.
+    array until that is written. A read raises DamagedFileError if a file no longer matches its root.
     """
 
     def __init__(self, layout: StageLayout) -> None:
         self.layout = layout
         self.step = -1
+        self.is_damaged = False  # A read has failed since the weights were loaded.
         self._bases: dict[int, Sequence[Chunk]] = {}  # by step: the fp32 bytes of each tile
         self._updates: dict[int, Update] = {}  # by step, since the oldest base
         self._tile_roots = b""
@@ -51,11 +53,13 @@ class SavedWeights:
         chunks = [] if values is None else [view_bytes(values[tile.start : tile.stop]) for tile in self.layout.tiles]
         self.load_snapshot(step, chunks)
 
-    def load_snapshot(self, step: int, chunks: Sequence[Chunk]) -> None:
-        """Replace the weights with the tiles in chunks, without a copy, and hash them."""
+    def load_snapshot(self, step: int, chunks: Sequence[Chunk], tile_roots: bytes = b"") -> None:
+        """Replace the weights with the tiles in chunks, without a copy. Without verified tile_roots, hash them."""
         with self._lock:
             self.step, self._bases, self._updates = step, {step: chunks}, {}
-            self._hash_tiles()
+            self._tile_roots, self.is_damaged = tile_roots, False
+            if not tile_roots:
+                self._hash_tiles()
 
     def attach_snapshot(self, snapshot: Blob) -> None:
         """Read from snapshot, the file of the held step, from now on."""
@@ -96,8 +100,13 @@ class SavedWeights:
             updates = [*map(self._updates.__getitem__, range(base_step + 1, step + 1)), *later_updates]
 
         def read_tile(tile: Tile) -> Floats:
-            payloads = [(update.chunks[tile.index], learning_rate) for learning_rate, update in updates]
-            return compute_saved_tile(self.layout.config, tile, np.frombuffer(base[tile.index], np.float32), payloads)
+            try:
+                payloads = [(update.chunks[tile.index], learning_rate) for learning_rate, update in updates]
+                values = np.frombuffer(base[tile.index], np.float32)
+            except DamagedFileError:
+                self.is_damaged |= any(base is current for current in self._bases.copy().values())
+                raise
+            return compute_saved_tile(self.layout.config, tile, values, payloads)
 
         return read_tile
 

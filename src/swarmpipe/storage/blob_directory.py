@@ -4,10 +4,12 @@ File layout, little-endian: magic, version (uint32), chunk count (uint32), chunk
 then the chunks.
 """
 
+import contextlib
+import errno
 import os
 import struct
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
 from typing import BinaryIO
@@ -21,6 +23,17 @@ _MAGIC = b"SWPBLOB\n"
 _HEADER = struct.Struct("<8sII")
 _TABLE_BYTES_PER_CHUNK = 8 + DIGEST_SIZE
 _FILE_PATTERN = "[0-9a-f]" * (2 * DIGEST_SIZE) + ".blob"
+_RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
+@contextlib.contextmanager
+def suppress_read_errors() -> Iterator[None]:
+    """An unreadable file counts as missing. A lack of descriptors or memory says nothing about the file."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in _RESOURCE_ERRNOS:
+            raise
 
 
 class BlobDirectory:
@@ -37,6 +50,7 @@ class BlobDirectory:
 
         With chunk_sizes, computed chunks are computed only once.
         """
+        files.create_directory(self.directory)
         self._remove_temporary_files()
         if not durable and self.contains(blob.root):
             return  # Replacing a synced file with an unsynced one would lose it in a power cut.
@@ -47,31 +61,24 @@ class BlobDirectory:
         write(self.get_path(blob.root), chain([header, size_table, blob.digests], blob.chunks))
 
     def get(self, root: bytes) -> Blob | None:
-        """Return the blob, or None if its file is missing or truncated. Chunk contents are not hashed."""
-        try:
-            with files.open_shared(self.get_path(root)) as file:
-                table = _read_table(file, root)
-                if table is None:
-                    return None
-                chunk_sizes, digests = table
-                if sum(chunk_sizes) > MAX_HEAP_BYTES:
-                    return Blob(MappedChunks(file.fileno(), file.tell(), chunk_sizes), digests)
-                return Blob(split_buffer(file.read(), 0, chunk_sizes), digests)
-        except FileNotFoundError:
-            return None
+        """Return the blob, or None if its file is missing, unreadable or truncated. Chunks are not hashed."""
+        with suppress_read_errors(), files.open_shared(self.get_path(root)) as file:
+            if table := read_table(file, root):
+                return _read_blob(file, *table)
+        return None
 
     def get_verified(self, root: bytes) -> Blob | None:
-        """Return the blob after hashing every chunk. A corrupt file is deleted."""
+        """Return the blob after hashing every chunk. A corrupt file is deleted, unless its version is unknown."""
         path = self.get_path(root)
-        try:
-            inode = path.stat().st_ino
-            blob = self.get(root)
-            if blob is not None and hash_chunks(blob.chunks) == blob.digests:
-                return blob
-            if path.stat().st_ino == inode:  # Otherwise a concurrent put has repaired the file.
+        with suppress_read_errors(), files.open_shared(path) as file:
+            if table := read_table(file, root):
+                (chunk_sizes, digests), offset = table, file.tell()
+                if hash_chunks(map(file.read, chunk_sizes)) == digests:  # A mapping turns a read error into SIGBUS.
+                    file.seek(offset)
+                    return _read_blob(file, chunk_sizes, digests)
+            is_replaced = not os.path.samestat(path.stat(), os.fstat(file.fileno()))  # by a concurrent put
+            if not is_replaced and not _has_unknown_version(file):
                 files.delete_file(path)
-        except FileNotFoundError:
-            pass
         return None
 
     def contains(self, root: bytes) -> bool:
@@ -80,12 +87,10 @@ class BlobDirectory:
 
     def get_byte_count(self, root: bytes) -> int | None:
         """Return the total size of the blob's chunks, or None if get would fail."""
-        try:
-            with files.open_shared(self.get_path(root)) as file:
-                table = _read_table(file, root)
-        except FileNotFoundError:
-            return None
-        return sum(table[0]) if table else None
+        with suppress_read_errors(), files.open_shared(self.get_path(root)) as file:
+            if table := read_table(file, root):
+                return sum(table[0])
+        return None
 
     def list_roots(self) -> list[bytes]:
         """Return the roots of all files, without validating them."""
@@ -104,15 +109,30 @@ class BlobDirectory:
                 self._is_clean = True
 
 
-def _read_table(file: BinaryIO, root: bytes) -> tuple[tuple[int, ...], bytes] | None:
-    """Return the chunk sizes and digests, or None unless they match root and the file size."""
+def _has_unknown_version(file: BinaryIO) -> bool:
+    """Such a file is damaged, or a later release wrote it."""
+    file.seek(0)
+    magic, version, _ = _HEADER.unpack(file.read(_HEADER.size).ljust(_HEADER.size, b"\0"))
+    return bool(magic == _MAGIC and version > FORMAT_VERSION)
+
+
+def _read_blob(file: BinaryIO, chunk_sizes: tuple[int, ...], digests: bytes) -> Blob:
+    if sum(chunk_sizes) > MAX_HEAP_BYTES:
+        return Blob(MappedChunks(file.fileno(), file.tell(), chunk_sizes), digests)
+    return Blob(split_buffer(file.read(), 0, chunk_sizes), digests)
+
+
+def read_table(file: BinaryIO, root: bytes) -> tuple[tuple[int, ...], bytes] | None:
+    """Return the chunk sizes and digests, or None unless they match root and the file size.
+
+    No hash covers the version, so an unknown one counts as damage.
+    """
     file_size = os.fstat(file.fileno()).st_size
     if file_size < _HEADER.size:
         return None
     magic, version, chunk_count = _HEADER.unpack(file.read(_HEADER.size))
-    if magic != _MAGIC:
+    if magic != _MAGIC or version != FORMAT_VERSION:
         return None
-    files.check_format_version(file.name, version, FORMAT_VERSION)
     data_size = file_size - _HEADER.size - chunk_count * _TABLE_BYTES_PER_CHUNK
     if data_size < 0:
         return None

@@ -19,11 +19,12 @@ from swarmpipe.protocol.session_messages import (
     TilesMissing,
 )
 from swarmpipe.protocol.weights_tree import create_proof, hash_weight_tile
-from swarmpipe.replication.catch_up import StageFollower
+from swarmpipe.replication.catch_up import VERIFICATION_INTERVAL_S, StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.averaging.machine import StoreStep
@@ -68,10 +69,13 @@ class Saver:
     async def run(self) -> None:
         context, follower, delay_s = self.context, self.follower, RETRY_DELAY_S
         while True:
-            await context.changes.wait_until(lambda: follower.durable_step < context.saved_step)
+            await context.changes.wait_until(self._is_behind, VERIFICATION_INTERVAL_S)
             try:
-                self.restorer.discard_download(context.saved_step)
-                await follower.catch_up(await self._get_sources())
+                if self._is_behind():
+                    self.restorer.discard_download(context.saved_step)
+                    await follower.catch_up(await self._get_sources())
+                else:
+                    await self._verify_files()
                 self.error, delay_s = "", RETRY_DELAY_S
             except (UnavailableError, OSError) as error:
                 if self.error != str(error):
@@ -99,6 +103,13 @@ class Saver:
 
     def persist_update(self, result: RoundResult, update: Blob) -> None:
         self.checkpoints.put_update(result.step, update)
+
+    def _is_behind(self) -> bool:
+        return self.follower.durable_step < self.context.saved_step
+
+    async def _verify_files(self) -> None:
+        if not await self.follower.verify_files():
+            self.context.events.emit("checkpoint_repaired", step=self.follower.durable_step)
 
     def _find_tile_roots(self, summary: StepSummary) -> bytes:
         if (candidate := self._candidate) is None:
@@ -133,16 +144,16 @@ class Saver:
         try:
             if result.step:
                 await context.changes.wait_until(lambda: self.follower.durable_step >= result.step - 1)
+                await self._verify_files()  # The update alone does not rebuild the step.
                 await context.compute.run_beside("saving", self.persist_update, result, update)
             elif context.saved_step < 0 and self.saved.step < 0:
                 await context.compute.run_beside("saving", self.checkpoints.create_initial_step, self.saved)
-        except OSError as error:
+            await self._report_candidate(result, update)
+        except (DamagedFileError, OSError) as error:
             if result.step == 0:
                 self.saved.reset()
             context.events.emit("store_failed", step=result.step, reason=str(error))
             context.session.send(TilesMissing(result.round_id, [], result.revision))
-        else:
-            await self._report_candidate(result, update)
         self._finished_result = result
         context.changes.notify()
 

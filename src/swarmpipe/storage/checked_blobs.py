@@ -1,0 +1,109 @@
+"""Blob files that can be damaged while they are in use. A read returns the bytes of the root, or fails."""
+
+import os
+import threading
+import weakref
+from collections.abc import Callable
+from itertools import accumulate
+from pathlib import Path
+from typing import BinaryIO
+
+from swarmpipe.protocol.blobs import Blob, Chunk, get_digest
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage import files
+from swarmpipe.storage.blob_directory import BlobDirectory, read_table, suppress_read_errors
+from swarmpipe.storage.computed_chunks import ComputedChunks
+from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, split_buffer
+
+ChunkHasher = Callable[[Chunk], bytes]
+FileVersion = tuple[int, int, int, int]  # inode, size, modification time and change time
+
+
+class DamagedFileError(UnavailableError):
+    """A chunk of an open blob is unreadable, or no longer matches its digest."""
+
+
+def get_file_version(status: os.stat_result) -> FileVersion:
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+class CheckedBlobDirectory(BlobDirectory):
+    """A damaged file counts as missing, and stays until a put replaces it, since a read error may be transient.
+
+    A large blob is read chunk by chunk. A mapping would turn a read error into SIGBUS.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self._check_results: dict[bytes, tuple[FileVersion, bool]] = {}  # by root: whether that version was intact
+
+    def contains(self, root: bytes) -> bool:
+        """Return whether the file's table is valid, and no read has found its chunks damaged."""
+        return not self._is_known_damaged(root) and super().contains(root)
+
+    def read_unverified(self, root: bytes) -> Blob | None:
+        """Return the blob for a peer, which verifies it."""
+        return None if self._is_known_damaged(root) else self._read_blob(root, None, trusts_cache=True)
+
+    def read_verified(self, root: bytes, hash_chunk: ChunkHasher, trusts_cache: bool = True) -> Blob | None:
+        """Return the blob if every chunk matches its digest. A later access to a chunk can raise DamagedFileError.
+
+        trusts_cache skips the check of a large file that has not changed since it passed one.
+        """
+        return self._read_blob(root, hash_chunk, trusts_cache)
+
+    def _is_known_damaged(self, root: bytes) -> bool:
+        version, is_intact = self._check_results.get(root, (None, True))
+        with suppress_read_errors():
+            return not is_intact and version == get_file_version(self.get_path(root).stat())
+        return True
+
+    def _read_blob(self, root: bytes, hash_chunk: ChunkHasher | None, trusts_cache: bool) -> Blob | None:
+        with suppress_read_errors():
+            reader = _ChunkReader(files.open_shared(self.get_path(root)))
+            version = reader.get_version()
+            if (table := read_table(reader.file, root)) is None:
+                return None
+            chunk_sizes, digests = table
+            offsets = list(accumulate(chunk_sizes, initial=reader.file.tell()))
+
+            def read_chunk(index: int) -> Chunk:
+                chunk = reader.read_range(offsets[index], chunk_sizes[index])
+                if chunk is None or (hash_chunk and hash_chunk(chunk) != get_digest(digests, index)):
+                    self._check_results[root] = reader.get_version(), False
+                    raise DamagedFileError(f"chunk {index} of {self.get_path(root)} is damaged or unreadable")
+                return chunk
+
+            if sum(chunk_sizes) <= MAX_HEAP_BYTES:
+                data = reader.read_range(offsets[0], sum(chunk_sizes))
+                chunks = split_buffer(data or b"", 0, chunk_sizes)
+                is_intact = data is not None and (not hash_chunk or b"".join(map(hash_chunk, chunks)) == digests)
+                self._check_results[root] = version, is_intact
+                return Blob(chunks, digests) if is_intact else None
+            if hash_chunk and not (trusts_cache and self._check_results.get(root) == (version, True)):
+                try:
+                    for index in range(len(chunk_sizes)):
+                        read_chunk(index)
+                except DamagedFileError:
+                    return None
+                self._check_results[root] = version, True
+            return Blob(ComputedChunks(len(chunk_sizes), read_chunk), digests)
+        return None
+
+
+class _ChunkReader:
+    """Thread-safe. It closes file when it is released, so its blob outlives the file's name."""
+
+    def __init__(self, file: BinaryIO) -> None:
+        self.file = file
+        self._lock = threading.Lock()
+        weakref.finalize(self, file.close)
+
+    def get_version(self) -> FileVersion:
+        return get_file_version(os.fstat(self.file.fileno()))
+
+    def read_range(self, offset: int, byte_count: int) -> bytes | None:
+        with self._lock, suppress_read_errors():
+            self.file.seek(offset)
+            return data if len(data := self.file.read(byte_count)) == byte_count else None
+        return None

@@ -16,8 +16,9 @@ from swarmpipe.protocol.invite import format_invite, parse_invite
 from swarmpipe.runlog.migration import MigratedLedger
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.testbed.launch.preparation import find_free_ports
-from swarmpipe.verification.evidence import EarlierEvidenceError, replay_evidence
-from swarmpipe.verification.evidence_directory import get_evidence_path, read_evidence_id
+from swarmpipe.verification.evidence import replay_evidence
+from swarmpipe.verification.evidence_directory import get_evidence_path
+from swarmpipe.verification.evidence_format import EarlierEvidenceError, read_evidence_id
 from tests.cli.commands import capture_command, run_command
 from tests.compatibility.archives import assert_exports_unchanged, extract_archive, parse_rows
 from tests.testbed import local_runs

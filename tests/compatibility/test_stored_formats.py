@@ -18,8 +18,9 @@ from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.replica import load_state, read_summaries
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.sqlite_log import SqliteLog
-from swarmpipe.verification.evidence import EarlierEvidenceError, replay_evidence
-from swarmpipe.verification.evidence_directory import get_evidence_path, read_evidence_id
+from swarmpipe.verification.evidence import replay_evidence
+from swarmpipe.verification.evidence_directory import get_evidence_path
+from swarmpipe.verification.evidence_format import EarlierEvidenceError, read_evidence_id
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.identity import open_identity
 from swarmpipe.worker.settings import WorkerSettings

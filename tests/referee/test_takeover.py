@@ -8,7 +8,8 @@ from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
 from swarmpipe.testbed.simulation.nodes import operate_run
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings
-from swarmpipe.verification.evidence_directory import find_evidence_path, has_evidence, read_evidence_id
+from swarmpipe.verification.evidence_directory import find_evidence_path, has_evidence
+from swarmpipe.verification.evidence_format import read_evidence_id
 
 
 @pytest.mark.parametrize("lost_index", [0, 1])

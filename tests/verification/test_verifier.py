@@ -409,7 +409,8 @@ def test_evidence_file_replays_alone_and_detects_tampering(tmp_path):
             replay_evidence(tmp_path / name)
     position = data.rindex(next(iter(materials.fetcher.ranges.values()))[0])
     (tmp_path / "chunk").write_bytes(data[:position] + b"\0" + data[position + 1 :])
-    assert not replay_evidence(tmp_path / "chunk").is_confirmed
+    with pytest.raises(UserError, match="not an intact evidence file: chunk"):
+        replay_evidence(tmp_path / "chunk")
 
 
 @pytest.mark.parametrize(("errors", "expected"), [((1.0, 0.0), "passed"), ((1.0, 1.0), "failed")])

@@ -2,6 +2,7 @@
 
 import argparse
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from swarmpipe.cli import appeals
 from swarmpipe.cli.arguments import (
@@ -15,6 +16,9 @@ from swarmpipe.cli.arguments import (
 )
 from swarmpipe.cli.ledger import add_compensate_command
 from swarmpipe.runtime.errors import UserError
+
+if TYPE_CHECKING:
+    from swarmpipe.operations.runs import RunLocation
 
 LIST_TIMEOUT_S = 120.0
 
@@ -203,7 +207,8 @@ def run_flags(arguments: argparse.Namespace) -> None:
 def run_evidence(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.messages import GetRoster, Roster
 
-    live, node_id = get_run_location(arguments).require_live(), arguments.node_id
+    location, node_id = get_run_location(arguments), arguments.node_id
+    live = location.require_live()
     flag = live.execute(lambda client: client.query(GetRoster(node_id=node_id), Roster)).flag
     if flag is None:
         raise UserError(f"node {node_id} is not flagged; `swarmpipe admin flags` lists the nodes that are")
@@ -211,22 +216,30 @@ def run_evidence(arguments: argparse.Namespace) -> None:
     from swarmpipe.verification.evidence_directory import download_evidence
 
     path = arguments.output or Path(f"evidence-{node_id}.bin")
-    referees = live.execute(lambda client: client.fetch_referees())
-    live.execute(lambda client: download_evidence(client.endpoint, referees, node_id, path))
+    holders = [*live.execute(lambda client: client.fetch_referees()), *live.coordinators]
+    live.execute(lambda client: download_evidence(client.endpoint, holders, flag, path))
     print(f"Wrote {path}. Replaying it:", flush=True)
-    print_replay(path, flag.evidence_id)
+    print_replay(path, location)
 
 
 def run_replay(arguments: argparse.Namespace) -> None:
     print_replay(arguments.path, None)
 
 
-def print_replay(path: Path, expected_id: bytes | None) -> None:
+def print_replay(path: Path, location: "RunLocation | None") -> None:
+    """With location, the weights in the file must be those of its log."""
+    from swarmpipe.runlog.replica import read_summaries
     from swarmpipe.verification.evidence import replay_evidence
 
     replay = replay_evidence(path)
-    if expected_id not in (None, replay.evidence_id):
-        raise UserError(f"{path} has evidence_id={replay.evidence_id.hex()}, which is not the one that the log names")
+    if location and replay.weights_roots:
+        archive, stage_index = location.open_archive(), replay.header.task.stage_index
+        for step, weights_root in replay.weights_roots.items():
+            if [weights_root] != [s.weights_root for s in read_summaries(archive, stage_index, range(step, step + 1))]:
+                raise UserError(
+                    f"the referee replayed other weights than step {step} of the log, so the evidence proves nothing; "
+                    "`swarmpipe admin overturn` removes the flag"
+                )
     print(replay, flush=True)
     if not replay.is_confirmed:
         raise UserError("the evidence does not convict on this machine; `swarmpipe admin overturn` removes the flag")

@@ -42,6 +42,7 @@ from swarmpipe.storage.log import OrderedLog
 from swarmpipe.storage.sqlite_log import SqliteLog
 from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.link import Link
+from swarmpipe.verification.evidence_service import EvidenceService
 
 LOG_FILE_NAME = "log.sqlite"
 ANNOUNCE_INTERVAL_S = 0.4
@@ -194,6 +195,7 @@ class Coordinator:
         self.endpoint.register(ReadCurrentLog, self._handle_host_read, COORDINATORS)
         self.endpoint.register(AnnouncePresence, self._handle_presence, COORDINATORS)
         tasks = TaskSet()
+        EvidenceService(self.settings.directory, self.endpoint, tasks)
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
         tasks.spawn_service(supervisors.referees.monitor.run())

@@ -42,7 +42,7 @@ from swarmpipe.verification.evidence_directory import (
     fetch_evidence,
     find_evidence_path,
     get_evidence_path,
-    has_evidence,
+    has_intact_evidence,
 )
 
 ORIGIN_FILE_NAME = "origin"  # the directory that the backup was read through; it may hold a later log
@@ -197,29 +197,27 @@ def _copy_evidence(
 
     def copy_flag(flag: Flag) -> bool:
         directories = list_directories(state.nodes[flag.node_id].stage_index)
-        return all(has_evidence(path, flag) or _copy_evidence_file(source, flag, path) for path in directories)
+        return all(has_intact_evidence(path, flag) or _copy_evidence_file(source, flag, path) for path in directories)
 
     if node_ids := [flag.node_id for flag in list_contestable_flags(state) if not copy_flag(flag)]:
         report_progress(f"No evidence was found for the flags of {len(node_ids)} nodes, such as node {node_ids[0]}.")
-    for node_id in reversed(state.flags):
-        if node_id not in node_ids and not copy_flag(state.flags[node_id]):
-            report_progress(f"The evidence against node {node_id} is gone or unavailable, so no older one is copied.")
-            break
+    if old_ids := [n for n in reversed(state.flags) if n not in node_ids and not copy_flag(state.flags[n])]:
+        report_progress(f"The evidence of {len(old_ids)} older flags is gone or unavailable, as for node {old_ids[0]}.")
 
 
 def _copy_evidence_file(source: RunLocation, flag: Flag, directory: Path) -> bool:
     """Return whether the disks of source or its live referees had the evidence of flag."""
 
     async def download_file(client: AdminClient) -> None:
-        await fetch_evidence(client.endpoint, await client.fetch_referees(), directory, flag)
+        await fetch_evidence(client.endpoint, [*await client.fetch_referees(), *client.contacts], directory, flag)
 
     create_directory((path := get_evidence_path(directory, flag.node_id)).parent)
-    if holder := next((holder for holder in source.node_directories if has_evidence(holder, flag)), None):
+    if holder := next((holder for holder in source.node_directories if has_intact_evidence(holder, flag)), None):
         sync_file(shutil.copyfile(find_evidence_path(holder, flag.node_id, flag), path))
     elif source.live:
         with contextlib.suppress(UnavailableError):
             source.live.execute(download_file)
-    return has_evidence(directory, flag)
+    return has_intact_evidence(directory, flag)
 
 
 def _copy_log(source: Archive, state: RunState, path: Path, new_entries: Sequence[bytes] = ()) -> None:

@@ -3,8 +3,12 @@
 from typing import Literal
 
 from swarmpipe.config.types import Precision
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.work import Count
+
+StoreOutcome = Literal["stored", "pending", "declined"]
 
 
 class PathLoss(Message, frozen=True):
@@ -45,10 +49,11 @@ class RefereeReport(Message, frozen=True):
 
 
 class FetchEvidence(Message, frozen=True):
-    """From the operator or a referee. Reply: EvidencePart, the bytes from offset of the file that convicted node_id."""
+    """Among the lab's nodes. Reply: EvidencePart, the bytes from offset of the file that convicted node_id."""
 
     node_id: Count
     offset: Count
+    evidence_id: bytes
 
 
 class EvidencePart(Message, frozen=True):
@@ -64,6 +69,20 @@ class RefereeStatus(Message, frozen=True):
     steps: dict[int, int]  # the latest of each stage that it follows
     task_count: int  # waiting or running
     retained_steps: int
+
+
+class StoreCandidate(Message, frozen=True):
+    """From the leader, before it commits a step. Repeated while the outcome is pending. Reply: StoreStatus."""
+
+    stage_index: int
+    round_id: bytes
+    summary: StepSummary
+    sources: list[Contact]
+    timeout_s: float  # from the first request for this round
+
+
+class StoreStatus(Message, frozen=True):
+    outcome: StoreOutcome  # "stored": the receiver has a durable and verified copy
 
 
 class Evaluation(Message, frozen=True):

@@ -21,7 +21,6 @@ from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import (
-    FetchEvidence,
     GetRefereeStatus,
     PathLosses,
     RefereeReport,
@@ -50,7 +49,7 @@ from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import lock_directory
-from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
+from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.link import Link
 from swarmpipe.verification.materials import MissingWeightsError
 
@@ -161,14 +160,11 @@ class Referee:
         endpoint.register(AuditAssignment, self._handle_task, COORDINATORS)
         endpoint.register(RetainSteps, self._handle_retention, COORDINATORS)
         endpoint.register(PathLosses, self._handle_losses, COORDINATORS)
-        endpoint.register(
-            FetchEvidence, lambda _, request: service.read_evidence(request), ["referee", "admin"], Priority.BULK
-        )
         endpoint.register(GetDiskSpace, lambda *_: self.lab.read_disk_space(), COORDINATORS)
         endpoint.register(GetRefereeStatus, self._create_status, ["coordinator", "referee"])
         for contact in state.list_supervisor_contacts(self.lab.description.coordinators).values():
             endpoint.send(contact, RefereeStarted())
-        self._storage.start_services(self._tasks)
+        self._storage.start_services(self._tasks, self.lab.description.coordinators)
         self._tasks.spawn_service(monitor.run())
         self._tasks.spawn(service.resend_flags())
         self._tasks.spawn_service(self._evaluate_steps())

@@ -15,7 +15,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
 from swarmpipe.protocol.work import get_checked_steps
 from swarmpipe.replication.catch_up import StageFollower
-from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.replication.checkpoints import Checkpoints, HashedFiles, get_checkpoint_directory
 from swarmpipe.replication.download import Source, create_sources
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.replication.snapshot_download import SnapshotDownload
@@ -23,6 +23,7 @@ from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.replica import read_summaries
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import delete_directory, delete_file
 from swarmpipe.verification.materials import MissingWeightsError, TileReader
@@ -92,10 +93,37 @@ class StageCopy:
         """audited_steps are those at which the open checks were opened."""
         pinned_steps = {step for opened in audited_steps for step in get_checked_steps(self.layout.config, opened)}
         self.checkpoints.pinned_steps = pinned_steps.union(return_steps)
-        stage_index = self.layout.stage_index
         async with self._follow_lock:
-            sources = await self._client.call(GetSources(stage_index), Sources, affinity=stage_index)
-            await self._follower.catch_up(Sources(sources.history, [*sources.contacts, *referees]))
+            await self._follower.catch_up(await self._fetch_sources(referees))
+
+    async def verify_files(self) -> bool:
+        """See StageFollower.verify_files."""
+        return await self._follower.verify_files()
+
+    async def store_candidate(self, summary: StepSummary, sources: Sequence[Contact], changes: Notifier) -> None:
+        """Return once intact files rebuild a step that is not saved yet. changes announces each new self.step."""
+        if not summary.update_root:  # prepare_rollback writes this snapshot
+            if not await asyncio.to_thread(self.checkpoints.get_snapshot, summary):
+                raise UnavailableError(f"the weights of the rollback to step {summary.step} are not rebuilt yet")
+            return
+        await self._follower.fetch_update(summary, create_sources(sources))
+        await changes.wait_until(lambda: self.step >= summary.step - 1)
+        try:
+            await self.verify_files()
+        finally:
+            changes.notify()
+        if not await asyncio.to_thread(self.checkpoints.get_update, summary):
+            raise UnavailableError(f"the update of step {summary.step} cannot be read back")
+
+    async def repair_step(self, step: int, referees: Sequence[Contact]) -> None:
+        """Fetch the missing or damaged files of step from the stage's replicas and from referees."""
+        if not await asyncio.to_thread(self.list_held_steps, step, step, "changed"):
+            await self.copy_steps([step], (await self._fetch_sources(referees)).contacts)
+
+    async def _fetch_sources(self, referees: Sequence[Contact]) -> Sources:
+        stage_index = self.layout.stage_index
+        sources = await self._client.call(GetSources(stage_index), Sources, affinity=stage_index)
+        return Sources(sources.history, [*sources.contacts, *referees])
 
     def select_retained(self, steps: Iterable[int], retained_steps: int) -> set[int]:
         return {step for step in steps if step >= self.step - retained_steps or step in self.checkpoints.pinned_steps}
@@ -133,7 +161,7 @@ class StageCopy:
 
     async def _download_step(self, step: int, holders: Sequence[Contact]) -> None:
         history, sources = await asyncio.to_thread(self._read_history, step), create_sources(holders)
-        held_steps, base_step = await asyncio.to_thread(self.checkpoints.list_held_steps, history), step
+        held_steps, base_step = await asyncio.to_thread(self.checkpoints.list_held_steps, history, "changed"), step
         for summary in reversed(history):
             if (base_step := summary.step) in held_steps:
                 break
@@ -151,7 +179,7 @@ class StageCopy:
         for last_step in {step // interval: step for step in sorted(steps)}.values() if referees else ():
             async with self._download_lock:
                 history = await asyncio.to_thread(self._read_history, last_step)
-                held_steps = set(await asyncio.to_thread(self.checkpoints.list_held_steps, history))
+                held_steps = set(await asyncio.to_thread(self.checkpoints.list_held_steps, history, "changed"))
                 for summary in [summary for summary in history if summary.step not in held_steps]:
                     with contextlib.suppress(UnavailableError):
                         if summary.update_root and summary.step - 1 in held_steps:
@@ -170,14 +198,20 @@ class StageCopy:
         """Store the exact weights of step as the snapshot of next_step, where replicas can download them. Blocking."""
         self.checkpoints.put_candidate(next_step, self._rebuild_step(step).get_snapshot())
 
-    def list_held_steps(self, first_step: int, last_step: int) -> set[int]:
+    def list_held_steps(self, first_step: int, last_step: int, hashed_files: HashedFiles = "none") -> set[int]:
         """Blocking."""
         held_steps = set()
         for steps in self.checkpoints.list_segments():
             if steps.start <= last_step and first_step < steps.stop:
-                history = read_summaries(self._archive, self.layout.stage_index, steps)
-                held_steps.update(self.checkpoints.list_held_steps(history))
+                needed_steps = range(steps.start, min(steps.stop, last_step + 1))
+                history = read_summaries(self._archive, self.layout.stage_index, needed_steps)
+                held_steps.update(self.checkpoints.list_held_steps(history, hashed_files))
         return {step for step in held_steps if first_step <= step <= last_step}
+
+    def read_weights_root(self, step: int) -> bytes:
+        """Return the root that the log has for step, or b"". Blocking."""
+        summaries = read_summaries(self._archive, self.layout.stage_index, range(step, step + 1))
+        return summaries[0].weights_root if summaries else b""
 
     def _read_history(self, step: int) -> list[StepSummary]:
         """Return the steps from the latest snapshot step up to step, or none unless the archive has them all."""

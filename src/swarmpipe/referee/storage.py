@@ -2,30 +2,35 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections.abc import Sequence
 from pathlib import Path
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.referee_messages import StoreCandidate
+from swarmpipe.referee.candidates import CandidateStore
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.referee.verdicts import VerdictService
+from swarmpipe.replication.catch_up import VERIFICATION_INTERVAL_S
+from swarmpipe.replication.checkpoints import HashedFiles
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.retention import MAX_OLD_EVIDENCE_BYTES, list_contestable_flags, list_return_steps
 from swarmpipe.runlog.messages import ListSteps
-from swarmpipe.runlog.referees import RefereeMonitor
+from swarmpipe.runlog.referees import VERIFICATION_TIMEOUT_S, RefereeMonitor
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
-from swarmpipe.verification.evidence_directory import fetch_evidence, prune_evidence
+from swarmpipe.verification.evidence_directory import prune_evidence
+from swarmpipe.verification.evidence_service import EvidenceService
 from swarmpipe.verification.materials import MissingWeightsError
 
 RETRY_DELAY_S = 0.25
 REPAIR_INTERVAL_S = 2.0
 EVIDENCE_RETRY_INTERVAL_S = 600.0
-LIST_TIMEOUT_S = 120.0
 
 
 class StageStorage:
@@ -51,15 +56,21 @@ class StageStorage:
         self._changes = changes
         self._node_id = endpoint.credentials.peer.node_id
         self._unrepaired_indices: set[int] = set()  # of the stages in which another referee may have more steps
+        self._damaged_steps: set[tuple[int, int]] = set()  # Each is a stage index and a step to fetch again.
         self._evidence_times: dict[bytes, float] = {}  # of the next attempt to copy each flag's evidence
         endpoint.register(ListSteps, self._handle_step_list, ["coordinator", "referee", "admin"])
         endpoint.register(FetchChunks, self._handle_fetch, ["worker", "referee", "admin"], Priority.BULK)
 
-    def start_services(self, tasks: TaskSet) -> None:
+    def start_services(self, tasks: TaskSet, coordinators: Sequence[Contact]) -> None:
+        candidates = CandidateStore(self._stages, tasks, self._events, self._changes)
+        self._endpoint.register(StoreCandidate, candidates.handle_request, ["coordinator"])
         for stage in self._stages:
             tasks.spawn_service(self._follow_stage(stage))
-        for coroutine in (self._prepare_rollbacks(), self._repair_stages(), self._maintain_evidence()):
+        for coroutine in (self._prepare_rollbacks(), self._repair_stages(), self._repair_steps()):
             tasks.spawn_service(coroutine)
+        tasks.spawn_service(
+            self._maintain_evidence(EvidenceService(self._directory, self._endpoint, tasks), coordinators)
+        )
 
     def request_repair(self) -> None:
         self._unrepaired_indices.update(range(len(self._stages)))
@@ -86,15 +97,25 @@ class StageStorage:
             for index, stage in enumerate(self._stages)
             if self._is_followed(stage) and message.stage_index in (None, index)
         }
-        steps = message.first_step, message.last_step
-        return await asyncio.to_thread(
-            lambda: {i: sorted(stage.list_held_steps(*steps)) for i, stage in stages.items()}
+        arguments = message.first_step, message.last_step, message.hashed_files
+        held_steps = await asyncio.to_thread(
+            lambda: {i: sorted(stage.list_held_steps(*arguments)) for i, stage in stages.items()}
         )
+        if message.hashed_files != "none":
+            step, lacking_indices = message.last_step, (i for i, steps in held_steps.items() if not steps)
+            self._damaged_steps.update((index, step) for index in lacking_indices if step <= stages[index].step)
+            self._changes.notify()
+        return held_steps
 
     async def _follow_stage(self, stage: StageCopy) -> None:
         state, stage_index = self._state, stage.layout.stage_index
         while True:
-            await self._changes.wait_until(lambda: stage.step < state.step and self._is_followed(stage))
+            if not await self._changes.wait_until(
+                lambda: stage.step < state.step and self._is_followed(stage), VERIFICATION_INTERVAL_S
+            ):
+                with contextlib.suppress(UnavailableError, OSError):  # Then catch_up loads the stage again.
+                    await stage.verify_files()
+                continue
             previous_step = stage.step
             audited_steps = state.ledger.list_audited_steps(stage_index).union(self.audited_steps.get(stage_index, ()))
             try:
@@ -118,10 +139,10 @@ class StageStorage:
             for index, stage in enumerate(self._stages):
                 if rollback and index not in prepared_indices and self._is_followed(stage):
                     try:
-                        await stage.copy_steps([rollback.step], self._monitor.list_holders(index))
+                        await stage.repair_step(rollback.step, self._monitor.list_holders(index))
                         await asyncio.to_thread(stage.prepare_rollback, rollback.step, next_step)
                         prepared_indices.add(index)
-                    except (MissingWeightsError, OSError) as error:
+                    except (MissingWeightsError, UnavailableError, OSError) as error:
                         self._events.emit("sync_failed", stage_index=index, reason=str(error))
             await asyncio.sleep(2 * RETRY_DELAY_S)
 
@@ -137,9 +158,21 @@ class StageStorage:
                         await self._repair_stage(stage)
             await asyncio.sleep(max(REPAIR_INTERVAL_S, time.monotonic() - start_time))  # a copy can fail repeatedly
 
-    async def _fetch_held_steps(self, contact: Contact, stage: StageCopy, last_step: int) -> set[int]:
-        request = ListSteps(0, last_step, stage.layout.stage_index)
-        reply = await self._endpoint.call(contact, request, dict[int, list[int]], LIST_TIMEOUT_S)
+    async def _repair_steps(self) -> None:
+        """Fetch the steps that a request for a verified copy did not find."""
+        while True:
+            await self._changes.wait_until(lambda: self._damaged_steps)
+            index, step = item = min(self._damaged_steps)
+            if self._stages[index].select_retained([step], self._stages[index].retained_steps):
+                with contextlib.suppress(UnavailableError, OSError):
+                    await self._stages[index].repair_step(step, self._monitor.list_holders(index))
+            self._damaged_steps.discard(item)
+
+    async def _fetch_held_steps(
+        self, contact: Contact, stage: StageCopy, steps: range, hashed_files: HashedFiles = "none"
+    ) -> set[int]:
+        request = ListSteps(steps.start, steps.stop - 1, stage.layout.stage_index, hashed_files)
+        reply = await self._endpoint.call(contact, request, dict[int, list[int]], VERIFICATION_TIMEOUT_S)
         return set(reply.get(stage.layout.stage_index, ()))
 
     async def _repair_stage(self, stage: StageCopy) -> None:
@@ -149,32 +182,36 @@ class StageStorage:
         self._unrepaired_indices.discard(index)
         is_complete = False
         try:
-            offered = set[int]().union(*[await self._fetch_held_steps(item, stage, last_step) for item in holders])
+            listings = [await self._fetch_held_steps(item, stage, range(last_step + 1)) for item in holders]
+            offered = set[int]().union(*listings)
             offered -= await asyncio.to_thread(stage.list_held_steps, 0, last_step)
             if missing_steps := stage.select_retained(offered, stage.retained_steps):
                 await stage.copy_steps(missing_steps, holders)
                 self._events.emit("steps_copied", stage_index=index, step_count=len(missing_steps))
-            is_complete = not missing_steps
+            is_complete = bool(holders) and not missing_steps
         finally:
             if not is_complete:
                 self._unrepaired_indices.add(index)
 
     async def _release_stage(self, stage: StageCopy) -> None:
-        """Delete a stage that this referee no longer owns, once both owners have every retained step of this copy."""
+        """Delete a stage that this referee no longer owns, once both owners have hashed every retained step of it."""
         monitor, index = self._monitor, stage.layout.stage_index
         owners = monitor.list_owners(index)
         last_step = min(monitor.get_step(contact, index) for contact in owners)
         if not stage.has_files or last_step < max(0, stage.step - 1):
             return
+        last_step = max(last_step, self._state.step)  # After a restart, stage.step is below the steps on disk.
         retained_steps = min(stage.retained_steps, *(monitor.statuses[item.node_id].retained_steps for item in owners))
         steps = stage.select_retained(await asyncio.to_thread(stage.list_held_steps, 0, last_step), retained_steps)
-        for contact in owners:
-            if not steps <= await self._fetch_held_steps(contact, stage, last_step):
-                return
+        for contact, segment in itertools.product(owners, stage.checkpoints.list_segments()):
+            if segment_steps := steps.intersection(segment):
+                needed_steps = range(min(segment_steps), max(segment_steps) + 1)
+                if not segment_steps <= await self._fetch_held_steps(contact, stage, needed_steps, "changed"):
+                    return
         if not self._verdicts.task_counts[index] and await stage.release_files():
             self._events.emit("stage_released", stage_index=index)
 
-    async def _maintain_evidence(self) -> None:
+    async def _maintain_evidence(self, evidence: EvidenceService, coordinators: Sequence[Contact]) -> None:
         """The owners of a flagged node's stage each keep its evidence while the flag is contestable."""
         while True:
             flags, previous_times = list_contestable_flags(self._state), self._evidence_times
@@ -185,8 +222,7 @@ class StageStorage:
                     await asyncio.to_thread(prune_evidence, self._directory, kept_flags, MAX_OLD_EVIDENCE_BYTES)
             for flag in flags:
                 is_due = self._evidence_times.get(flag.evidence_id, 0.0) <= time.monotonic()
-                if is_due and self._monitor.statuses and self._is_owner(self._state.nodes[flag.node_id].stage_index):
+                if is_due and self._is_owner(self._state.nodes[flag.node_id].stage_index):
                     self._evidence_times[flag.evidence_id] = time.monotonic() + EVIDENCE_RETRY_INTERVAL_S
-                    with contextlib.suppress(UnavailableError, OSError):
-                        await fetch_evidence(self._endpoint, self._monitor.list_available(), self._directory, flag)
+                    await evidence.fetch_copy(flag, [*self._monitor.list_available(), *coordinators])
             await asyncio.sleep(RETRY_DELAY_S)

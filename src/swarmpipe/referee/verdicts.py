@@ -20,13 +20,12 @@ from swarmpipe.protocol.audit_messages import (
 )
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
-from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.subjects import SubjectClient
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
-from swarmpipe.runlog.messages import ConfirmVerdicts, FlagNode
+from swarmpipe.runlog.messages import ConfirmVerdicts, CopyEvidence, DelaySaves, FlagNode
 from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
@@ -40,6 +39,8 @@ from swarmpipe.verification.evidence_directory import (
     has_evidence,
     retain_evidence,
 )
+from swarmpipe.verification.evidence_format import verify_evidence
+from swarmpipe.verification.evidence_service import request_copy
 from swarmpipe.verification.materials import (
     ExecutorCache,
     Materials,
@@ -58,7 +59,6 @@ MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 LOG_WAIT_S = 5.0
 RESEND_INTERVAL_S = 1.0
-EVIDENCE_PART_BYTES = 4 << 20
 
 
 class UsedKeys(Mapping[int, bytes]):
@@ -145,6 +145,13 @@ def _read_flag(path: Path) -> Flag:
         raise UserError(f"{path} is damaged ({error}); delete it to drop that conviction") from error
 
 
+def _verify_inputs(path: Path, stage: StageCopy) -> None:
+    """Raise UserError unless the evidence has the chunks that its subject committed to, and the weights of the log."""
+    for step, weights_root in verify_evidence(path).weights_roots.items():
+        if weights_root != stage.read_weights_root(step):
+            raise UserError(f"the weights of step {step} do not match the log")
+
+
 class VerdictService:
     def __init__(
         self,
@@ -177,6 +184,7 @@ class VerdictService:
         self._tile_slots = asyncio.Semaphore(TASK_SLOT_COUNT)
         self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine tasks never displace disputes
         self._flag_lock = asyncio.Lock()
+        self._copied_ids: set[bytes] = set()  # of the evidence of pending_flags that has a second copy
         create_directory(evidence_directory := get_evidence_path(directory, 0).parent)
         # These flags may not be in the log yet. Each has a file until it is, so that no crash loses a conviction.
         flags = map(_read_flag, sorted(evidence_directory.glob("node-*.flag")))
@@ -216,18 +224,6 @@ class VerdictService:
             await self._commit_flag(flag)
         return verdict
 
-    def read_evidence(self, request: FetchEvidence) -> EvidencePart:
-        flag = self.state.flags.get(request.node_id)
-        path = find_evidence_path(self._directory, request.node_id, flag)
-        try:
-            if flag and not has_evidence(self._directory, flag):
-                raise FileNotFoundError(path)
-            with path.open("rb") as file:
-                file.seek(request.offset)
-                return EvidencePart(file.read(EVIDENCE_PART_BYTES), path.stat().st_size)
-        except OSError as error:
-            raise UnavailableError(f"the referee has no evidence against node {request.node_id}") from error
-
     def _select_slots(self, assignment: AuditAssignment) -> asyncio.Semaphore:
         """A check of a tile opens no step, so it need not wait for the minutes that a large stage's audit takes."""
         if isinstance(assignment.task, TileTask | ContributionTask):
@@ -266,7 +262,7 @@ class VerdictService:
         )
         attempt = verify_task(assignment.task, assignment.seed, materials, deadline - time.monotonic())
         verdict = await self._subjects.observe_attempt(assignment, fetcher, attempt)
-        materials, flags = dataclasses.replace(materials, layout=replayer.layout), []
+        materials, flags = dataclasses.replace(materials, layout=replayer.layout), list[Flag]()
         task, seed, attestations = assignment.task, assignment.seed, assignment.attestations
         for node_id, reason in list_convictions(task, attestations, verdict).items():
             async with self._flag_lock:
@@ -274,9 +270,13 @@ class VerdictService:
                     continue
                 if node_id not in self.pending_flags or not self.state.accepts_flag(self.pending_flags[node_id]):
                     path = get_evidence_path(self._directory, node_id)
-                    evidence_id = await asyncio.to_thread(
-                        write_evidence, path, task, seed, attestations, node_id, reason, materials, replayer.steps
-                    )
+                    try:
+                        async with self._delay_saves(node_id):
+                            arguments = task, seed, attestations, node_id, reason, materials, replayer.steps
+                            evidence_id = await asyncio.to_thread(write_evidence, path, *arguments)
+                            await asyncio.to_thread(_verify_inputs, path, stage)
+                    except (UserError, UnavailableError) as error:
+                        return Verdict("deferred", reason=f"the inputs of the replay are damaged: {error}"[:500]), flags
                     flag = Flag(node_id, reason, evidence_id, assignment.entry_count)
                     await asyncio.to_thread(retain_evidence, self._directory, flag)
                     await asyncio.to_thread(write_durably, path.with_suffix(".flag"), [encode(flag)])
@@ -287,9 +287,43 @@ class VerdictService:
 
     async def _commit_flag(self, flag: Flag) -> None:
         if self.state.accepts_flag(flag):
+            async with self._delay_saves(flag.node_id):
+                await self._copy_evidence(flag)
             await self._client.call(FlagNode(flag), type(None))
         if await self.changes.wait_until(lambda: not self.state.accepts_flag(flag), LOG_WAIT_S):
             async with self._flag_lock:
                 if self.pending_flags.get(flag.node_id) is flag:
                     delete_file(get_evidence_path(self._directory, flag.node_id).with_suffix(".flag"))
                     del self.pending_flags[flag.node_id]
+                    self._copied_ids.discard(flag.evidence_id)
+
+    async def _copy_evidence(self, flag: Flag) -> None:
+        """Store the evidence on the first other lab node that is available: an owner, a referee or a coordinator."""
+        monitor, endpoint = self._monitor, self._client.endpoint
+        if flag.evidence_id in self._copied_ids or not has_evidence(self._directory, flag):
+            return
+        owners = monitor.list_owners(self.state.nodes[flag.node_id].stage_index)
+        (own_contact,) = (item for item in monitor.referees if item.node_id == endpoint.credentials.peer.node_id)
+        request = CopyEvidence(
+            flag, own_contact, find_evidence_path(self._directory, flag.node_id, flag).stat().st_size
+        )
+        for holder in (*sorted(monitor.list_available(), key=lambda item: item not in owners), *self._client.contacts):
+            if await request_copy(endpoint, holder, request):
+                return self._copied_ids.add(flag.evidence_id)
+        return self._events.emit("evidence_copy_failed", flagged_id=flag.node_id)
+
+    @contextlib.asynccontextmanager
+    async def _delay_saves(self, node_id: int) -> AsyncIterator[None]:
+        """Enclose the time from a verdict to its flag, in which a step could save the convicted node's work."""
+
+        async def repeat_request() -> None:
+            while True:
+                with contextlib.suppress(UnavailableError):
+                    await self._client.call(DelaySaves(node_id), type(None))
+                await asyncio.sleep(RESEND_INTERVAL_S)
+
+        task = asyncio.create_task(repeat_request())
+        try:
+            yield
+        finally:
+            task.cancel()

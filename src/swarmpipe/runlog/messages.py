@@ -1,5 +1,7 @@
 """Messages among the lab's processes: coordinators, the referee and the operator's commands."""
 
+from typing import Literal
+
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.runlog.entries import AuditsRecorded, DatasetLoss, Flag, OperatorEntry, StageRecord
@@ -125,6 +127,20 @@ class ConfirmVerdicts(Message, frozen=True):
     referee_id: int
 
 
+class CopyEvidence(Message, frozen=True):
+    """From a referee to another, or to a coordinator. Repeated while the outcome is pending. Reply: StoreStatus."""
+
+    flag: Flag
+    source: Contact
+    byte_count: int
+
+
+class DelaySaves(Message, frozen=True):
+    """From a referee to the leader, repeated while it stores the evidence of a flag that follows. Reply: None."""
+
+    node_id: int
+
+
 class FlagNode(Message, frozen=True):
     """From the referee to the leader. Reply: None, once the flag is in the log."""
 
@@ -151,6 +167,7 @@ class ListSteps(Message, frozen=True):
     first_step: int
     last_step: int
     stage_index: int | None = None  # omits the other stages
+    hashed_files: Literal["none", "changed", "all"] = "none"  # "changed": since their latest hash
 
 
 class AddReferee(Message, frozen=True):

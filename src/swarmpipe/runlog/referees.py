@@ -4,20 +4,23 @@ import asyncio
 import contextlib
 import functools
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from swarmpipe.protocol.contact import REFEREE_IDS, Contact
 from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeStatus
 from swarmpipe.runlog.lab_directories import RunDescription, format_address
 from swarmpipe.runlog.messages import ListSteps
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.transport.hedging import call_first_available
 
 COPY_COUNT = 2
 POLL_INTERVAL_S = 0.5
 SILENCE_TIMEOUT_S = 4.0
+REPLY_INTERVAL_S = 1.0  # of a node whose copy is pending, so that it does not count as silent
+VERIFICATION_TIMEOUT_S = 600.0  # A step of a stage of `20b` has up to 10 GB of files.
 
 
 def list_referees(description: RunDescription, state: RunState) -> list[Contact]:
@@ -84,6 +87,28 @@ async def list_retained_steps(
     if missing_indices := set(range(stage_count)) - steps.keys():
         raise UnavailableError(f"no referee of stage {min(missing_indices)} answers ({'; '.join(errors)})")
     return sorted(set.intersection(*steps.values()))
+
+
+async def is_confirmed_by_any(referees: Sequence[Contact], ask: Callable[[Contact], Awaitable[bool]]) -> bool:
+    """Ask all referees at once, and return at the first True. UnavailableError counts as False."""
+
+    async def require_confirmation(contact: Contact) -> None:
+        if not await ask(contact):
+            raise UnavailableError(f"referee {contact.node_id} did not confirm")
+
+    with contextlib.suppress(UnavailableError, UserError):
+        await call_first_available(referees, require_confirmation, hedge_delay_s=0.0)
+        return True
+    return False
+
+
+async def is_step_held(endpoint: Endpoint, referees: Sequence[Contact], request: ListSteps, timeout_s: float) -> bool:
+    """Return whether one of referees holds the step and the stage that request names."""
+
+    async def ask(contact: Contact) -> bool:
+        return any((await endpoint.call(contact, request, dict[int, list[int]], timeout_s)).values())
+
+    return await is_confirmed_by_any(referees, ask)
 
 
 class RefereeMonitor:

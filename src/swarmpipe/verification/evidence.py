@@ -1,37 +1,31 @@
-"""Evidence files: everything that a conviction was computed from, so that anyone can repeat it offline.
-
-Layout: magic, the header's length (uint64, little-endian), the MessagePack header, the chunks that it lists, and the
-fp32 weights of each step that it lists. A flag's evidence id is the hash of the header.
-"""
+"""Evidence files: everything that a conviction was computed from, so that anyone can repeat it offline."""
 
 import asyncio
 import contextlib
 import itertools
 import mmap
-import struct
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
 import numpy as np
 
-from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import Task, Verdict
-from swarmpipe.protocol.blobs import Chunk, hash_bytes
-from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runtime.arrays import Floats
-from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.files import write_durably
-from swarmpipe.verification.evidence_directory import PREFIX
+from swarmpipe.storage.mapped_chunks import split_buffer
+from swarmpipe.verification.evidence_format import MAGIC, PREFIX, EvidenceHeader, verify_evidence
 from swarmpipe.verification.materials import (
     ChunkFetcher,
     ExecutorCache,
@@ -44,27 +38,6 @@ from swarmpipe.verification.materials import (
 from swarmpipe.verification.verifier import list_convictions, verify_task
 
 T = TypeVar("T")
-
-MAGIC = b"SWPEVID2"
-EARLIER_MAGIC = b"SWPEVID1"  # of releases up to 0.3.0, whose passes had other formats and another arithmetic
-
-
-class EarlierEvidenceError(UserError):
-    """Only the release that wrote the file can replay it."""
-
-
-class EvidenceHeader(msgspec.Struct, frozen=True):
-    config: RunConfig
-    task: Task
-    seed: bytes
-    attestations: list[Signed]
-    node_id: int  # This is the convicted node: the task's subject, or the signer of an attestation.
-    reason: str
-    public_keys: dict[int, bytes]
-    grant_public_key: bytes
-    digests: dict[bytes, bytes]  # by root
-    chunks: list[tuple[bytes, int, int]]  # root, index, size
-    weights_digests: dict[int, bytes]  # by step: the hash of its tiles' hashes
 
 
 def write_evidence(
@@ -131,6 +104,7 @@ class EvidenceReplay:
     evidence_id: bytes
     header: EvidenceHeader
     verdict: Verdict
+    weights_roots: dict[int, bytes]  # of the steps in the file
 
     @property
     def is_confirmed(self) -> bool:
@@ -152,27 +126,15 @@ class EvidenceReplay:
 def replay_evidence(path: Path) -> EvidenceReplay:
     """Verify the task again from the file alone. Call it outside an event loop."""
     verify_kernels()
-    try:
-        with path.open("rb") as file:
-            data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        magic, header_size = PREFIX.unpack_from(data)
-        if magic == EARLIER_MAGIC:
-            raise EarlierEvidenceError(f"{path} was written before release 0.4.0; replay it with swarmpipe 0.3.0")
-        if magic != MAGIC:
-            raise ValueError(f"it starts with {magic!r}; expected {MAGIC!r}")
-        encoded = data[PREFIX.size :][:header_size]
-        header = decode(encoded, EvidenceHeader)
-        for signed in (header.task.statement, *header.attestations):
-            signed.verify_signature(header.public_keys[signed.signer_id])
-        layout = create_layout(header.config, header.task.stage_index)
-        parts = _split_parts(data[PREFIX.size + header_size :], header, layout)
-        chunks = {(root, index): next(parts) for root, index, _ in header.chunks}
-        steps = {step: np.frombuffer(next(parts), np.float32) for step in header.weights_digests}
-        for step, digest in header.weights_digests.items():
-            if _hash_weights(layout, create_tile_reader(steps[step])) != digest:
-                raise ValueError(f"the weights of step {step} do not match their hash")
-    except (OSError, KeyError, ValueError, struct.error, ProtocolError) as error:
-        raise UserError(f"{path} is not an intact evidence file: {error}") from error
+    evidence = verify_evidence(path)
+    with path.open("rb") as file:
+        data = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    header = evidence.header
+    layout = create_layout(header.config, header.task.stage_index)
+    sizes = [size for _, _, size in header.chunks] + [4 * layout.parameter_count] * len(header.weights_digests)
+    parts = iter(split_buffer(data, evidence.data_offset, sizes))
+    chunks = {(root, index): next(parts) for root, index, _ in header.chunks}
+    steps = {step: np.frombuffer(next(parts), np.float32) for step in header.weights_digests}
 
     async def request_chunks(request: FetchChunks) -> Chunks:
         keys = [(request.root, index) for index in range(request.start, request.stop)]
@@ -187,14 +149,8 @@ def replay_evidence(path: Path) -> EvidenceReplay:
         return await verify_task(header.task, header.seed, materials)
 
     with tempfile.TemporaryDirectory() as directory:
-        return EvidenceReplay(hash_bytes(encoded), header, asyncio.run(verify(Path(directory))))
-
-
-def _split_parts(data: memoryview, header: EvidenceHeader, layout: StageLayout) -> Iterator[Chunk]:
-    sizes = [size for _, _, size in header.chunks] + [4 * layout.parameter_count] * len(header.weights_digests)
-    if sum(sizes) != len(data):
-        raise ValueError(f"it has {len(data)} bytes after the header; expected {sum(sizes)}")
-    return (data[stop - size : stop] for size, stop in zip(sizes, itertools.accumulate(sizes), strict=True))
+        verdict = asyncio.run(verify(Path(directory)))
+    return EvidenceReplay(evidence.evidence_id, header, verdict, evidence.weights_roots)
 
 
 def _hash_weights(layout: StageLayout, read_tile: TileReader) -> bytes:

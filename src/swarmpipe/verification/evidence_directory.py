@@ -1,22 +1,20 @@
-"""Where a referee or a backup keeps evidence files, and how they are copied. evidence.py has their format."""
+"""Where a lab node or a backup keeps evidence files, and how they are copied. evidence_format.py has their format."""
 
 import asyncio
 import contextlib
-import struct
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.storage.files import delete_file, sync_directory, sync_file
+from swarmpipe.storage.files import create_directory, delete_file, sync_directory, sync_file
 from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.verification.evidence_format import is_evidence_intact, read_evidence_id
 
 DOWNLOAD_TIMEOUT_S = 60.0
-PREFIX = struct.Struct("<8sQ")  # the magic and the header's length
 
 
 def get_evidence_path(referee_directory: Path, node_id: int) -> Path:
@@ -49,35 +47,32 @@ def has_evidence(referee_directory: Path, flag: Flag) -> bool:
     return is_linked or read_evidence_id(get_evidence_path(referee_directory, flag.node_id)) == flag.evidence_id
 
 
-async def fetch_evidence(endpoint: Endpoint, referees: Sequence[Contact], referee_directory: Path, flag: Flag) -> None:
-    if not has_evidence(referee_directory, flag):
-        path = _get_flag_path(referee_directory, flag)
-        await download_evidence(endpoint, referees, flag.node_id, path)
-        if read_evidence_id(path) != flag.evidence_id:  # the other referee's log has a later flag of the node
-            path.unlink()
+def has_intact_evidence(referee_directory: Path, flag: Flag) -> bool:
+    """Unlike has_evidence, this hashes the file. Blocking."""
+    return is_evidence_intact(find_evidence_path(referee_directory, flag.node_id, flag), flag.evidence_id)
+
+
+async def fetch_evidence(endpoint: Endpoint, holders: Sequence[Contact], referee_directory: Path, flag: Flag) -> None:
+    if not await asyncio.to_thread(has_intact_evidence, referee_directory, flag):
+        create_directory((path := _get_flag_path(referee_directory, flag)).parent)
+        await download_evidence(endpoint, holders, flag, path)
         sync_directory(path.parent)
 
 
-def read_evidence_id(path: Path) -> bytes:
-    """Return b"" for a file that is absent or has no header."""
-    with contextlib.suppress(FileNotFoundError, struct.error), path.open("rb") as file:
-        _, header_size = PREFIX.unpack(file.read(PREFIX.size))
-        return hash_bytes(file.read(min(header_size, path.stat().st_size)))
-    return b""
-
-
-async def download_evidence(endpoint: Endpoint, referees: Sequence[Contact], node_id: int, path: Path) -> None:
-    """Copy the evidence against node_id from the first of referees that has it. A failure leaves path unchanged."""
+async def download_evidence(endpoint: Endpoint, holders: Sequence[Contact], flag: Flag, path: Path) -> None:
+    """Copy the evidence of flag from the first of holders whose file is intact. A failure leaves path unchanged."""
     errors, partial_path = [], path.with_name(f".{path.name}.partial")
-    for referee in referees:
+    for holder in holders:
         try:
             with partial_path.open("wb") as file:
                 while True:
-                    request = FetchEvidence(node_id, file.tell())
-                    part = await endpoint.call(referee, request, EvidencePart, DOWNLOAD_TIMEOUT_S)
-                    file.write(part.data)
+                    request = FetchEvidence(flag.node_id, file.tell(), flag.evidence_id)
+                    part = await endpoint.call(holder, request, EvidencePart, DOWNLOAD_TIMEOUT_S)
+                    await asyncio.to_thread(file.write, part.data)
                     if not part.data or file.tell() >= part.file_size:
                         break
+            if not await asyncio.to_thread(is_evidence_intact, partial_path, flag.evidence_id):
+                raise UnavailableError(f"the file at {holder.host}:{holder.port} is damaged")
             await asyncio.to_thread(sync_file, partial_path)
             partial_path.replace(path)
             return
@@ -85,7 +80,7 @@ async def download_evidence(endpoint: Endpoint, referees: Sequence[Contact], nod
             errors.append(str(error))
         finally:
             partial_path.unlink(missing_ok=True)
-    raise UnavailableError(f"no referee supplied the evidence against node {node_id} ({'; '.join(errors)})")
+    raise UnavailableError(f"no lab node supplied the evidence against node {flag.node_id} ({'; '.join(errors)})")
 
 
 def prune_evidence(referee_directory: Path, kept_flags: Iterable[Flag], max_bytes: int) -> None:

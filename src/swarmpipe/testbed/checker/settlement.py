@@ -11,8 +11,9 @@ from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.checker.findings import Findings, Promise
-from swarmpipe.verification.evidence import EarlierEvidenceError, replay_evidence
-from swarmpipe.verification.evidence_directory import find_evidence_path, has_evidence
+from swarmpipe.verification.evidence import replay_evidence
+from swarmpipe.verification.evidence_directory import find_evidence_path, has_evidence, has_intact_evidence
+from swarmpipe.verification.evidence_format import EarlierEvidenceError
 
 
 def examine_settlement(location: RunLocation, referee_directories: Sequence[Path]) -> Findings:
@@ -62,7 +63,9 @@ def _check_unverified_credit(state: RunState, findings: Findings) -> None:
 def _check_evidence(referee_directories: Sequence[Path], state: RunState, findings: Findings) -> None:
     contestable_flags = set(list_contestable_flags(state))
     for flag in state.flags.values():
-        directory = max(referee_directories, key=lambda directory: has_evidence(directory, flag))
+        directory = max(
+            referee_directories, key=lambda path: (has_intact_evidence(path, flag), has_evidence(path, flag))
+        )
         if flag not in contestable_flags and not has_evidence(directory, flag):
             continue
         flag_step = max(0, state.ledger.get_balance(flag.node_id).flag_step)

@@ -181,7 +181,8 @@ def test_tokenizer_without_a_known_end_token_needs_the_option(prepare_files, tmp
 
 def test_model_directory_supplies_its_declared_end_token(prepare_files, tmp_path):
     save_tokenizer(tmp_path, "[SEP]")
-    (tmp_path / "tokenizer_config.json").write_text(json.dumps({"eos_token": {"content": "[SEP]"}}))
+    declaration = {"eos_token": {"__type": "AddedToken", "content": "[SEP]"}}
+    (tmp_path / "tokenizer_config.json").write_text(json.dumps(declaration))
     directory = prepare_files({"a.txt": CONTENTS["txt"]}, f"--tokenizer={tmp_path}")
     assert Dataset.open(str(directory)).read_tokenizer().end_token_id == 305
 

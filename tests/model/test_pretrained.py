@@ -53,6 +53,7 @@ def resolve_config(base_directory, **values):
         {"architecture": "Qwen3"},
         {"architecture": "Qwen3", "head_dim": 32},
         {"head_dim": 8},
+        {"architecture": "Mistral", "sliding_window": None, "num_attention_heads": 6},
     ],
 )
 def test_step_0_and_its_export_match_transformers(tmp_path, options):
@@ -77,6 +78,14 @@ def test_step_0_and_its_export_match_transformers(tmp_path, options):
         ({"model_type": "gpt2"}, "model_type"),
         ({"rope_scaling": {"rope_type": "llama3"}}, "llama3"),
         ({"attention_bias": True}, "attention_bias"),
+        ({"is_causal": False}, "is_causal"),
+        ({"sliding_window": 8}, "sliding_window"),
+        ({"model_type": "mistral"}, "sliding_window"),
+        ({"model_type": "qwen3", "layer_types": ["sliding_attention"] * 5}, "layer_types"),
+        ({"partial_rotary_factor": 0.5}, "partial_rotary_factor"),
+        ({"rope_parameters": {"full_attention": {"rope_theta": 5.0}}}, "full_attention"),
+        ({"per_layer_config": {"0": {"rms_norm_eps": 0.1}}}, "per_layer_config"),
+        ({"transformers_weights": "other.safetensors"}, "transformers_weights"),
         ({"head_dim": 32}, "q_proj.weight has shape"),
         ({"num_hidden_layers": 4}, "no tensor model.layers.4"),
         ({"intermediate_size": 112}, "gate_proj.weight has shape"),
@@ -90,6 +99,24 @@ def test_other_architecture_is_refused_by_name(tmp_path, changes, expected_messa
     with pytest.raises(UserError, match=expected_message):
         config = resolve_config(tmp_path)
         PretrainedModel(config.model.initial_weights).read_weights(create_layout(config, 0))
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"rope_scaling": {"rope_type": "default", "rope_theta": 1e6}},
+        {"rope_scaling": {"rope_type": "default", "rope_theta": 1e6}, "rope_parameters": None, "rope_theta": 7.0},
+        {"rope_scaling": {"rope_type": "default"}, "rope_theta": 7.0},
+        {"rope_scaling": {}},
+        {"rope_theta": 7.0},
+    ],
+)
+def test_rope_theta_is_the_one_that_transformers_uses(tmp_path, changes):
+    save_model(tmp_path / "model")
+    path = tmp_path / "model" / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | changes))
+    expected = transformers.AutoConfig.from_pretrained(tmp_path / "model").rope_parameters["rope_theta"]
+    assert resolve_config(tmp_path).model.rope_theta == expected
 
 
 def test_stored_head_is_kept_although_the_embeddings_are_declared_tied(tmp_path):

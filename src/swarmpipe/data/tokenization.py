@@ -7,7 +7,8 @@ from typing import Protocol
 
 import numpy as np
 
-from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME, get_token_dtype
+from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, get_token_dtype
+from swarmpipe.data.model_tokenizer import TOKENIZER_FILE_PATTERNS, download_files, load_model_tokenizer
 from swarmpipe.runtime.errors import UserError
 
 END_OF_TEXT_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>")
@@ -82,7 +83,7 @@ class HuggingFaceEncoder:
 def create_encoder(tokenizer_name: str | None, end_token: str | None = None) -> DocumentEncoder:
     """Load a tokenizer.json file, a model directory or a Hugging Face Hub repository. None selects bytes.
 
-    end_token=None selects the first of END_OF_TEXT_TOKENS in the vocabulary, or else a model directory's eos_token.
+    end_token=None selects the declared eos_token, or without one the first of END_OF_TEXT_TOKENS in the vocabulary.
     """
     if tokenizer_name is None:
         if end_token is not None:
@@ -90,23 +91,27 @@ def create_encoder(tokenizer_name: str | None, end_token: str | None = None) -> 
         return ByteEncoder()
     from tokenizers import Tokenizer
 
-    path = Path(tokenizer_name, TOKENIZER_NAME) if Path(tokenizer_name).is_dir() else Path(tokenizer_name)
+    path = Path(tokenizer_name)
     try:
-        is_file = path.is_file() or path.suffix == ".json"
-        tokenizer = Tokenizer.from_file(str(path)) if is_file else Tokenizer.from_pretrained(tokenizer_name)
-        candidates = [*END_OF_TEXT_TOKENS, *_list_declared_end_tokens(path)] if end_token is None else [end_token]
+        if path.is_file() or path.suffix == ".json":
+            tokenizer, declared_token = Tokenizer.from_str(path.read_text("utf-8-sig")), _read_declared_end_token(path)
+        else:
+            directory = path if path.is_dir() else download_files(tokenizer_name, TOKENIZER_FILE_PATTERNS)
+            tokenizer, declared_token = load_model_tokenizer(directory)
     except Exception as error:  # tokenizers raises the base class
         raise UserError(f"cannot load tokenizer {path}: {error}") from error
     # Some tokenizer files enable these, which would silently truncate or pad documents.
     tokenizer.no_truncation()
     tokenizer.no_padding()
+    selected_token = declared_token if end_token is None else end_token
+    candidates = END_OF_TEXT_TOKENS if selected_token is None else [selected_token]
     for token in candidates:
         if tokenizer.token_to_id(token) is not None:
             return HuggingFaceEncoder(tokenizer.to_str(), token)
     raise UserError(f"tokenizer {tokenizer_name} has no token {' or '.join(candidates)}; specify --end-token")
 
 
-def _list_declared_end_tokens(tokenizer_path: Path) -> list[str]:
+def _read_declared_end_token(tokenizer_path: Path) -> str | None:
     path = tokenizer_path.parent / "tokenizer_config.json"
     token = json.loads(path.read_bytes()).get("eos_token") if path.is_file() else None
-    return [] if token is None else [token["content"] if isinstance(token, dict) else token]
+    return token["content"] if isinstance(token, dict) else token

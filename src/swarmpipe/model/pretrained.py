@@ -5,7 +5,7 @@ import json
 import math
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import msgspec
 import numpy as np
@@ -14,6 +14,7 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Count
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME
+from swarmpipe.data.model_tokenizer import download_files, has_same_ids, load_model_tokenizer
 from swarmpipe.model.layout import StageLayout, count_parameters, create_layout
 from swarmpipe.model.source_metadata import FILE_PATTERNS, SourceMetadata
 from swarmpipe.runtime.arrays import Floats
@@ -24,7 +25,8 @@ if TYPE_CHECKING:  # every run file passes through this module, so the lab's lib
 
 EMBEDDING_NAME = "model.embed_tokens.weight"
 HEAD_NAME = "lm_head.weight"
-HUB_FILE_PATTERNS = [*FILE_PATTERNS, TOKENIZER_NAME, "model*.safetensors", "model.safetensors.index.json"]
+QWEN3_DEFAULT_HEAD_WIDTH = 128
+HUB_FILE_PATTERNS = [*FILE_PATTERNS, "model*.safetensors", "model.safetensors.index.json"]
 # A preset's rates and weight decay would erase what the model has learned. journal/initial-weights.md has the runs.
 RATE_PER_WEIGHT_RMS = 1e-3
 LOCAL_RATE_RATIO = 0.03
@@ -42,16 +44,17 @@ STAGE_PARAMETERS_PER_SECOND = 2e6
 PRETRAINED_ARITHMETIC = "bf16"  # a model that was not trained in int8 starts 0.009 nats worse in it
 
 
-class _Rope(msgspec.Struct):
-    rope_type: Literal["default"] = "default"
-    type: Literal["default"] = "default"  # the name before transformers 4.43
+class _Rope(msgspec.Struct, forbid_unknown_fields=True):
+    rope_type: Literal["default"] | None = None
+    type: Literal["default"] | None = None  # the name before transformers 4.43
     rope_theta: float | None = None
+    partial_rotary_factor: Annotated[float, msgspec.Meta(ge=1, le=1)] | None = None
 
 
 class _ModelFile(msgspec.Struct):
     """config.json. Each Literal is the only value that the block implements."""
 
-    model_type: Literal["llama", "qwen3"]
+    model_type: Literal["llama", "mistral", "qwen3"]
     vocab_size: Count
     hidden_size: Count
     intermediate_size: Count
@@ -68,11 +71,27 @@ class _ModelFile(msgspec.Struct):
     attention_bias: bool = False
     mlp_bias: bool = False
     use_sliding_window: bool = False
+    sliding_window: int | msgspec.UnsetType | None = msgspec.UNSET
+    layer_types: list[Literal["full_attention"]] | None = None
+    is_causal: bool = True
+    partial_rotary_factor: Annotated[float, msgspec.Meta(ge=1, le=1)] | None = None
+    attention_chunk_size: None = None
+    per_layer_config: None = None
     quantization_config: None = None
+    transformers_weights: None = None  # another file of weights
+    configuration_files: None = None  # other files in place of this one
 
     def __post_init__(self) -> None:
         if self.attention_bias or self.mlp_bias or self.use_sliding_window:
             raise ValueError("attention_bias, mlp_bias and use_sliding_window must be false")
+        if not self.is_causal:
+            raise ValueError("is_causal must be true")
+        # Qwen3 ignores the key without use_sliding_window, and Mistral has a window by default.
+        has_window = self.model_type == "mistral" if self.sliding_window is msgspec.UNSET else self.sliding_window
+        if has_window and self.model_type != "qwen3":
+            raise ValueError("sliding_window must be null")
+        if self.model_type == "qwen3":
+            self.head_dim = self.head_dim or QWEN3_DEFAULT_HEAD_WIDTH
 
 
 class PretrainedModel:
@@ -82,7 +101,10 @@ class PretrainedModel:
         """location is a directory, or else the name of a Hub repository, which is then downloaded."""
         self.location = location
         with self._report_errors():
-            self.directory = Path(location) if Path(location).is_absolute() else _download_model(location)
+            is_local = Path(location).is_absolute()
+            self.directory = Path(location) if is_local else download_files(location, HUB_FILE_PATTERNS)
+            if (self.directory / "adapter_config.json").exists():
+                raise ValueError("`transformers` would apply its adapter_config.json; merge the adapter first")
             self._file = msgspec.json.decode((self.directory / "config.json").read_text("utf-8-sig"), type=_ModelFile)
             index_path = self.directory / "model.safetensors.index.json"
             is_sharded = index_path.exists() and not (self.directory / "model.safetensors").exists()
@@ -114,7 +136,9 @@ class PretrainedModel:
         file = self._file
         weights = self._read_tensor(f"model.layers.{file.num_hidden_layers // 2}.mlp.up_proj.weight")
         rate = float(f"{RATE_PER_WEIGHT_RMS * math.sqrt(np.square(weights).mean(dtype=np.float64)):.2g}")
-        theta = (file.rope_parameters and file.rope_parameters.rope_theta) or file.rope_theta
+        # As in `transformers`, the older key replaces the newer one unless it is empty.
+        rope = file.rope_parameters if file.rope_scaling in (None, _Rope()) else file.rope_scaling
+        theta = (rope and rope.rope_theta) or file.rope_theta
         rates = {"learning_rate": rate, "local_learning_rate": float(f"{LOCAL_RATE_RATIO * rate:.2g}")}
         return {**PRETRAINED_DEFAULTS, **rates, "rope_theta": theta, "arithmetic": PRETRAINED_ARITHMETIC}
 
@@ -147,8 +171,7 @@ class PretrainedModel:
 
     def check_tokenizer(self, tokenizer_json: str | None) -> None:
         """Raise UserError unless a dataset with this tokenizer gives each token the id that the model knows."""
-        actual = None if tokenizer_json is None else _parse_vocabulary(tokenizer_json)
-        if actual != self._read_vocabulary():
+        if not (self._read_vocabulary() is None if tokenizer_json is None else self._has_tokenizer(tokenizer_json)):
             raise UserError(
                 f"the dataset does not have the tokenizer of initial_weights={self.location}; "
                 f"create it with `swarmpipe data prepare --tokenizer {self.location}`"
@@ -159,6 +182,16 @@ class PretrainedModel:
         from swarmpipe.data.tokenization import create_encoder
 
         return None if self._read_vocabulary() is None else create_encoder(str(self.directory))
+
+    def _has_tokenizer(self, tokenizer_json: str) -> bool:
+        """The text may also be split as tokenizer.json alone does, which is what most models were trained with."""
+        from tokenizers import Tokenizer
+
+        with self._report_errors():
+            actual, (expected, _) = Tokenizer.from_str(tokenizer_json), load_model_tokenizer(self.directory)
+            stored = Tokenizer.from_str((self.directory / TOKENIZER_NAME).read_text("utf-8-sig"))
+            has_vocabulary: bool = actual.get_vocab() == expected.get_vocab()
+            return has_vocabulary and any(has_same_ids(actual, tokenizer) for tokenizer in (expected, stored))
 
     def _read_vocabulary(self) -> dict[str, int] | None:
         """Return None for the export of a run on bytes."""
@@ -217,9 +250,3 @@ def _parse_vocabulary(tokenizer_json: str) -> dict[str, int]:
     from tokenizers import Tokenizer
 
     return dict(Tokenizer.from_str(tokenizer_json).get_vocab())
-
-
-def _download_model(name: str) -> Path:
-    from huggingface_hub import snapshot_download
-
-    return Path(snapshot_download(name, allow_patterns=HUB_FILE_PATTERNS))

@@ -7,11 +7,19 @@ from typing import Any, Self
 import msgspec
 
 from swarmpipe.data.manifest import TOKENIZER_NAME
+from swarmpipe.data.model_tokenizer import TOKENIZER_FILE_PATTERNS
 
-FILE_PATTERNS = ["*config.json", "special_tokens_map.json", "chat_template.*", "additional_chat_templates/*.jinja"]
-KEPT_CONFIG_KEYS = ("bos_token_id", "eos_token_id", "pad_token_id", "max_position_embeddings")
-# An export has one tokenizer.json, which lists the added tokens and needs no class of its own.
-DROPPED_TOKENIZER_KEYS = ("added_tokens_decoder", "auto_map", "tokenizer_class", "tokenizer_file", "vocab_file")
+FILE_PATTERNS = [*TOKENIZER_FILE_PATTERNS, "chat_template.*", "additional_chat_templates/*.jinja"]
+KEPT_CONFIG_KEYS = ("bos_token_id", "eos_token_id", "pad_token_id", "max_position_embeddings", "tokenizer_class")
+# An export has the dataset's tokenizer.json, which lists every added token, and no code.
+DROPPED_TOKENIZER_KEYS = ("added_tokens_decoder", "auto_map", "tokenizer_file", "vocab_file")
+
+
+def _tag_token(value: Any) -> Any:
+    """tokenizer_config.json, unlike special_tokens_map.json, needs the type of each token that is an object."""
+    if isinstance(value, list):
+        return list(map(_tag_token, value))
+    return {"__type": "AddedToken", **value} if isinstance(value, dict) and "content" in value else value
 
 
 class SourceMetadata(msgspec.Struct, frozen=True):
@@ -29,7 +37,9 @@ class SourceMetadata(msgspec.Struct, frozen=True):
             return dict(json.loads(path.read_bytes())) if path.exists() else {}
 
         model_config = {key: value for key, value in read_document("config.json").items() if key in KEPT_CONFIG_KEYS}
-        tokenizer_config = read_document("special_tokens_map.json") | read_document("tokenizer_config.json")
+        tokenizer_config = {"tokenizer_class": None} | read_document("tokenizer_config.json")  # None: by model_type
+        if "added_tokens_decoder" not in tokenizer_config:  # otherwise `transformers` ignores this older file
+            tokenizer_config |= {k: _tag_token(v) for k, v in read_document("special_tokens_map.json").items()}
         tokenizer_config |= read_document("chat_template.json")
         paths = {path.stem: path for path in sorted(directory.glob("additional_chat_templates/*.jinja"))}
         if (default_path := directory / "chat_template.jinja").exists():

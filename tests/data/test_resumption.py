@@ -55,6 +55,21 @@ def record_positions(monkeypatch, interrupt_count=None):
     return positions
 
 
+def test_resumed_command_does_not_read_its_output_under_an_input(tmp_path, monkeypatch):
+    command = ["data", "prepare", ".", "--output-directory=dataset", "--heldout-fraction=0.1", "--jobs=1"]
+    record_positions(monkeypatch, interrupt_count=5)
+    assert capture_command(*command)[0] != 0 and (tmp_path / "dataset/heldout/checkpoint.json").exists()
+    record_positions(monkeypatch)
+    run_command(*command)
+    check_dataset(tmp_path)
+
+
+def test_earlier_dataset_under_an_input_is_skipped(tmp_path):
+    run_command("data", "prepare", "corpus", "--output-directory=corpus/earlier", "--heldout-fraction=0.1")
+    assert "corpus/earlier" in run_command(*create_command())
+    check_dataset(tmp_path)
+
+
 def test_several_processes_write_the_same_dataset(tmp_path):
     run_command(*create_command(3))
     check_dataset(tmp_path)

@@ -105,7 +105,7 @@ def run_prepare(arguments: argparse.Namespace) -> None:
     except LookupError as error:
         raise UserError(f"--encoding: {error}") from error
     options = InputOptions(format=arguments.format, text_field=arguments.text_field, encoding=arguments.encoding)
-    files, skipped_paths = list_input_files(arguments.inputs, options.format)
+    files, skipped_paths = list_input_files(arguments.inputs, options.format, arguments.output_directory)
     encoder, directory = create_encoder(arguments.tokenizer, arguments.end_token), arguments.output_directory
     result = prepare_dataset(
         arguments.inputs,

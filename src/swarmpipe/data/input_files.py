@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.data.decompression import DECOMPRESSORS
+from swarmpipe.data.manifest import HELDOUT_DIRECTORY
 from swarmpipe.runtime.errors import UserError
 
 FORMATS_BY_SUFFIX = {".txt": "lines", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl", ".parquet": "parquet"}
@@ -26,10 +27,14 @@ class InputFile:
     modification_time_ns: int
 
 
-def list_input_files(paths: Sequence[Path], file_format: str | None) -> tuple[list[InputFile], list[Path]]:
+def list_input_files(
+    paths: Sequence[Path], file_format: str | None, output_directory: Path | None = None
+) -> tuple[list[InputFile], list[Path]]:
     """Return the files to read and the skipped paths. Directories are expanded recursively, in name order.
 
     file_format=None selects by file name suffix. With "files", a README is a document like any other text file.
+    output_directory and every other prepared dataset under a directory are skipped: their shards, the held-out ones
+    included, are not documents.
     """
     files: list[InputFile] = []
     skipped_paths: list[Path] = []
@@ -38,7 +43,8 @@ def list_input_files(paths: Sequence[Path], file_format: str | None) -> tuple[li
         if path.is_dir():
             for entry in sorted(path.iterdir()):
                 is_description = file_format != "files" and DESCRIPTION_PATTERN.fullmatch(entry.name)
-                if METADATA_PATTERN.fullmatch(entry.name) or (is_description and entry.is_file()):
+                is_dataset = entry.is_dir() and _is_dataset(entry, output_directory)
+                if METADATA_PATTERN.fullmatch(entry.name) or (is_description and entry.is_file()) or is_dataset:
                     skipped_paths.append(entry)
                 else:
                     add_path(entry)
@@ -50,6 +56,8 @@ def list_input_files(paths: Sequence[Path], file_format: str | None) -> tuple[li
 
     try:
         for path in paths:
+            if output_directory is not None and path.resolve().is_relative_to(output_directory.resolve()):
+                raise UserError(f"input {path} is in --output-directory={output_directory}; choose another directory")
             add_path(path)
     except OSError as error:
         raise UserError(f"cannot read the inputs: {error}") from error
@@ -57,6 +65,11 @@ def list_input_files(paths: Sequence[Path], file_format: str | None) -> tuple[li
         if file.byte_count == 0 and file.path.suffix.lower() in DECOMPRESSORS:
             raise UserError(f"{file.path} has 0 bytes, which is not a valid archive; replace or delete it")
     return files, skipped_paths
+
+
+def _is_dataset(directory: Path, output_directory: Path | None) -> bool:
+    is_output = output_directory is not None and directory.resolve() == output_directory.resolve()
+    return is_output or any((directory / HELDOUT_DIRECTORY).glob("*.tokens"))
 
 
 def _select_format(path: Path) -> str:

@@ -54,8 +54,8 @@ def test_corrupt_copy_is_skipped(run, tmp_path):
     corrupt_copy(run, "a")
     run_command("admin", "backup", run, "--output-directory", tmp_path / "backup")
     for source in (run, tmp_path / "backup"):
-        run_command("export", source, "--output-directory", tmp_path / "model")
-        assert (load_file(tmp_path / "model/model-00002-of-00002.safetensors")["lm_head.weight"] == 2).all()
+        run_command("export", source, "--output-directory", directory := tmp_path / f"model-of-{source.name}")
+        assert (load_file(directory / "model-00002-of-00002.safetensors")["lm_head.weight"] == 2).all()
 
 
 def test_nothing_usable_is_written_without_an_intact_copy(run, tmp_path):

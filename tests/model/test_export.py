@@ -32,7 +32,15 @@ def export_random_model(output_directory, tokenizer=None, **overrides):
 
 
 @pytest.mark.parametrize(
-    "overrides", [{}, {"blocks_per_stage": 2, "vocabulary_size": 700}, NEW_BLOCK, NEW_BLOCK | {"query_key_norm": False}]
+    "overrides",
+    [
+        {},
+        {"blocks_per_stage": 2, "vocabulary_size": 700},
+        NEW_BLOCK,
+        NEW_BLOCK | {"query_key_norm": False},
+        {"head_count": 3},
+        {"head_count": 3, "query_key_norm": True},
+    ],
 )
 def test_transformers_loads_the_export_with_the_same_loss(tmp_path, overrides):
     config, get_weights = export_random_model(tmp_path, **overrides)
@@ -88,12 +96,11 @@ def test_files_of_another_model_are_refused_and_kept(tmp_path, name):
     assert [path.read_text() for path in tmp_path.iterdir()] == ["original"] * 2
 
 
-def test_repeated_export_follows_the_umask_and_keeps_other_files(tmp_path):
-    export_random_model(tmp_path)
+def test_export_follows_the_umask_and_keeps_other_files(tmp_path):
     previous_umask = os.umask(0o027)
     try:
         (tmp_path / "README.md").touch()
-        export_random_model(tmp_path, seed=1)
+        export_random_model(tmp_path)
     finally:
         os.umask(previous_umask)
     assert {path.stat().st_mode & 0o777 for path in tmp_path.iterdir()} == {0o640}
@@ -106,11 +113,54 @@ def test_unwritable_output_directory_is_a_user_error(tmp_path):
         export_random_model(tmp_path / "file" / "model")
 
 
-def test_failed_export_over_an_earlier_one_does_not_load(tmp_path):
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+def test_earlier_export_of_the_same_shape_is_refused_and_kept(tmp_path):
     export_random_model(tmp_path)
-    shard = tmp_path / "model-00002-of-00003.safetensors"
-    shard.unlink()
-    shard.mkdir()
-    with pytest.raises(UserError, match="output_directory="):
-        export_random_model(tmp_path, seed=1)
-    assert not (tmp_path / "config.json").exists()
+    expected = read_files(tmp_path)
+    with pytest.raises(UserError, match="another model"):
+        export_random_model(tmp_path, rope_theta=5.0)
+    assert read_files(tmp_path) == expected
+
+
+def test_tokenizer_of_a_dataset_is_refused_and_kept(tmp_path):
+    (tmp_path / "tokenizer.json").write_bytes(b"original")
+    with pytest.raises(UserError, match=r"tokenizer\.json"):
+        export_random_model(tmp_path)
+    assert read_files(tmp_path) == {"tokenizer.json": b"original"}
+
+
+def test_failed_export_leaves_no_file(tmp_path):
+    config = create_config({"model": "tiny", "stage_count": 2})
+
+    def get_weights(stage_index):
+        if stage_index:
+            raise UserError("no holder")
+        return create_weights(create_layout(config, 0))
+
+    with pytest.raises(UserError, match="no holder"):
+        export_model(config, get_weights, None, tmp_path)
+    assert read_files(tmp_path) == {}
+
+
+def test_export_into_the_directory_of_a_running_export_is_refused(tmp_path):
+    config = create_config({"model": "tiny", "stage_count": 3})
+
+    def get_weights(stage_index):
+        with pytest.raises(UserError, match="in use by another process"):
+            export_random_model(tmp_path / "model", rope_theta=5.0)
+        return create_weights(create_layout(config, stage_index))
+
+    export_model(config, get_weights, None, tmp_path / "model")
+    export_random_model(tmp_path / "expected")
+    assert read_files(tmp_path / "model") == read_files(tmp_path / "expected")
+
+
+def test_files_of_a_killed_export_are_discarded(tmp_path):
+    (directory := tmp_path / "model" / ".unfinished-export").mkdir(parents=True)
+    (directory / "model-00001-of-00002.safetensors").touch()
+    for name in ("model", "expected"):
+        export_random_model(tmp_path / name)
+    assert read_files(tmp_path / "model") == read_files(tmp_path / "expected")

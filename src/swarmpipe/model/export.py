@@ -1,8 +1,9 @@
-"""Export of saved weights as a Hugging Face Llama directory, or Qwen3 with query_key_norm."""
+"""Export of saved weights as a Hugging Face model directory."""
 
+import contextlib
 import json
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -17,11 +18,15 @@ from swarmpipe.model.layout import StageLayout, create_layout, get_block_indices
 from swarmpipe.model.source_metadata import SourceMetadata
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.files import write_atomically
+from swarmpipe.storage.files import LOCK_FILE_NAME, lock_directory, sync_directory, sync_file, write_atomically
 
-# Files that `transformers` reads, and may prefer to those of an export.
+STAGING_DIRECTORY_NAME = ".unfinished-export"
+# Files that an export writes, and those that `transformers` may prefer to them.
 MODEL_FILE_PATTERNS = (
-    "*.safetensors",
+    "config.json",
+    "generation_config.json",
+    "tokenizer*",
+    "*.safetensors*",
     "pytorch_model*",
     "adapter_config.json",
     "added_tokens.json",
@@ -35,8 +40,7 @@ def export_model(
 ) -> None:
     """Write one safetensors shard a stage, so that one stage is resident at a time.
 
-    tokenizer=None selects the byte tokenizer. config.json is removed first and written last, so an interrupted
-    export does not load.
+    tokenizer=None selects the byte tokenizer. No existing file is replaced, and a failure leaves no file behind.
     """
     names = [
         f"model-{index + 1:05}-of-{config.model.stage_count:05}.safetensors"
@@ -46,17 +50,14 @@ def export_model(
     source = SourceMetadata.decode_json(config.model.initial_weights_metadata)
     weight_map: dict[str, str] = {}
     total_size = 0
-    try:
-        output_directory.mkdir(parents=True, exist_ok=True)
-        _check_output_directory(output_directory, names)
-        (output_directory / "config.json").unlink(missing_ok=True)
+    with _stage_files(output_directory) as directory:
         export_tokenizer(
-            tokenizer, config.model.sequence_length, output_directory, source.tokenizer_config, source.post_processor
+            tokenizer, config.model.sequence_length, directory, source.tokenizer_config, source.post_processor
         )
         for stage_index, name in enumerate(names):
-            sizes = _write_shard(create_layout(config, stage_index), get_weights(stage_index), output_directory / name)
+            sizes = _write_shard(create_layout(config, stage_index), get_weights(stage_index), directory / name)
             # safetensors renames a temporary file with mode 0600, whatever the umask is.
-            shutil.copymode(output_directory / TOKENIZER_NAME, output_directory / name)
+            shutil.copymode(directory / TOKENIZER_NAME, directory / name)
             weight_map |= dict.fromkeys(sizes, name)
             total_size += sum(sizes.values())
         documents = {
@@ -65,18 +66,55 @@ def export_model(
             "config.json": _create_model_config(config, end_token_id, source.model_config),
         }
         for name, document in documents.items():
-            write_atomically(output_directory / name, [json.dumps(document, indent=2).encode(), b"\n"])
+            write_atomically(directory / name, [json.dumps(document, indent=2).encode(), b"\n"])
+
+
+@contextlib.contextmanager
+def _stage_files(output_directory: Path) -> Iterator[Path]:
+    """Yield a locked directory, whose files are synced and moved to output_directory on success.
+
+    config.json moves last, so that a model loads only when it is complete.
+    """
+    directory = output_directory / STAGING_DIRECTORY_NAME
+    try:
+        _check_output_directory(output_directory)
+        with _lock_staging_directory(directory):
+            yield directory
+            paths = sorted(_list_staged_files(directory), key=lambda path: path.name == "config.json")
+            for path in paths:
+                sync_file(path)
+            _check_output_directory(output_directory)
+            for path in paths:
+                path.rename(output_directory / path.name)
+                sync_directory(output_directory)
     except (OSError, SafetensorError) as error:
         raise UserError(f"cannot export to output_directory={output_directory}: {error}") from error
 
 
-def _check_output_directory(output_directory: Path, shard_names: list[str]) -> None:
-    """Refuse model files that the export would not overwrite."""
-    names = {path.name for pattern in MODEL_FILE_PATTERNS for path in output_directory.glob(pattern)}
-    if stale_names := sorted(names.difference(shard_names)):
+@contextlib.contextmanager
+def _lock_staging_directory(directory: Path) -> Iterator[None]:
+    try:
+        lock = lock_directory(directory)
+    except UserError as error:
+        raise UserError(f"cannot export to output_directory={directory.parent}: {error}") from error
+    with lock:
+        try:
+            for path in _list_staged_files(directory):  # of an export that was killed
+                path.unlink()
+            yield
+        finally:
+            shutil.rmtree(directory)
+
+
+def _list_staged_files(directory: Path) -> list[Path]:
+    return [path for path in directory.iterdir() if path.is_file() and path.name != LOCK_FILE_NAME]
+
+
+def _check_output_directory(output_directory: Path) -> None:
+    if names := sorted({path.name for pattern in MODEL_FILE_PATTERNS for path in output_directory.glob(pattern)}):
         raise UserError(
-            f"output_directory={output_directory} contains {', '.join(stale_names[:5])} of another model, "
-            "which `transformers` could load instead of the export; delete those files or choose another directory"
+            f"output_directory={output_directory} contains {', '.join(names[:5])} of another model or dataset, which "
+            "the export would replace or `transformers` could load instead; choose another directory"
         )
 
 
@@ -107,7 +145,9 @@ def _add_end_token(generation_config: dict[str, Any], end_token_id: int | None) 
 
 
 def _create_model_config(config: RunConfig, end_token_id: int | None, source_config: dict[str, Any]) -> dict[str, Any]:
-    architecture = "Qwen3" if config.model.query_key_norm else "Llama"  # they differ only in that norm
+    head_count = config.model.query_width // config.model.head_width
+    # Qwen3 is Llama with that norm. Mistral without a window is Llama, but its heads need not divide the width.
+    architecture = "Qwen3" if config.model.query_key_norm else "Mistral" if config.model.width % head_count else "Llama"
     return {
         "architectures": [f"{architecture}ForCausalLM"],
         "model_type": architecture.lower(),
@@ -115,7 +155,7 @@ def _create_model_config(config: RunConfig, end_token_id: int | None, source_con
         "hidden_size": config.model.width,
         "intermediate_size": config.model.feed_forward_width,
         "num_hidden_layers": get_block_indices(config, config.model.stage_count - 1).stop,
-        "num_attention_heads": config.model.query_width // config.model.head_width,
+        "num_attention_heads": head_count,
         "num_key_value_heads": config.model.key_value_width // config.model.head_width,
         "head_dim": config.model.head_width,
         "hidden_act": "silu",
@@ -125,6 +165,7 @@ def _create_model_config(config: RunConfig, end_token_id: int | None, source_con
         "bos_token_id": None,
         "eos_token_id": end_token_id,
         "torch_dtype": "float32",
+        **({"sliding_window": None} if architecture == "Mistral" else {}),
         **source_config,
         "max_position_embeddings": max(config.model.sequence_length, source_config.get("max_position_embeddings") or 0),
     }

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.model.export import export_model
+from swarmpipe.model.export import STAGING_DIRECTORY_NAME, export_model
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.runtime.errors import UserError
@@ -24,7 +24,7 @@ def export_step(location: RunLocation, step: int | None, dataset_location: str |
         raise UserError(f"dataset={dataset_location} is not the one that the run trains on; give that with --dataset")
     export_model(
         state.config,
-        lambda stage_index: saved_step.load_weights(stage_index, output_directory),
+        lambda stage_index: saved_step.load_weights(stage_index, output_directory / STAGING_DIRECTORY_NAME),
         dataset.read_tokenizer(),
         output_directory,
     )

@@ -51,7 +51,7 @@ def test_every_export_is_unchanged(directory, change_snapshot):
 def test_weights_are_unchanged_and_promises_are_kept(directory, has_snapshot, tmp_path):
     if not has_snapshot:
         delete_snapshot(directory)
-    run_command("export", directory, "--output-directory", tmp_path / "model")
+    run_command("export", directory, "--dataset", tmp_path / "dataset", "--output-directory", tmp_path / "model")
     expected_paths = list(directory.with_name(f"{directory.name}-model").glob("*.safetensors"))
     assert len(expected_paths) == 2
     for path in expected_paths:

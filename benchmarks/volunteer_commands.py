@@ -10,6 +10,7 @@ from pathlib import Path
 
 from benchmarks.commands import REPEAT_COUNT, time_command
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from swarmpipe.protocol.identity_messages import sign_join_request
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.protocol.signing import Signer
@@ -21,7 +22,8 @@ CONCURRENT_JOIN_COUNT = 50
 
 async def admit_nodes(invites):
     async def admit_node(invite):
-        request, contact = JoinRequest(invite.token, Signer(0, os.urandom(32)).public_key), invite.coordinators[0]
+        signer, contact = Signer(0, os.urandom(32)), invite.coordinators[0]
+        request = sign_join_request(JoinRequest(invite.token, signer.public_key), signer)
         await call_anonymously(contact.host, contact.port, invite.authority_fingerprint, request, JoinReply, 60)
 
     for start in range(0, len(invites), CONCURRENT_JOIN_COUNT):

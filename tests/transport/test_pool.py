@@ -3,7 +3,6 @@ import gc
 import sys
 import time
 import weakref
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -12,7 +11,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport import endpoint as endpoint_module
 from swarmpipe.transport import pool
-from swarmpipe.transport.stream import HANDSHAKE_BUDGET_S
+from swarmpipe.transport.input_scheduler import ITERATION_S
 from tests.transport.network import Echo, Note, wait_until
 
 
@@ -155,12 +154,12 @@ def test_burst_of_dials_does_not_block_established_connections(network):
         events = []
         server.register(Note, lambda *_: events.append("message"), ["worker"])
 
-        def resume_handshake():
-            time.sleep(HANDSHAKE_BUDGET_S)
+        def answer_hello(data):
+            time.sleep(ITERATION_S)
             events.append("handshake")
 
         for _ in range(20):
-            server._pacer.add_stream(SimpleNamespace(resume_handshake=resume_handshake))
+            server.accept_stream().input_queue.submit_job(answer_hello, b"", None)
         connection.send(Note(1))
         await wait_until(lambda: len(events) == 21)
         assert events[-1] == "handshake"

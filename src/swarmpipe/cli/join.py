@@ -106,7 +106,17 @@ def add_machine_arguments(parser: argparse.ArgumentParser) -> None:
 def read_invite(text: str) -> "Invite":
     from swarmpipe.protocol.invite import parse_invite
 
-    return parse_invite(Path(text).read_text("utf-8-sig", "replace") if os.path.isfile(text) else text)
+    if os.path.isfile(text):
+        try:
+            return parse_invite(Path(text).read_text("utf-8-sig"))
+        except UnicodeDecodeError:
+            raise UserError(
+                f"{text} is not UTF-8 text; save it as UTF-8 instead of UTF-16, or give the invite itself"
+            ) from None
+    try:
+        return parse_invite(text)
+    except UserError as error:
+        raise UserError(f"INVITE is not the name of a file, and {error}") from error
 
 
 def read_limits(arguments: argparse.Namespace) -> "Limits":
@@ -145,8 +155,10 @@ def run_join(arguments: argparse.Namespace) -> None:
     from swarmpipe.runtime.signals import run_until_signal
     from swarmpipe.storage.files import write_atomically
     from swarmpipe.volunteer.runner import VolunteerRunner
+    from swarmpipe.worker.identity import check_worker_directory
     from swarmpipe.worker.settings import WorkerSettings
 
+    check_worker_directory(arguments.directory)
     settings = WorkerSettings(
         directory=arguments.directory,
         invite=invite,

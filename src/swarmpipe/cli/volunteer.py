@@ -108,7 +108,9 @@ def run_install(arguments: argparse.Namespace) -> None:
     from swarmpipe.storage.files import write_durably
     from swarmpipe.volunteer.autostart import create_service
     from swarmpipe.volunteer.state_files import VolunteerFiles
+    from swarmpipe.worker.identity import check_worker_directory
 
+    check_worker_directory(arguments.directory)
     invite, files = format_invite(join.read_invite(arguments.invite)), VolunteerFiles(arguments.directory)
     join.read_limits(arguments)  # refuses invalid caps while there is a terminal
     files.create_directory()

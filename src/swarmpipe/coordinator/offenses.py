@@ -77,7 +77,7 @@ class OffenseTracker:
     def is_allowed(self, node_id: int, duty: Duty) -> bool:
         """node_id may belong to any stage."""
         state = self._state
-        arguments = node_id, state.nodes[node_id].account, duty, state.step
+        arguments = node_id, state.nodes[node_id].account, duty, state.step, state.is_revoked
         return not (state.penalties.is_barred(*arguments) or self._unsaved_table.is_barred(*arguments))
 
     def list_barred_ids(self, node_ids: Iterable[int], duty: Duty) -> set[int]:
@@ -116,7 +116,9 @@ class OffenseTracker:
                     self.scores.append(OutcomeScore(activity, node_id, int(100 * score)))
 
     def record_offense(self, kind: OffenseKind, node_id: int, reason: str = "") -> None:
-        """One kind counts once a step for each node."""
+        """One kind counts once a step for each node. An excluded node has no duties left to lose."""
+        if self._state.get_rejection(node_id):
+            return
         state, rule, account = self._state, OFFENSE_RULES[kind], self._state.nodes[node_id].account
         tables = state.penalties, self._unsaved_table
         histories: list[PenaltyHistory | None] = [table.nodes.get(node_id) for table in tables]
@@ -125,7 +127,11 @@ class OffenseTracker:
                 return
         if rule.account_level is not None:
             histories += [table.accounts.get(account) for table in tables]
-        levels = [history.get_next_level(kind, state.step) for history in histories if history]
+        levels = [
+            history.get_next_level(kind, state.step)
+            for history in histories
+            if history and kind in history.latest and not state.is_revoked(history.latest[kind].node_id)
+        ]
         level = min(max(levels, default=0), MAX_LEVEL)
         is_account_wide = rule.account_level is not None and level >= rule.account_level
         until_step = state.step + rule.count_steps(level)

@@ -25,6 +25,7 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture, create_mix
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.access import follow_access_list, update_relay
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
@@ -147,6 +148,7 @@ class Coordinator:
             peers = [contact for index, contact in enumerate(description.coordinators) if index != self.index]
             self.replica = LogReplica(archive, CoordinatorClient(self.endpoint, peers))
             self.log = ReplicatedLog(log, self.replica, self.endpoint, peers)
+            follow_access_list(self.replica, self.endpoint)
             await self.endpoint.listen(settings.listen_host, description.coordinators[self.index].port)
             await self._join_log(dataset)
             await self._serve(dataset)
@@ -178,7 +180,6 @@ class Coordinator:
         self.state = self.replica.state
         if self.state.dataset_digest != dataset.digest:
             raise UserError("the dataset differs from the one that this run was created with")
-        self.endpoint.retire_keys(self.state.key_generations)
         self.events.emit("caught_up", step=self.state.step)
 
     async def _serve(self, dataset: Dataset) -> None:
@@ -202,6 +203,8 @@ class Coordinator:
         tasks.spawn_service(self._poll_liveness(tasks))
         tasks.spawn_service(self._announce_presence(supervisors))
         tasks.spawn_service(self.endpoint.watch_handlers(supervisors.handle_rejection))
+        for relay in self.lab.description.relays:
+            tasks.spawn_service(update_relay(self.endpoint, relay))
         for start_service in self.on_start:
             tasks.spawn(start_service(self))
         await tasks.run()
@@ -235,8 +238,6 @@ class Coordinator:
                 self.events.emit("settings_changed", skipped_batch_count=self.state.batches.skipped_count)
         elif isinstance(entry, entries.HeldoutMeasured) and entry.pause_reason:
             self.events.emit("diverged", step=entry.step, reason=entry.pause_reason)
-        elif isinstance(entry, entries.KeysRetired):
-            self.endpoint.retire_keys(self.state.key_generations)
         elif isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
                 self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)

@@ -1,4 +1,4 @@
-"""Rotation of a lab node's key: issue a new one, restart the node with it, then retire the older ones."""
+"""Rotation of a lab node's key: issue a new one, restart the node with it, then retire the other ones."""
 
 from collections.abc import Sequence
 from pathlib import Path
@@ -6,12 +6,13 @@ from pathlib import Path
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.messages import GetRoster, Roster
 from swarmpipe.operations.new_referee import read_referees
-from swarmpipe.operations.provisioning import create_output_directory, issue_credentials
+from swarmpipe.operations.provisioning import KEY_EPOCH_SIZE, create_output_directory, issue_credentials
 from swarmpipe.protocol.contact import ADMIN_ID, REFEREE_IDS, Contact, Role, get_supervisor_host_index
 from swarmpipe.runlog.entries import KeysRetired
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LabDirectory, RunDescription, get_referee_name
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_durably
+from swarmpipe.transport.certificates import Peer
 
 
 def find_lab_node(
@@ -38,11 +39,16 @@ def write_new_key(coordinator_directory: Path, name: str, output_directory: Path
             write_durably(directory / DESCRIPTION_FILE_NAME, [description])
 
 
+def create_retirement(peer: Peer) -> KeysRetired:
+    """Return the entry that refuses every other key of peer's node up to the end of its key's epoch."""
+    return KeysRetired(peer.node_id, (peer.generation // KEY_EPOCH_SIZE + 1) * KEY_EPOCH_SIZE, peer.public_key)
+
+
 async def retire_old_keys(client: AdminClient, description: RunDescription, name: str) -> None:
-    """The generation is read from the running node, so the key that it uses is never retired."""
+    """The key that stays is read from the running node, so the one that it uses is never retired."""
     hosts = (await client.call(GetRoster(), Roster)).supervisor_hosts
     contact, role = find_lab_node(description, await client.fetch_referees(), name, hosts)
     peer = client.endpoint.credentials.peer if role == "admin" else (await client.endpoint.connect(contact)).peer
     if not peer.generation:
         raise UserError(f"{name} still uses its first key; install one from `swarmpipe admin new-key` and restart it")
-    await client.commit_entry(KeysRetired(peer.node_id, peer.generation))
+    await client.commit_entry(create_retirement(peer))

@@ -49,6 +49,9 @@ from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 
 # Long enough that the client's hedged copies, which a membership change must not get, are rare.
 MEMBERSHIP_TIMEOUT_S = 20.0
+# A retirement ends an epoch of this many generations. Within one, the milliseconds of the clock only decide which of
+# two supervisor hosts with the same index serves.
+KEY_EPOCH_SIZE = 1 << 44
 
 
 @contextmanager
@@ -100,12 +103,14 @@ def describe_startup(lab_directory: Path) -> str:
 
 
 def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, directory: Path) -> None:
-    """The generation is the time, unless a wrong clock would put it below one that the log has made the minimum."""
-    generation = int(1000 * time.time())
+    """The key belongs to the epoch that the node's latest retirement began, whatever the clock says."""
+    min_generation = 0
     if (path := coordinator.path / ARCHIVE_FILE_NAME).exists():
         with closing(Archive(path, read_only=True)) as archive:
             if state := load_state(archive):
-                generation = max(generation, state.key_generations.get(contact.node_id, 0) + 1)
+                min_generation = state.key_generations.get(contact.node_id, 0)
+    epoch_start = min_generation - min_generation % KEY_EPOCH_SIZE
+    generation = max(min_generation + 1, epoch_start + int(1000 * time.time()) % KEY_EPOCH_SIZE)
     authority, seed = coordinator.load_authority(), secrets.token_bytes(32)
     public_key = Signer(contact.node_id, seed).public_key
     certificate_pem = authority.issue(public_key, contact.node_id, role, generation)

@@ -25,6 +25,7 @@ from swarmpipe.operations.messages import (
 from swarmpipe.operations.status_service import StatusService
 from swarmpipe.operations.volunteer_service import VolunteerService
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.work import redact_accounts
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -139,7 +140,7 @@ class OperatorService:
         if rejection := "" if invite.is_trusted else state.get_account_rejection(invite.account):
             return RunOffer(rejection=rejection)
         return RunOffer(
-            config=state.config,
+            config=redact_accounts(state.config, invite.account),
             account=invite.account,
             free_node_count=max(0, invite.max_node_count - state.accounts.get_account(invite.account).unflagged_count),
             has_relay=bool(self._coordinator.lab.description.relays),

@@ -6,6 +6,7 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Fraction
+from swarmpipe.protocol.access import AccessList
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message, Seconds
 from swarmpipe.protocol.signing import Signed
@@ -21,13 +22,17 @@ Label = Annotated[str, msgspec.Meta(max_length=128)]
 
 
 class JoinRequest(Message, frozen=True):
-    """Sent anonymously; repeating it is harmless. Reply: JoinReply. The last three fields need a trusted invite."""
+    """Sent anonymously; repeating it is harmless. Reply: JoinReply.
+
+    account, host_id and stage_index need a trusted invite.
+    """
 
     token: Digest
     public_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
     account: Label = ""
     host_id: Label = ""
     stage_index: Count | None = None
+    signature: bytes = b""  # by public_key; see sign_join_request
 
 
 class JoinReply(Message, frozen=True):
@@ -70,7 +75,6 @@ class StageView(Message, frozen=True):
     phase: RunPhase = "training"
     settings_step: int = 0  # the first version of work with the present settings
     replica_count: int = 1
-    key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
     round_trip_s: float = 0.0  # the stage's median of PipelineReport.round_trip_s, or 0
     first_aggregators: list[Contact] = []  # until the run's first round with contributions
     settings_count: int = 0  # of applied changes; when it rises, the receiver registers again to get the configuration
@@ -84,6 +88,7 @@ class Welcome(Message, frozen=True):
     coordinators: list[Contact]
     view: StageView
     account: str = ""
+    access_list: AccessList = AccessList()
 
 
 class RegisterReply(Message, frozen=True):

@@ -176,6 +176,13 @@ def is_arithmetic_allowed(config: RunConfig, arithmetic: Arithmetic, account: st
     return is_exempt or config.model.arithmetic in (arithmetic, "inexact")
 
 
+def redact_accounts(config: RunConfig, account: str) -> RunConfig:
+    """Return config for a volunteer of account, who may not learn the names of other accounts."""
+    if not (names := config.model.inexact_accounts):
+        return config
+    return config.replace_values(inexact_accounts=[name for name in names if name in (account, "*")])
+
+
 def get_step_span(config: RunConfig) -> int:
     """Return how far the steps in an update's receipts can be from its version, and from the step that saves it."""
     return config.pipeline.max_staleness + 1

@@ -37,6 +37,7 @@ from swarmpipe.referee.scoring import Scorer
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.storage import StageStorage
 from swarmpipe.referee.verdicts import VerdictService
+from swarmpipe.runlog.access import follow_access_list
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.divergence import is_loss_elevated
 from swarmpipe.runlog.entries import Entry, StageRecord
@@ -102,7 +103,7 @@ class Referee:
             self._replica = LogReplica(archive, self._client)
             self._metrics = MetricsWriter(settings.directory) if settings.writes_tensorboard else None
             self._replica.listeners.append(self._handle_entry)
-            self.endpoint.retire_keys(self._replica.state.key_generations if self._replica.state else {})
+            follow_access_list(self._replica, self.endpoint)
             self._tasks, self._changes, self._log_hints = TaskSet(), Notifier(), asyncio.Event()
             # Verdicts have a thread of their own, so that neither scoring nor evaluation delays them.
             threads = [AccountedThread(self._cpu_seconds) for _ in range(3)]
@@ -175,7 +176,6 @@ class Referee:
 
     def _handle_entry(self, entry: Entry, records: Sequence[StageRecord]) -> None:
         assert self._replica.state is not None
-        self.endpoint.retire_keys(self._replica.state.key_generations)
         if self._metrics:
             self._metrics.write_entry(self._replica.state, entry)
 

@@ -297,10 +297,11 @@ class SettingsChanged(BaseEntry, frozen=True):
 
 
 class KeysRetired(BaseEntry, frozen=True):
-    """Every node refuses the certificates of this lab node that are older than generation."""
+    """Every node refuses the certificates of this lab node below generation, except that of kept_key."""
 
     node_id: int
     generation: int
+    kept_key: bytes = b""
 
 
 class RefereeAdded(BaseEntry, frozen=True):

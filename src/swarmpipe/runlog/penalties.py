@@ -1,5 +1,7 @@
 """The duties that nodes and accounts have lost: a deterministic function of the penalties in the log."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from swarmpipe.runlog.entries import Duty, Penalty
@@ -43,13 +45,18 @@ class PenaltyTable(msgspec.Struct):
     def suspend_account(self, account: str, end_step: int) -> None:
         self.accounts.setdefault(account, PenaltyHistory()).suspension_end_step = end_step
 
-    def is_barred(self, node_id: int, account: str, duty: Duty, step: int) -> bool:
-        """A penalty covers its node, and those nodes of its account whose id is at least first_covered_id."""
+    def is_barred(
+        self, node_id: int, account: str, duty: Duty, step: int, is_revoked: Callable[[int], bool] = lambda _: False
+    ) -> bool:
+        """A penalty covers its node and, until that is revoked, the account's nodes from first_covered_id on."""
         if (history := self.accounts.get(account)) is None:
             return False
         if step < history.suspension_end_step or (node_id in self.nodes and self.nodes[node_id].is_barred(duty, step)):
             return True
         return any(
-            duty in penalty.duties and step < penalty.until_step and node_id >= penalty.first_covered_id
+            duty in penalty.duties
+            and step < penalty.until_step
+            and node_id >= penalty.first_covered_id
+            and not is_revoked(penalty.node_id)
             for penalty in history.latest.values()
         )

@@ -80,7 +80,8 @@ class RunState(msgspec.Struct):
     min_version: int = 0
     restored_step: int = 0  # the first step number of the latest restore
     skipped_step_count: int = 0  # by all restores
-    key_generations: dict[int, int] = {}  # by the id of a lab node: the oldest that is accepted
+    key_generations: dict[int, int] = {}  # by the id of a lab node: the lowest that is accepted
+    kept_keys: dict[int, bytes] = {}  # by the id of a lab node: the public key that is accepted below that generation
     data_phases: list[DataPhase] = []
     file_learning_rate: float = 0.0  # of the latest SettingsChanged; config.learning_rate stays the initial rate
     pending_values: dict[str, Any] = {}  # of PASS_KEYS, until the next step is saved
@@ -222,6 +223,9 @@ class RunState(msgspec.Struct):
         """Return the sequence up to which saved steps have admitted or refused the node's updates, or -1."""
         return self.ledger.get_balance(node_id).resolved_sequence
 
+    def is_revoked(self, node_id: int) -> bool:
+        return self.nodes[node_id].invite_id in self.revoked_invite_ids
+
     def get_rejection(self, node_id: int) -> str:
         """Return why this admitted node may not work, or ""."""
         if flag := self.flags.get(node_id):
@@ -231,7 +235,7 @@ class RunState(msgspec.Struct):
                 f"{suspension or 'the suspension of its account has ended'}. Faulty memory can cause a flag: test it, "
                 "and then use `swarmpipe volunteer appeal`, or join with a new --directory after the suspension"
             )
-        if self.nodes[node_id].invite_id in self.revoked_invite_ids:
+        if self.is_revoked(node_id):
             return f"the invite of node {node_id} was revoked"
         return ""
 
@@ -365,8 +369,8 @@ class RunState(msgspec.Struct):
                 self._set_base_rate(entry.learning_rate)
             case entries.SettingsChanged():
                 self._apply_settings(entry)
-            case entries.KeysRetired():
-                self.key_generations[entry.node_id] = max(entry.generation, self.key_generations.get(entry.node_id, 0))
+            case entries.KeysRetired() if entry.generation > self.key_generations.get(entry.node_id, 0):
+                self.key_generations[entry.node_id], self.kept_keys[entry.node_id] = entry.generation, entry.kept_key
             case entries.RefereeAdded():
                 self.added_referees.append(entry.contact)
             case entries.HeldoutMeasured():
@@ -381,6 +385,7 @@ class RunState(msgspec.Struct):
             case entries.RunRestored():
                 self.skipped_step_count += entry.next_step - self.next_step
                 self.restored_step, self.key_generations, self.added_referees = entry.next_step, {}, []
+                self.kept_keys = {}
                 self.ledger.apply_restore(self.step, entry.covers_payouts)
                 self.revoked_invite_ids.update(self.invites if entry.revokes_invites else ())
             case entries.FinishRequested(is_forced=True):

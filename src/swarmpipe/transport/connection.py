@@ -3,6 +3,7 @@
 import asyncio
 import inspect
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
@@ -14,6 +15,7 @@ import msgspec
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.transport.access import AccessControl
 from swarmpipe.transport.certificates import Peer
 from swarmpipe.transport.errors import FULL_QUEUE_REASON, CallTimeoutError, RefusedError
 from swarmpipe.transport.frames import (
@@ -27,6 +29,7 @@ from swarmpipe.transport.frames import (
     encode_frame_header,
     encode_signal,
 )
+from swarmpipe.transport.input_scheduler import MeteredAwaitable
 from swarmpipe.transport.scheduler import Frame, Outbox, Scheduler
 from swarmpipe.transport.stream import Stream
 
@@ -40,6 +43,7 @@ MAX_ANONYMOUS_FRAME_BYTES = 16 * 1024
 MAX_REASON_BYTES = 1000
 MAX_HANDLER_COUNT = 1024
 MAX_ANONYMOUS_HANDLER_COUNT = 4
+MAX_ANONYMOUS_QUEUED_BYTES = MAX_ANONYMOUS_HANDLER_COUNT * MAX_ANONYMOUS_FRAME_BYTES
 
 # Limits in multiples of max_frame_bytes. Each applies to queued bytes, and separately to received bytes that are held.
 CONNECTION_FRAME_COUNT = 4
@@ -68,6 +72,7 @@ class NodeState:
 
     scheduler: Scheduler
     max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES
+    access: AccessControl = field(default_factory=AccessControl)
     registrations: dict[bytes, Registration] = field(default_factory=dict)
     connections: set["Connection"] = field(default_factory=set)
     fetched_bytes: Counter["Connection"] = field(default_factory=Counter)  # recently, in large replies
@@ -140,6 +145,7 @@ class Connection:
         self._unacknowledged_sweep_count: int | None = None  # None while the peer expects no byte
         self._has_sent_retire = self._has_received_retire = self._has_logged_rejection = False
         stream.listener = self
+        stream.max_queued_bytes = MAX_ANONYMOUS_QUEUED_BYTES if self._is_anonymous else math.inf
         node.connections.add(self)
 
     def __repr__(self) -> str:
@@ -352,7 +358,8 @@ class Connection:
         decoder = self._decoder
         buffered_bytes = decoder.buffered_bytes
         try:
-            decoder.feed_bytes(data)
+            if decoder.feed_bytes(data, self.stream.input_queue.is_turn_over) and not self.is_closed:
+                self.stream.input_queue.defer_job(self.receive_plaintext)
         except ProtocolError as error:
             if not self.is_closed:
                 self._fail(str(error))
@@ -428,6 +435,10 @@ class Connection:
             if call_id:
                 self._refuse_frame(call_id, f"no handler is registered for {_decode_reason(name)}")
             return False
+        if reason := self._node.access.find_exclusion(self.peer, registration.name):
+            if call_id:  # This is no offense: the sender may not know of its exclusion yet.
+                self._refuse_frame(call_id, reason)
+            return False
         if self.peer.role not in registration.roles:
             reason = f"role={self.peer.role} may not send {registration.name}"
         elif body_size > self._max_frame_bytes:
@@ -456,7 +467,7 @@ class Connection:
         registration = self._node.registrations[name]
         call_id = call_id if kind == REQUEST else 0
         if self._deferral_count and not registration.is_async:
-            self._loop.call_soon(self._start_handler, call_id, registration, body)
+            self._loop.call_soon(self.stream.input_queue.call_metered, self._start_handler, call_id, registration, body)
             self._defer_handlers()
         else:
             self._start_handler(call_id, registration, body)
@@ -509,11 +520,11 @@ class Connection:
     ) -> None:
         self._hold_bytes(body_size)
         try:
-            reply = await result
+            reply = await MeteredAwaitable(result, self.stream.input_queue)
         except Exception as error:
             self._report_error(call_id, registration, error)
         else:
-            self._send_reply(call_id, registration, reply, priority)
+            self.stream.input_queue.call_metered(self._send_reply, call_id, registration, reply, priority)
         finally:
             self._handler_count -= 1
             self._hold_bytes(-body_size)

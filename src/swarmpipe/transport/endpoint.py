@@ -10,12 +10,13 @@ import socket
 import ssl
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
 from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.protocol.access import AccessList
+from swarmpipe.protocol.contact import FIRST_WORKER_ID, Contact, Role
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority
 from swarmpipe.transport.attachment import RelayAttachment
@@ -30,11 +31,12 @@ from swarmpipe.transport.connection import DEFAULT_MAX_FRAME_BYTES, Connection, 
 from swarmpipe.transport.errors import CallTimeoutError, RefusedError
 from swarmpipe.transport.frames import Priority, Signal, encode_signal
 from swarmpipe.transport.handshake import HandshakeCallback, open_stream
+from swarmpipe.transport.input_scheduler import create_input_schedulers
 from swarmpipe.transport.link import Link, convert_mbps
 from swarmpipe.transport.pool import ConnectionPool
 from swarmpipe.transport.relay_messages import Introduction, OpenCircuit
 from swarmpipe.transport.scheduler import Scheduler
-from swarmpipe.transport.stream import HandshakePacer, Route, Stream
+from swarmpipe.transport.stream import Route, Stream
 from swarmpipe.transport.subflow_dialer import AddSubflows, SubflowDialer
 from swarmpipe.transport.traversal import NatTraversal
 from swarmpipe.transport.uplink_control import control_uplink
@@ -50,6 +52,7 @@ DialWaiters = list[asyncio.Future[Connection] | tuple[msgspec.Struct, Priority]]
 SWEEP_INTERVAL_S = 1.0
 DIAL_TIMEOUT_S = 10.0
 HANDSHAKE_TIMEOUT_S = 15.0
+HANDSHAKE_EVICTION_DIVISOR = 64
 CLOSE_TIMEOUT_S = 1.0
 LISTEN_BACKLOG = 4096
 MAX_WAITING_MESSAGE_COUNT = 1024  # one-way messages to a peer that is being dialled
@@ -83,10 +86,10 @@ class Endpoint:
         self._listening_sockets: Sequence[socket.socket] = ()
         self._sweep_timer: asyncio.TimerHandle | None = None
         self._inbound_handshakes: dict[Stream, None] = {}
-        self._pacer = HandshakePacer()
+        self._input_schedulers = create_input_schedulers()
         self._dials: dict[Contact, DialWaiters] = {}
         self._is_closed = False
-        self._min_generations: dict[int, int] = {}
+        self.access = self._node.access
         self._attachment = RelayAttachment(self, credentials.peer.node_id, maps_port, forwards_traffic)
         self._traversal = NatTraversal(self, self._attachment)
         self.switch: CircuitSwitch | None = None
@@ -148,18 +151,13 @@ class Endpoint:
         """Send and accept frames of byte_count bytes, on open connections too. The memory limits grow with it."""
         self._node.max_frame_bytes = max(self._node.max_frame_bytes, byte_count)
 
-    def retire_keys(self, generations: Mapping[int, int]) -> None:
-        """Refuse the certificates of these nodes below these generations, on open connections too. It is final."""
-        for node_id, generation in generations.items():
-            if generation > self._min_generations.get(node_id, 0):
-                self._min_generations[node_id] = generation
-                for connection in list(self._node.connections):
-                    if reason := self._find_retirement(connection.peer):
-                        connection.close(reason)
-
-    def _find_retirement(self, peer: Peer) -> str:
-        is_retired = peer.generation < self._min_generations.get(peer.node_id, 0)
-        return f"the key of {peer.role} {peer.node_id} with generation={peer.generation} is retired" * is_retired
+    def set_access_list(self, access_list: AccessList) -> bool:
+        """Return whether access_list is newer than the current one. It then applies to open connections too."""
+        if is_newer := self.access.update_list(access_list):
+            for connection in list(self._node.connections):
+                if reason := self.access.find_retirement(connection.peer):
+                    connection.close(reason)
+        return is_newer
 
     def get_connection(self, node_id: int) -> Connection | None:
         """Return a working connection to node_id, in either direction, without dialling."""
@@ -281,9 +279,10 @@ class Endpoint:
 
     def accept_stream(self) -> Stream:
         stream = self._create_stream(False, self._finish_inbound_handshake)
-        stream.pacer, stream.accept_subflow = self._pacer, self._subflows.accept_subflow
+        stream.accept_subflow = self._subflows.accept_subflow
+        stream.input_queue.scheduler = self._input_schedulers["anonymous"]
         if len(self._inbound_handshakes) >= self.max_connections + 64:
-            next(iter(self._inbound_handshakes)).close("too many handshakes are in progress")
+            self._evict_handshakes()
         self._inbound_handshakes[stream] = None
         return stream
 
@@ -299,7 +298,12 @@ class Endpoint:
             stream.route = route
             return self._add_connection(stream, node_id)
 
-        return await open_stream(target, functools.partial(self._create_stream, is_client), create_connection)
+        def create_stream(on_handshake: HandshakeCallback) -> Stream:
+            stream = self._create_stream(is_client, on_handshake)
+            self._assign_budget(stream, node_id, "worker" if node_id >= FIRST_WORKER_ID else "coordinator")
+            return stream
+
+        return await open_stream(target, create_stream, create_connection)
 
     def start_task(self, coroutine: Coroutine[object, object, None]) -> asyncio.Task[None]:
         """Run coroutine until it returns or the endpoint closes."""
@@ -326,6 +330,16 @@ class Endpoint:
             context, is_client, self._session_id, self._link, self._node.scheduler.reserve_uplink, on_handshake
         )
 
+    def _assign_budget(self, stream: Stream, node_id: int, role: Role) -> None:
+        stream.input_queue.scheduler, stream.input_queue.peer_key = self._input_schedulers[role], node_id
+
+    def _evict_handshakes(self) -> None:
+        """Close the oldest handshakes of the networks that have the most. A batch amortizes the sorting."""
+        counts = Counter(stream.input_queue.peer_key for stream in self._inbound_handshakes)
+        streams = sorted(self._inbound_handshakes, key=lambda stream: -counts[stream.input_queue.peer_key])
+        for stream in streams[: len(streams) // HANDSHAKE_EVICTION_DIVISOR]:
+            stream.close("too many handshakes are in progress")
+
     def _finish_inbound_handshake(self, stream: Stream, error: UnavailableError | None) -> None:
         self._inbound_handshakes.pop(stream, None)
         if error is not None:
@@ -344,11 +358,13 @@ class Endpoint:
             peer = ANONYMOUS_PEER if certificate is None else read_peer(certificate)
         except ProtocolError as error:
             raise UnavailableError(str(error)) from error
-        if reason := self._find_retirement(peer):
+        if reason := self.access.find_retirement(peer):
             stream.write_immediately(stream.encrypt(encode_signal(Signal.FAIL, reason.encode())))
             raise UnavailableError(reason)
         if expected_node_id is not None and peer.node_id != expected_node_id:
             raise UnavailableError(f"its certificate has node_id={peer.node_id}; expected {expected_node_id}")
+        if certificate is not None:
+            self._assign_budget(stream, peer.node_id, peer.role)
         connection = Connection(self._node, stream, peer, self._handle_close)
         self._pool.add_connection(connection)
         # A connection from the peer also satisfies those who wait for a dial to it.
@@ -423,6 +439,8 @@ class Endpoint:
         if not self._is_closed and any(listener.fileno() < 0 for listener in self._listening_sockets):
             self.start_task(self._reopen_listener())
         self._pool.sweep_connections()
+        for scheduler in set(self._input_schedulers.values()):
+            scheduler.remove_idle_peers()
         self._node.scheduler.update_rate_estimate()
 
 

@@ -10,6 +10,7 @@ A fragment with the SIGNAL flag belongs to no frame, and its low three bits hold
 """
 
 import struct
+from collections.abc import Callable
 from enum import IntEnum
 from typing import Protocol
 
@@ -103,7 +104,8 @@ class FrameDecoder:
     def has_partial_fetch(self) -> bool:
         return Priority.BULK in self._partial_frames or Priority.URGENT_FETCH in self._partial_frames
 
-    def feed_bytes(self, data: bytes) -> None:
+    def feed_bytes(self, data: bytes, should_stop: Callable[[], bool] = bool) -> bool:
+        """Return True if should_stop ended the call between two fragments. The next call continues there."""
         if self._remainder:
             data = self._remainder + data
         start, size = 0, len(data)
@@ -124,7 +126,11 @@ class FrameDecoder:
             else:
                 raise ProtocolError(f"malformed frame: unknown fragment flags={flags:#04x}")
             start = stop
+            if start < size and should_stop():
+                self._remainder = data[start:]
+                return True
         self._remainder = data[start:]
+        return False
 
     def discard_frames(self) -> None:
         for priority in list(self._partial_frames):

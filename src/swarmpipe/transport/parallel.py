@@ -19,6 +19,7 @@ from collections import deque
 from collections.abc import Sequence
 from typing import cast
 
+from swarmpipe.transport.input_scheduler import InputQueue
 from swarmpipe.transport.link import StreamReceiver
 from swarmpipe.transport.pacing import BaseDelay, Pacer
 from swarmpipe.transport.sockets import close_transport, configure_transport
@@ -77,6 +78,9 @@ class Subflow(asyncio.Protocol):
         self.transport.write(self._preamble)
 
     def data_received(self, data: bytes) -> None:
+        self._group.input_queue.submit_job(self._read_segments, data, self.transport)
+
+    def _read_segments(self, data: bytes) -> None:
         data, start, segment_count = self._remainder + data, 0, 0
         if not self.is_confirmed:
             if (index := data.find(self._preamble)) < 0 or self not in self._group.subflows:
@@ -111,13 +115,20 @@ class Subflow(asyncio.Protocol):
         self._group.set_writable(self, self.is_confirmed and self is not self._group.probe_subflow)
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._group.remove_subflow(self)
+        self._group.input_queue.submit_job(lambda _: self._group.remove_subflow(self), b"", None)
 
 
 class SubflowGroup:
     """The subflows of one stream. The loss of a confirmed subflow closes the stream."""
 
-    def __init__(self, receiver: StreamReceiver, received_byte_count: int, token: bytes = b"") -> None:
+    def __init__(
+        self,
+        receiver: StreamReceiver,
+        received_byte_count: int,
+        token: bytes = b"",
+        input_queue: InputQueue | None = None,
+    ) -> None:
+        self.input_queue = input_queue or InputQueue()
         self.token = token or os.urandom(TOKEN_BYTES)
         self.reserved_count = 0  # the subflows that both ends have agreed on
         self.subflows: set[Subflow] = set()

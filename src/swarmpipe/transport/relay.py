@@ -6,7 +6,8 @@ import random
 import time
 from collections import Counter
 
-from swarmpipe.protocol.contact import Role
+from swarmpipe.protocol.access import AccessList
+from swarmpipe.protocol.contact import FIRST_WORKER_ID, Role
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.transport.circuits import CircuitSwitch
@@ -55,6 +56,7 @@ class Relay:
         self.forwarders = ForwarderTable(random.SystemRandom())
         self.introduction_counts: Counter[str] = Counter()  # by method
         self._own_circuit_count = int((rate_mbps or UNCAPPED_RATE_MBPS) / CIRCUIT_MBPS)
+        self.endpoint.register(AccessList, self._apply_access_list, ["coordinator"])
         self.endpoint.register(KeepAttached, self._record_offer, NODE_ROLES)
         self.endpoint.register(ProbeReachability, self._probe_reachability, NODE_ROLES)
         self.endpoint.register(RequestIntroduction, self._introduce_nodes, NODE_ROLES)
@@ -65,8 +67,18 @@ class Relay:
         self.endpoint.start_task(self._log_usage())
         return bound_port
 
+    def _apply_access_list(self, connection: Connection, access_list: AccessList) -> None:
+        if self.endpoint.set_access_list(access_list):
+            excluded_ids = self.endpoint.access.excluded_ids
+            for node_id in excluded_ids:
+                self.forwarders.remove_offer(node_id)
+            # The lab's circuits stay, since they carry the evidence of open audits.
+            for circuit in list(self.switch.circuits):
+                if min(circuit.node_ids) >= FIRST_WORKER_ID and not excluded_ids.isdisjoint(circuit.node_ids):
+                    self.switch.close_circuit(circuit)
+
     def _record_offer(self, connection: Connection, message: KeepAttached) -> None:
-        if message.forwarding_port:
+        if message.forwarding_port and connection.peer.node_id not in self.endpoint.access.excluded_ids:
             address = connection.remote_host, message.forwarding_port
             self.forwarders.record_offer(connection.peer.node_id, address, time.monotonic())
 

@@ -5,19 +5,22 @@ work on ciphertext, and lets either end of a punched or relayed socket be the TL
 """
 
 import asyncio
+import functools
+import math
 import ssl
 import struct
 import time
-from collections import deque
 from collections.abc import Callable
 from typing import Literal, Protocol, cast
 
 from cryptography import x509
 
+from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.versions import MIN_WIRE_VERSION, WIRE_VERSION, find_version_conflict
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.frames import TLS_RECORD_BYTES
+from swarmpipe.transport.input_scheduler import InputQueue
 from swarmpipe.transport.link import Link, LinkStream
 from swarmpipe.transport.parallel import SEGMENT_BYTES, Subflow, SubflowGroup
 from swarmpipe.transport.sockets import close_transport, configure_transport
@@ -28,7 +31,6 @@ HELLO = struct.Struct("!4sH8sB")  # magic, wire version, session id, length of t
 MIN_VERSION = struct.Struct("!H")
 
 CIPHERTEXT_SLICE_BYTES = TLS_RECORD_BYTES + 256  # a MemoryBIO never shrinks, so it gets one record at a time
-HANDSHAKE_BUDGET_S = 0.02
 PEER_LIMIT_S, PEER_BURST_S = 1.0, 0.02
 MIN_PEER_RATE = 32_000  # bytes a second; a tile of the weights then still arrives within its timeout
 
@@ -50,31 +52,6 @@ def encode_hello(session_id: bytes, label: bytes) -> bytes:
     return HELLO.pack(MAGIC, WIRE_VERSION, session_id, len(label)) + MIN_VERSION.pack(MIN_WIRE_VERSION) + label
 
 
-class HandshakePacer:
-    """Answers ClientHello messages for at most HANDSHAKE_BUDGET_S in each iteration of the event loop.
-
-    An answer costs milliseconds, so a burst of dials would otherwise block established connections for seconds.
-    """
-
-    def __init__(self) -> None:
-        self._streams: deque[Stream] = deque()
-        self._is_scheduled = False
-
-    def add_stream(self, stream: "Stream") -> None:
-        if not self._is_scheduled:
-            self._is_scheduled = True
-            asyncio.get_running_loop().call_soon(self._resume_streams)
-        self._streams.append(stream)
-
-    def _resume_streams(self) -> None:
-        deadline = time.monotonic() + HANDSHAKE_BUDGET_S
-        self._is_scheduled = bool(self._streams)
-        if self._is_scheduled:
-            asyncio.get_running_loop().call_soon(self._resume_streams)
-        while self._streams and time.monotonic() < deadline:
-            self._streams.popleft().resume_handshake()
-
-
 class Stream(asyncio.Protocol):
     """on_handshake receives the failure, or None on success, after which it must set listener or close the stream."""
 
@@ -94,7 +71,8 @@ class Stream(asyncio.Protocol):
         self.subflow_group: SubflowGroup | None = None
         self.accept_subflow: Callable[[bytes], Subflow | None] | None = None  # by its token
         self.listener: StreamListener | None = None
-        self.pacer: HandshakePacer | None = None  # set until the ClientHello has had its turn
+        self.input_queue = InputQueue()
+        self.max_queued_bytes = math.inf if is_client else CIPHERTEXT_SLICE_BYTES  # of input_queue; a ClientHello fits
         self.peer_session_id = b""
         self.created_at = time.monotonic()
         self._session_id = session_id
@@ -103,7 +81,7 @@ class Stream(asyncio.Protocol):
         self._reserve_uplink = reserve_uplink
         self._on_handshake = on_handshake
         self._hello: bytes | None = b""
-        self._is_socket_full = False
+        self._is_socket_full = self._has_buffered_record = False
         self._peer_limit = self._peer_limit_expiry = self._paced_until = 0.0
         self._sent_byte_count = self._received_byte_count = 0  # of ciphertext; the latter on the first socket
         self._incoming = ssl.MemoryBIO()
@@ -164,7 +142,7 @@ class Stream(asyncio.Protocol):
         if self.subflow_group is None:
             assert self._transport is not None
             configure_transport(self._transport, SEGMENT_BYTES, 0)  # Unsent bytes leave in a burst, unpaced.
-            self.subflow_group = SubflowGroup(self, self._received_byte_count, token)
+            self.subflow_group = SubflowGroup(self, self._received_byte_count, token, self.input_queue)
         return self.subflow_group
 
     def close(self, reason: str, error_type: type[UnavailableError] = UnavailableError) -> None:
@@ -172,6 +150,7 @@ class Stream(asyncio.Protocol):
             return
         self.is_closed = True
         self.is_writable = False
+        self.input_queue.discard_jobs()
         if self._link_stream is not None:
             self._link_stream.close()
         elif self._transport is not None:
@@ -185,10 +164,6 @@ class Stream(asyncio.Protocol):
             listener.receive_close(reason)
         self._link_stream = self._transport = self.subflow_group = None
         del self._on_handshake  # breaks a reference cycle
-
-    def resume_handshake(self) -> None:
-        self.pacer = None
-        self.receive_bytes(b"")
 
     # Callbacks of the event loop
 
@@ -204,6 +179,7 @@ class Stream(asyncio.Protocol):
         self.remote_port: int = peer_address[1]
         self.local_host: str = transport.get_extra_info("sockname")[0]
         self.local_port: int = transport.get_extra_info("sockname")[1]
+        self.input_queue.peer_key = self.input_queue.peer_key or get_network(self.remote_host)
         configure_transport(transport)
         label = b"" if self._link is None else self._link.label
         transport.write(encode_hello(self._session_id, label))
@@ -247,24 +223,30 @@ class Stream(asyncio.Protocol):
             asyncio.get_running_loop().call_soon(self.listener.resume_sending)  # the scheduler is not reentrant
 
     def receive_close(self, reason: str) -> None:
-        self.close(reason)
+        if self.listener is None and not self._sent_byte_count:  # An unanswered ClientHello is not worth an answer.
+            self.close(reason)
+        else:
+            self.input_queue.call_when_drained(functools.partial(self.close, reason))
 
     def receive_bytes(self, data: bytes) -> None:
-        if self.pacer is not None:
-            if self._incoming.pending + len(data) > CIPHERTEXT_SLICE_BYTES:
-                self.close(f"the ClientHello exceeds {CIPHERTEXT_SLICE_BYTES} bytes")
-                return
-            if not self._incoming.pending:
-                self.pacer.add_stream(self)
-            self._incoming.write(data)
-            return
+        if not self.is_closed:
+            self.input_queue.submit_job(self._process_ciphertext, data, self._transport)
+            if self.input_queue.queued_bytes > self.max_queued_bytes:
+                self.close(f"more than {self.max_queued_bytes} received bytes wait for the peer's share of time")
+
+    def _process_ciphertext(self, data: bytes) -> None:
+        view, start = memoryview(data), 0
         try:
-            if len(data) <= CIPHERTEXT_SLICE_BYTES:
-                self._decrypt(data)
-            else:
-                view = memoryview(data)
-                for start in range(0, len(data), CIPHERTEXT_SLICE_BYTES):
-                    self._decrypt(view[start : start + CIPHERTEXT_SLICE_BYTES])
+            while not self.is_closed:
+                if not self._has_buffered_record:
+                    self._incoming.write(view[start : start + CIPHERTEXT_SLICE_BYTES])
+                    start += CIPHERTEXT_SLICE_BYTES
+                self._decrypt()
+                if start >= len(data) and not self._has_buffered_record:
+                    return
+                if self.input_queue.is_turn_over() and not self.is_closed:
+                    self.input_queue.defer_job(self._process_ciphertext, data[start:])
+                    return
         except ssl.SSLError as error:
             self.write_immediately(self._outgoing.read())  # the TLS alert
             if isinstance(error, ssl.SSLCertVerificationError):
@@ -272,23 +254,23 @@ class Stream(asyncio.Protocol):
             else:
                 self.close(f"TLS failed: {error.reason or error}")
 
-    def _decrypt(self, ciphertext: bytes | memoryview) -> None:
-        if self.is_closed:
-            return
-        self._incoming.write(ciphertext)
+    def _decrypt(self) -> None:
+        """Advance the handshake, or pass one record to the listener."""
+        self._has_buffered_record = False
         try:
             if self.listener is None:
                 self._tls.do_handshake()
                 self.write_immediately(self._outgoing.read())
                 self._on_handshake(self, None)
-            while self._incoming.pending and (listener := self.listener) is not None:
-                plaintext = self._tls.read(TLS_RECORD_BYTES)
-                if not plaintext:
-                    self.close("the peer closed the connection")
-                    return
-                listener.receive_plaintext(plaintext)
+            elif plaintext := self._tls.read(TLS_RECORD_BYTES):
+                self.listener.receive_plaintext(plaintext)
+            else:
+                self.close("the peer closed the connection")
+            self._has_buffered_record = bool(self._incoming.pending)
         except ssl.SSLWantReadError:
             if self._outgoing.pending:
+                if self.listener is None:  # The peer's last flight precedes new handshakes, and messages may follow it.
+                    self.input_queue.has_priority, self.max_queued_bytes = True, math.inf
                 self.write_immediately(self._outgoing.read())
 
     def _read_hello(self, data: bytes) -> bytes:

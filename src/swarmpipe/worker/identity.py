@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import math
+import os
 import random
 import secrets
 from collections.abc import Awaitable, Callable
@@ -11,22 +11,28 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.identity_messages import IncarnationReply, IncarnationStatement, RequestIncarnation
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import ANONYMOUS_ID, Contact
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.identity_messages import (
+    IncarnationReply,
+    IncarnationStatement,
+    RequestIncarnation,
+    sign_join_request,
+)
 from swarmpipe.protocol.invite import Invite
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.files import check_format_version, write_durably
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority, call_anonymously
-from swarmpipe.transport.certificates import Credentials, list_fingerprints
+from swarmpipe.transport.certificates import AUTHORITY_FILE, KEY_FILE, Credentials, list_fingerprints
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.settings import WorkerSettings
 
 IDENTITY_FORMAT_VERSION = 1
 IDENTITY_FILE_NAME = "identity.json"
-JOIN_TIMEOUT_S = 120.0
 CALL_TIMEOUT_S = 8.0
 HEDGE_DELAY_S = 2.0
 MAX_BACKOFF_S = 4.0
@@ -44,6 +50,7 @@ class Identity(msgspec.Struct, kw_only=True):
     incarnation: int = 0  # increases with each start, so that update sequence numbers never repeat
     relays: list[Contact] = []
     coordinators: list[Contact] = []  # of the latest invite, for the `volunteer` commands
+    join_digest: bytes = b""  # of the latest JoinRequest that the leader accepted
 
 
 def read_identity(directory: Path) -> Identity:
@@ -58,6 +65,22 @@ def read_identity(directory: Path) -> Identity:
     return identity
 
 
+def check_worker_directory(directory: Path) -> None:
+    """Refuse a directory whose key or certificates a new worker would overwrite."""
+    names = [name for name in (KEY_FILE, AUTHORITY_FILE) if os.path.exists(directory / name)]
+    if names and not (directory / IDENTITY_FILE_NAME).exists():
+        raise UserError(
+            f"{directory} has {names[0]} but no {IDENTITY_FILE_NAME}, so it belongs to the lab or to a damaged worker; "
+            "join with an empty --directory"
+        )
+
+
+def create_join_request(settings: WorkerSettings, seed: bytes) -> JoinRequest:
+    signer = Signer(ANONYMOUS_ID, seed)
+    options = settings.account, settings.host_id, settings.stage_index
+    return sign_join_request(JoinRequest(settings.invite.token, signer.public_key, *options), signer)
+
+
 async def open_identity(
     settings: WorkerSettings, link: Link | None, report_error: Callable[[str], None] = lambda _: None
 ) -> tuple[Identity, Credentials]:
@@ -65,6 +88,7 @@ async def open_identity(
 
     report_error receives the reason for each retry.
     """
+    check_worker_directory(settings.directory)
     path, invite = settings.directory / IDENTITY_FILE_NAME, settings.invite
     is_restart = path.exists()
     identity = Identity(authority_fingerprint=invite.authority_fingerprint, seed=secrets.token_bytes(32))
@@ -78,19 +102,22 @@ async def open_identity(
                 )
             identity.authority_fingerprint, identity.is_admitted = invite.authority_fingerprint, False
     identity.incarnation, identity.coordinators = identity.incarnation + 1, invite.coordinators
-    route, was_admitted = (invite, link, report_error), identity.is_admitted
+    route, was_admitted = (invite, link, report_error, identity.is_admitted), identity.is_admitted
+    request = create_join_request(settings, identity.seed)
+    join_digest = hash_bytes(encode(request))
     try:
         if not identity.is_admitted:
             write_durably(path, [msgspec.json.encode(identity)], private=True)
-            public_key = Signer(0, identity.seed).public_key
-            request = JoinRequest(invite.token, public_key, settings.account, settings.host_id, settings.stage_index)
-            reply, authority_pem = await _call_coordinators(*route, request, JoinReply, JOIN_TIMEOUT_S)
+            reply, authority_pem = await _call_coordinators(*route, request, JoinReply)
             Credentials.save(settings.directory, identity.seed, reply.certificate_pem, authority_pem)
             identity.is_admitted, identity.relays = True, reply.relays
+        elif identity.join_digest != join_digest:  # The leader refuses an invite or options of another account.
+            await _call_coordinators(*route, request, JoinReply)
+        identity.join_digest = join_digest
         credentials = Credentials.load(settings.directory)
         if is_restart:  # The directory may be a copy, or restored from a backup.
             statement = Signer(credentials.peer.node_id, identity.seed).sign(IncarnationStatement(identity.incarnation))
-            grant, _ = await _call_coordinators(*route, RequestIncarnation(statement), IncarnationReply, math.inf)
+            grant, _ = await _call_coordinators(*route, RequestIncarnation(statement), IncarnationReply)
             identity.incarnation = grant.incarnation
         # On a full disk, a member must still serve its steps and evidence. Its next start gets a new grant anyway.
         with contextlib.suppress(OSError) if was_admitted else contextlib.nullcontext():
@@ -119,10 +146,10 @@ async def wait_for_restore(settings: WorkerSettings, link: Link | None, has_sess
 
 
 async def _fetch_fingerprints(invite: Invite, link: Link | None) -> list[bytes]:
-    """Return those of the lab's authority and its predecessors, or none if no coordinator answers."""
+    """Return those of the lab's authority and its predecessors, or none if no coordinator of that lab answers."""
     try:
         return list_fingerprints((await _call_any_coordinator(invite, link, GetAuthority(), AuthorityCertificate))[1])
-    except UnavailableError:
+    except (UnavailableError, UserError):  # Anyone at those addresses can claim another run or release.
         return []
 
 
@@ -148,19 +175,18 @@ async def _call_coordinators(
     invite: Invite,
     link: Link | None,
     report_error: Callable[[str], None],
+    is_admitted: bool,
     request: msgspec.Struct,
     reply_type: type[Reply],
-    timeout_s: float,
 ) -> tuple[Reply, bytes]:
-    """Retry until a coordinator answers."""
-    loop = asyncio.get_running_loop()
-    deadline, backoff_s = loop.time() + timeout_s, 0.25
+    """Retry until a coordinator answers. A member may have open audits, so only an authenticated refusal ends it."""
+    backoff_s = 0.25
     while True:
         try:
             reply, authority_pem = await _call_any_coordinator(invite, link, request, reply_type)
-        except UnavailableError as error:
-            if loop.time() > deadline:
-                raise UserError(f"this machine was not admitted in {timeout_s:.0f} s: {error}") from error
+        except (UnavailableError, UserError) as error:
+            if isinstance(error, UserError) and not is_admitted:
+                raise
             report_error(str(error))
             await asyncio.sleep(backoff_s * random.uniform(1, 2))
             backoff_s = min(MAX_BACKOFF_S, 1.25 * backoff_s)

@@ -17,6 +17,7 @@ from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process, select_precision
+from swarmpipe.protocol.access import AccessList
 from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, Welcome
@@ -24,7 +25,7 @@ from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.protocol.work import is_arithmetic_allowed
 from swarmpipe.replication.download import select_chunks
-from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.storage.files import create_directory, lock_directory
@@ -154,6 +155,7 @@ class Worker:
             maps_port=settings.maps_port,
             forwards_traffic=settings.forwards_traffic and bool(identity.relays) and not settings.is_audit_only,
         )
+        self.endpoint.register(AccessList, lambda _, message: self.endpoint.set_access_list(message), ["coordinator"])
         self.endpoint.register(ConfirmRunning, lambda *_: None, ["coordinator"])
         self.session = Session(self.endpoint, settings.invite.coordinators, identity.incarnation)
         self.node_id = self.events.node_id = credentials.peer.node_id
@@ -190,6 +192,7 @@ class Worker:
     def _handle_welcome(self, welcome: Welcome) -> None:
         assert self.session.supervisor is not None
         self.events.emit("registered", stage_index=welcome.stage_index, coordinator_id=self.session.supervisor.node_id)
+        self.endpoint.set_access_list(welcome.access_list)
         check_wire_version(welcome.config.membership.min_wire_version)
         context = self.replica.context if self.replica else None
         if (
@@ -261,13 +264,11 @@ class Worker:
         self.leave(drain=False)
 
     def _dispatch(self, connection: Connection, message: Any) -> Any:
-        """Pass a message to the current replica, unless its sender is a deposed supervisor or a flagged node."""
+        """Pass a message to the current replica, unless its sender is a deposed supervisor."""
         assert self.replica is not None
         peer, supervisor = connection.peer, self.session.supervisor
         if peer.role == "coordinator" and (supervisor is None or supervisor.node_id != peer.node_id):
             raise UnavailableError(f"coordinator {peer.node_id} is not this node's supervisor")
-        if peer.node_id in self.replica.context.flagged_ids:
-            raise ProtocolError(f"node {peer.node_id} is flagged")
         if peer.role == "worker" and type(message) in REPLY_PRIORITIES:
             return self.replica.serve_peer(connection, message)
         return self.replica.handlers[type(message)][0](connection, message)

@@ -112,7 +112,6 @@ class Replica:
         if view.flagged_ids != context.view.flagged_ids or not context.flagged_ids:
             context.flagged_ids = frozenset(unpack_ids(view.flagged_ids))
         context.view = view
-        context.endpoint.retire_keys(view.key_generations)
         for contact in view.first_aggregators:
             if contact.node_id != context.node_id:
                 context.tasks.spawn(context.endpoint.connect(contact))

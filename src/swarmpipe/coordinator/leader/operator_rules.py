@@ -34,7 +34,11 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             if state.next_step > state.step + 1:
                 return "a restored run must save its first step; `admin rollback --step` selects other weights"
             return "" if state.rollback else "no rollback is in progress"
-        case entries.KeysRetired() | entries.InviteCreated() | entries.InvitesImported():
+        case entries.KeysRetired():
+            is_new = entry.generation > state.key_generations.get(entry.node_id, 0)
+            is_accepted = is_new or entry.kept_key == state.kept_keys.get(entry.node_id)
+            return "" if is_accepted else f"another command has retired the key that node {entry.node_id} runs with"
+        case entries.InviteCreated() | entries.InvitesImported():
             return ""
     if state.has_training_ended:
         return f"training ended at step {state.step}; start a new run from an export of it with initial_weights"

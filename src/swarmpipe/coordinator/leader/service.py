@@ -11,9 +11,11 @@ from typing import TypeVar
 import msgspec
 
 from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
+from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
+from swarmpipe.protocol.identity_messages import verify_join_request
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
@@ -188,25 +190,30 @@ class LeaderService:
 
     async def _handle_join(self, request: JoinRequest) -> JoinReply:
         """Joins that arrive together share one log entry."""
-        state = self._state
+        verify_join_request(request)
         leader = self._get_leader()
 
+        def find_rejection() -> str:
+            node = leader.find_node(request.public_key)
+            return find_rejoin_rejection(self._state, node, request) if node else leader.find_join_rejection(request)
+
         def is_decided() -> object:
-            return leader.find_node(request.public_key) or leader.find_join_rejection(request)
+            return leader.find_node(request.public_key) or find_rejection()
 
         if not is_decided() and len(self._pending_joins) < MAX_PENDING_JOINS:
             self._pending_joins[request.public_key] = request
             self._wakeup.set()
             await self._changes.wait_until(is_decided, REQUEST_TIMEOUT_S)
-        if node := leader.find_node(request.public_key):
-            certificate_pem = self._authority.issue(node.public_key, node.node_id, "worker")
-            return JoinReply(state.get_rejection(node.node_id), certificate_pem, self._lab.description.relays)
-        if not leader.find_join_rejection(request):
+        if find_rejection():
+            await self._log.catch_up()  # a deposed leader must not refuse an invite that it has not seen
+            self._get_leader()
+            if rejection := find_rejection():
+                return JoinReply(rejection)
+        if (node := leader.find_node(request.public_key)) is None:
             raise UnavailableError("the admission is not in the log yet")
-        await self._log.catch_up()  # a deposed leader must not refuse an invite that it has not seen
-        if not (rejection := self._get_leader().find_join_rejection(request)):
-            raise UnavailableError("the invite has just reached the log")
-        return JoinReply(rejection)
+        # An excluded node also gets its certificate, which it needs to answer its open audits.
+        certificate_pem = self._authority.issue(node.public_key, node.node_id, "worker")
+        return JoinReply("", certificate_pem, self._lab.description.relays)
 
     async def _handle_flag_request(self, message: FlagNode) -> None:
         node_id = message.flag.node_id

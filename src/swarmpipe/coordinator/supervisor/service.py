@@ -27,8 +27,9 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
 from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.referee_messages import RefereeStarted
-from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens, redact_accounts
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.access import AccessEntry
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import (
     AnnouncePresence,
@@ -153,6 +154,8 @@ class SupervisorService:
             self._cutoff_time = time.monotonic() + entry.cutoff_delay_s
         for supervisor in self.supervisors.values():
             supervisor.stage.now = time.monotonic()
+            for node_id in supervisor.stage.members if isinstance(entry, AccessEntry) else ():
+                self._send(node_id, self._endpoint.access.access_list)
             supervisor.handle_entry(entry, records)
         self._pool_changes.notify()
 
@@ -257,8 +260,11 @@ class SupervisorService:
             return messages.RegisterReply(rejection=exclusion)
         view = supervisor.register(contact, node.host_id or get_network(connection.remote_host), message.incarnation)
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
+        config, access_list = redact_accounts(state.config, node.account), self._endpoint.access.access_list
         return messages.RegisterReply(
-            messages.Welcome(state.config, node.stage_index, grant_key, contact, coordinators, view, node.account),
+            messages.Welcome(
+                config, node.stage_index, grant_key, contact, coordinators, view, node.account, access_list
+            ),
             entry_count=state.entry_count,
         )
 

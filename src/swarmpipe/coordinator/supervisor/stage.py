@@ -424,7 +424,6 @@ class Supervisor:
             settings_step=state.settings_step,
             settings_count=len(state.earlier_configs),
             replica_count=len(stage.members),
-            key_generations=state.key_generations,
             first_aggregators=[member.contact for member in self._custody.first_aggregators],
             round_trip_s=status.traffic.round_trip_s if status else 0.0,
         )

@@ -4,18 +4,20 @@ import asyncio
 import contextlib
 import inspect
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from typing import Any, cast
 
 import msgspec
 
+from swarmpipe.protocol.access import AccessList
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.testbed.emulation.link import EmulatedLink
 from swarmpipe.testbed.simulation.scheduler import Machine, Scheduler
 from swarmpipe.testbed.simulation.uplink import Call, Uplink
+from swarmpipe.transport.access import AccessControl
 from swarmpipe.transport.certificates import ANONYMOUS_PEER, Credentials, Peer
 from swarmpipe.transport.connection import DEAD_SWEEP_COUNT, DEFAULT_MAX_FRAME_BYTES, STALE_SWEEP_COUNT
 from swarmpipe.transport.errors import CallTimeoutError, RefusedError
@@ -245,6 +247,8 @@ class SimulatedConnection:
         try:
             if handler is None:
                 raise UnavailableError(f"no handler is registered for {name}")
+            if reason := local.access.find_exclusion(self.peer, name):
+                raise UnavailableError(reason)
             if self.peer.role not in roles:
                 raise ProtocolError(f"role={self.peer.role} may not send {name}")
             local.network.reach_phase(name)
@@ -272,6 +276,7 @@ class SimulatedEndpoint:
         self.peer = credentials.peer if credentials else ANONYMOUS_PEER
         self.on_close: Callable[[SimulatedConnection], None] | None = None
         self.registrations: dict[str, tuple[Any, Any, Collection[Role], Any]] = {}
+        self.access = AccessControl()
         self.sent_bytes: Counter[str] = Counter()
         self.is_closed = self.is_silent = False
         self._on_rejection: Callable[[Peer, str], None] | None = None
@@ -290,8 +295,9 @@ class SimulatedEndpoint:
     def raise_frame_limit(self, byte_count: int) -> None:
         assert byte_count <= DEFAULT_MAX_FRAME_BYTES, "the simulator has only the default frame limit"
 
-    def retire_keys(self, generations: Mapping[int, int]) -> None:
-        assert not generations, "the simulator does not rotate keys"
+    def set_access_list(self, access_list: AccessList) -> bool:
+        assert not access_list.key_generations, "the simulator does not rotate keys"
+        return self.access.update_list(access_list)
 
     def reject_message(self, connection: SimulatedConnection, reason: str) -> None:
         self.rejection_count += 1

@@ -1,0 +1,258 @@
+"""Bounds the share of the event loop's time that received bytes take, for each peer and for each class of peers.
+
+Decryption, decoding and handlers run in turns, whose duration is charged to the peer, on whichever connection its bytes
+arrive. The input of a peer that has exceeded its share waits, and TCP flow control then slows the sender.
+"""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+import math
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable, Generator, Hashable
+from typing import Any, Generic, NamedTuple, TypeVar
+
+from swarmpipe.protocol.contact import Role
+
+T = TypeVar("T")
+
+TURN_S = 0.005  # A turn ends after the first message that finishes beyond it.
+MAX_TURN_STEP_COUNT = 128  # of records and fragments; it bounds the handlers that a turn defers to a later iteration
+ITERATION_S = 0.02  # of waiting input, in each iteration of the event loop
+MAX_STALL_S = (
+    0.05  # A turn is charged at most this much beyond its CPU time, since the process may have been suspended.
+)
+
+
+class TimeLimit(NamedTuple):
+    share: float
+    burst_s: float
+
+
+class ClassLimits(NamedTuple):
+    peer: TimeLimit
+    total: TimeLimit
+
+
+# Without a certificate, and during an inbound handshake, a peer is a network address.
+ANONYMOUS_LIMITS = ClassLimits(TimeLimit(0.25, 1.0), TimeLimit(0.5, ITERATION_S))
+WORKER_LIMITS = ClassLimits(TimeLimit(1 / 3, 1.0), TimeLimit(0.8, 1.0))
+LAB_LIMITS = ClassLimits(TimeLimit(0.5, 5.0), TimeLimit(1.0, 5.0))  # One handler may apply a large step of the log.
+
+
+class TimeBudget:
+    """A token bucket of seconds. It is overdrawn until ready_time."""
+
+    def __init__(self, limit: TimeLimit) -> None:
+        self.ready_time = -math.inf
+        self._share = limit.share
+        self._refill_s = limit.burst_s / limit.share
+
+    def charge_time(self, start_time: float, duration_s: float) -> None:
+        self.ready_time = max(self.ready_time, start_time - self._refill_s) + duration_s / self._share
+
+    def is_full(self, now: float) -> bool:
+        return self.ready_time <= now - self._refill_s
+
+
+class _PeerBudget(TimeBudget):
+    def __init__(self, limit: TimeLimit) -> None:
+        super().__init__(limit)
+        self.waiting_queues: deque[InputQueue] = deque()
+        self.is_scheduled = False
+
+
+class InputScheduler:
+    """Serves one class of peers. Of those that wait, the one that has used the least time recently is first."""
+
+    def __init__(self, limits: ClassLimits) -> None:
+        self._peer_limit = limits.peer
+        self._total = TimeBudget(limits.total)
+        self._peers: dict[Hashable, _PeerBudget] = {}
+        self._heap: list[tuple[float, int, _PeerBudget]] = []  # by ready_time, and then by arrival
+        self._arrival_numbers = itertools.count()
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_time = math.inf
+
+    def is_ready(self, peer_key: Hashable) -> bool:
+        """Return whether the peer may have a turn now, without overtaking input that waits for one."""
+        now, peer = time.perf_counter(), self._peers.get(peer_key)
+        if peer is not None and (peer.is_scheduled or peer.ready_time > now):
+            return False
+        return self._total.ready_time <= now and not (self._heap and self._heap[0][0] <= now)
+
+    def charge_peer(self, peer_key: Hashable, start_time: float, duration_s: float) -> None:
+        self._get_peer(peer_key).charge_time(start_time, duration_s)
+        self._total.charge_time(start_time, duration_s)
+
+    def add_queue(self, queue: "InputQueue", is_first: bool) -> None:
+        peer = self._get_peer(queue.peer_key)
+        (peer.waiting_queues.appendleft if is_first else peer.waiting_queues.append)(queue)
+        if not peer.is_scheduled:
+            self._schedule_peer(peer)
+            self._start_timer()
+
+    def remove_idle_peers(self) -> None:
+        now = time.perf_counter()
+        self._peers = {key: peer for key, peer in self._peers.items() if peer.is_scheduled or not peer.is_full(now)}
+
+    def _get_peer(self, peer_key: Hashable) -> _PeerBudget:
+        if (peer := self._peers.get(peer_key)) is None:
+            peer = self._peers[peer_key] = _PeerBudget(self._peer_limit)
+        return peer
+
+    def _schedule_peer(self, peer: _PeerBudget) -> None:
+        peer.is_scheduled = bool(peer.waiting_queues)
+        if peer.is_scheduled:
+            heapq.heappush(self._heap, (peer.ready_time, next(self._arrival_numbers), peer))
+
+    def _get_next_time(self) -> float:
+        return max(self._heap[0][0], self._total.ready_time) if self._heap else math.inf
+
+    def _start_timer(self) -> None:
+        if (next_time := self._get_next_time()) < self._timer_time:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer_time, delay_s = next_time, max(0.0, next_time - time.perf_counter())
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._serve_peers)
+
+    def _serve_peers(self) -> None:
+        self._timer, self._timer_time = None, -math.inf  # _start_timer has no effect until the end of this method
+        deadline = time.perf_counter() + ITERATION_S
+        try:
+            while self._get_next_time() <= time.perf_counter() < deadline:
+                ready_time, _, peer = heapq.heappop(self._heap)
+                try:
+                    if peer.ready_time == ready_time:  # An asynchronous handler may have been charged meanwhile.
+                        peer.waiting_queues.popleft().run_turn()
+                finally:
+                    self._schedule_peer(peer)
+        finally:
+            self._timer_time = math.inf
+            self._start_timer()
+
+
+def create_input_schedulers() -> dict[Role, InputScheduler]:
+    lab_roles: list[Role] = ["coordinator", "referee", "relay", "admin"]
+    schedulers = dict.fromkeys(lab_roles, InputScheduler(LAB_LIMITS))
+    return schedulers | {"worker": InputScheduler(WORKER_LIMITS), "anonymous": InputScheduler(ANONYMOUS_LIMITS)}
+
+
+class InputQueue:
+    """The unprocessed input of one stream, in order of arrival. Without a scheduler, every job runs at once."""
+
+    def __init__(self) -> None:
+        self.scheduler: InputScheduler | None = None
+        self.peer_key: Hashable = None
+        self.queued_bytes = 0
+        self.has_priority = False  # over the peer's other queues, for one turn
+        self._jobs: deque[tuple[Callable[[bytes], None], bytes]] = deque()
+        self._on_drained: Callable[[], None] | None = None
+        self._paused_transports: set[asyncio.Transport] = set()
+        self._is_running = False
+        self._turn_end_time = math.inf
+        self._turn_step_count = 0
+
+    def submit_job(self, job: Callable[[bytes], None], data: bytes, transport: asyncio.Transport | None) -> None:
+        """data comes from transport, which is paused while more than one job waits."""
+        was_empty = not self._jobs
+        self._jobs.append((job, data))
+        self.queued_bytes += len(data)
+        if self._is_running:
+            return
+        if not was_empty:
+            if transport is not None and not transport.is_closing():
+                transport.pause_reading()
+                self._paused_transports.add(transport)
+        elif self.scheduler is None or self.scheduler.is_ready(self.peer_key):
+            self.run_turn()
+        else:
+            self.scheduler.add_queue(self, self.has_priority)
+
+    def defer_job(self, job: Callable[[bytes], None], data: bytes = b"") -> None:
+        """Let the running job continue before all others, in the next turn."""
+        self._jobs.appendleft((job, data))
+        self.queued_bytes += len(data)
+
+    def call_when_drained(self, callback: Callable[[], None]) -> None:
+        if self._jobs or self._is_running:
+            self._on_drained = self._on_drained or callback
+        else:
+            callback()
+
+    def discard_jobs(self) -> None:
+        self._jobs.clear()
+        self._paused_transports.clear()
+        self.queued_bytes, self._on_drained = 0, None
+
+    def is_turn_over(self) -> bool:
+        """A job asks this between its steps, and then calls defer_job."""
+        self._turn_step_count += 1
+        if self._turn_step_count > MAX_TURN_STEP_COUNT and self._turn_end_time < math.inf:
+            return True
+        return time.perf_counter() > self._turn_end_time
+
+    def run_turn(self) -> None:
+        self._is_running, self.has_priority, self._turn_step_count = True, False, 0
+        try:
+            self.call_metered(self._run_jobs)
+        finally:
+            self._is_running, self._turn_end_time = False, math.inf
+            if not self._jobs:
+                self._finish_backlog()
+            elif self.scheduler is not None:
+                self.scheduler.add_queue(self, is_first=False)
+
+    def call_metered(self, function: Callable[..., T], *arguments: Any) -> T:
+        """Call function, and charge its duration to the peer."""
+        start_time, start_cpu_s = time.perf_counter(), time.thread_time()
+        try:
+            return function(*arguments)
+        finally:
+            if (duration_s := time.perf_counter() - start_time) > MAX_STALL_S:
+                duration_s = min(duration_s, time.thread_time() - start_cpu_s + MAX_STALL_S)
+            if self.scheduler is not None:
+                self.scheduler.charge_peer(self.peer_key, start_time, duration_s)
+
+    def _run_jobs(self) -> None:
+        self._turn_end_time = math.inf if self.scheduler is None else time.perf_counter() + TURN_S
+        while self._jobs:
+            job, data = self._jobs.popleft()
+            self.queued_bytes -= len(data)
+            job(data)
+            if self._jobs and self.is_turn_over():
+                return
+
+    def _finish_backlog(self) -> None:
+        while self._paused_transports:
+            if not (transport := self._paused_transports.pop()).is_closing():
+                transport.resume_reading()
+        if callback := self._on_drained:
+            self._on_drained = None
+            callback()
+
+
+class MeteredAwaitable(Generic[T]):
+    """Charges the time between the suspensions of awaitable to the peer of queue."""
+
+    def __init__(self, awaitable: Awaitable[T], queue: InputQueue) -> None:
+        self._awaitable = awaitable
+        self._queue = queue
+
+    def __await__(self) -> Generator[Any, None, T]:
+        steps = self._awaitable.__await__()
+        resume: Callable[[Any], Any] = steps.send
+        argument: BaseException | None = None
+        with contextlib.closing(steps):
+            while True:
+                try:
+                    future = self._queue.call_metered(resume, argument)
+                except StopIteration as stop:
+                    result: T = stop.value
+                    return result
+                try:
+                    resume, argument = steps.send, (yield future)
+                except (Exception, asyncio.CancelledError) as error:
+                    resume, argument = steps.throw, error

@@ -1,0 +1,113 @@
+"""Who may use, name and retire a key, against a real coordinator."""
+
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from swarmpipe.operations import provisioning
+from swarmpipe.protocol.invite import parse_invite
+from swarmpipe.protocol.session_messages import JoinReply
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.transport.anonymous import call_anonymously
+from swarmpipe.volunteer.suitability import request_offer
+from swarmpipe.worker.identity import create_join_request, open_identity
+from swarmpipe.worker.settings import WorkerSettings
+from tests.cli.commands import get_error, run_command
+from tests.cli.deployment import Deployment
+
+pytestmark = pytest.mark.swarm
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory, dataset):
+    settings = 'inexact_accounts = ["gpu-owner", "other-gpu-owner"]\n'
+    with Deployment(tmp_path_factory.mktemp("run"), dataset, settings=settings) as run:
+        run.start_lab("coordinator-0")
+        run.wait_for_status(lambda status: any(row["is_leader"] for row in status["coordinators"]))
+        yield run
+        run.check_logs()
+
+
+def open_directory(directory, invite, **options):
+    """Return the node id of a start of the worker in directory."""
+    settings = WorkerSettings(directory=directory, invite=parse_invite(invite), **options)
+    return run_event_loop(open_identity(settings, None))[1].peer.node_id
+
+
+def test_join_request_needs_the_signature_of_its_key(run, tmp_path):
+    invite = parse_invite(run.create_invite("signer"))
+    own, foreign = (
+        create_join_request(WorkerSettings(directory=tmp_path, invite=invite), bytes([i]) * 32) for i in (1, 2)
+    )
+
+    def send_request(request):
+        route = "127.0.0.1", run.port, invite.authority_fingerprint
+        return run_event_loop(call_anonymously(*route, request, JoinReply, 30))[0]
+
+    for changes in ({"public_key": foreign.public_key}, {"signature": b""}, {"token": bytes(16)}):
+        with pytest.raises(UnavailableError, match="not signed by its public_key"):
+            send_request(replace(own, **changes))
+    assert send_request(own).certificate_pem
+
+
+def test_used_directory_works_only_for_its_own_account(run, tmp_path):
+    first_invite = run.create_invite("ada")
+    node_id = open_directory(tmp_path, first_invite)
+    with pytest.raises(UserError, match="earns for account 'ada'; to earn for account 'bob', join with an empty"):
+        open_directory(tmp_path, run.create_invite("bob"))
+    assert open_directory(tmp_path, run.create_invite("ada")) == open_directory(tmp_path, first_invite) == node_id
+
+
+def test_used_directory_keeps_the_account_and_host_of_a_trusted_invite(run, tmp_path):
+    invite = run.create_invite("lab", "--trusted")
+    node_id = open_directory(tmp_path, invite, account="first", host_id="rack-1")
+    with pytest.raises(UserError, match="earns for account 'first'"):
+        open_directory(tmp_path, invite, account="second", host_id="rack-1")
+    with pytest.raises(UserError, match="has host_id='rack-1'"):
+        open_directory(tmp_path, invite, account="first", host_id="rack-2")
+    assert open_directory(tmp_path, invite) == node_id
+
+
+@pytest.mark.parametrize(("account", "expected_names"), [("gpu-owner", ("gpu-owner",)), ("stranger", ())])
+def test_offer_names_no_other_account(run, account, expected_names):
+    offer = run_event_loop(request_offer(parse_invite(run.create_invite(account))))
+    assert offer.config.model.inexact_accounts == expected_names
+
+
+@pytest.mark.parametrize("command", [["join"], ["volunteer", "install"]])
+@pytest.mark.parametrize("name", ["admin", "relay-0", "referee"])
+def test_worker_refuses_a_directory_of_the_lab(run, name, command):
+    invite, directory = run.create_invite("mistaken"), run.lab / name
+    expected_files = {path: path.read_bytes() for path in directory.glob("node.*")}
+    assert "belongs to the lab" in get_error(*command, invite, "--directory", directory, "--dedicated")
+    assert {path: path.read_bytes() for path in directory.glob("node.*")} == expected_files
+    assert not (directory / "volunteer").exists()
+
+
+def test_retirement_keeps_only_the_running_key_whatever_the_clock_said(run, tmp_path, monkeypatch):
+    def issue_key(name, clock_offset_s):
+        with monkeypatch.context() as patch:
+            unix_time = 1.8e9 + clock_offset_s
+            patch.setattr(provisioning, "time", SimpleNamespace(time=lambda: unix_time))
+            run_command(
+                "admin", "new-key", run.lab / "coordinator-0", "--node=admin", "--output-directory", tmp_path / name
+            )
+        return tmp_path / name
+
+    def install_key(directory):
+        shutil.copytree(directory, run.lab / "admin", dirs_exist_ok=True)
+        run_command("admin", "retire-keys", run.lab, "--node=admin")
+
+    replaced_keys, running_key = [issue_key("ahead", 3600), issue_key("same", 0)], issue_key("running", 0)
+    for _ in range(2):  # The command is idempotent.
+        install_key(running_key)
+    for directory in replaced_keys:
+        assert "is retired" in get_error("invite", "list", directory)
+    next_key = issue_key("behind", -3600)
+    for directory in (running_key, next_key):
+        run_command("invite", "list", directory)
+    install_key(next_key)
+    assert "is retired" in get_error("invite", "list", running_key)

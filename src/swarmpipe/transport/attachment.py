@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import random
+import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -22,12 +23,14 @@ CHECK_TIMEOUT_S = 2.0
 KEEPALIVE_INTERVAL_S = 10.0  # also keeps the NAT mapping, and detects a changed address
 MIN_REATTACH_DELAY_S = 0.5
 MAX_REATTACH_DELAY_S = 8.0
+PROBE_LIFETIME_S = 20.0  # A firewall or a lapsed port mapping closes the port without closing any connection.
 
 
 class _Discovery(NamedTuple):
     contact: Contact
     relay: Contact
     connection: Connection  # to relay, on which it observed the address
+    probe_time: float
 
 
 class RelayAttachment:
@@ -48,7 +51,7 @@ class RelayAttachment:
         return self._attachment is not None
 
     async def discover_contact(self, listen_port: int, relays: Sequence[Contact], advertised_host: str) -> Contact:
-        """A repeated discovery takes one round trip if the address is unchanged.
+        """Within PROBE_LIFETIME_S, a repeated discovery takes one round trip if the address is unchanged.
 
         If no relay answers, the result has no host, and the coordinator fills in the one that it observes.
         """
@@ -58,16 +61,20 @@ class RelayAttachment:
         previous = self._discovery
         if previous is not None and (previous.relay not in relays or previous.contact.port != listen_port):
             previous = None
-        if previous is not None and await self._check_connection(previous.connection):
+        is_connected = previous is not None and await self._check_connection(previous.connection)
+        if previous and is_connected and time.monotonic() < previous.probe_time + PROBE_LIFETIME_S:
             return previous.contact
+        first_index = relays.index(previous.relay) if previous else self._node_id
         for index in range(len(relays)):
+            relay = relays[(first_index + index) % len(relays)]
             try:
-                self._discovery = await self._probe_address(relays[(self._node_id + index) % len(relays)], listen_port)
+                self._discovery = await self._probe_address(relay, listen_port, previous)
             except UnavailableError as error:
                 logger.debug("a relay did not answer: %s", error)
                 continue
-            contact, relay, _ = self._discovery
-            self._set_contact(contact, relay if self._forwards_traffic else contact.relay)
+            contact = self._discovery.contact
+            if previous is None or (previous.relay, self.contact) != (relay, contact):
+                self._set_contact(contact, relay if self._forwards_traffic else contact.relay)
             return contact
         if previous is None:
             return Contact(self._node_id, "", listen_port, "open", relays[self._node_id % len(relays)])
@@ -77,13 +84,17 @@ class RelayAttachment:
         if connection is self._relay_connection:
             self._relay_closed.set()
 
-    async def _probe_address(self, relay: Contact, listen_port: int) -> _Discovery:
+    async def _probe_address(self, relay: Contact, listen_port: int, previous: _Discovery | None) -> _Discovery:
         """An open node behind a router keeps its relay, for the peers behind the same router."""
         connection = await self._endpoint.connect(relay, RELAY_CALL_TIMEOUT_S)
         probe, local_host = ProbeReachability(listen_port), connection.stream.local_host
         observed = await connection.call(probe, ObservedAddress, RELAY_CALL_TIMEOUT_S)
         is_translated = observed.host != local_host
-        if self._maps_port and is_translated and not observed.is_dialable:
+        was_open = previous is not None and previous.contact.reachability == "open"
+        if was_open and not observed.is_dialable:  # A new contact ends the session, so one late probe is not enough.
+            observed = await connection.call(probe, ObservedAddress, RELAY_CALL_TIMEOUT_S)
+        is_change = previous is None or previous.connection is not connection or was_open
+        if self._maps_port and is_translated and is_change and not observed.is_dialable:
             await self._stop_mapping()
             if await self._start_mapping(local_host, listen_port):
                 observed = await connection.call(probe, ObservedAddress, RELAY_CALL_TIMEOUT_S)
@@ -93,7 +104,7 @@ class RelayAttachment:
         contact = Contact(self._node_id, observed.host, listen_port, reachability, relay)
         if observed.is_dialable:
             contact = msgspec.structs.replace(contact, reachability="open", relay=relay if is_translated else None)
-        return _Discovery(contact, relay, connection)
+        return _Discovery(contact, relay, connection, time.monotonic())
 
     async def _start_mapping(self, local_host: str, port: int) -> bool:
         from swarmpipe.transport.port_mapping import maintain_mapping, map_port  # its HTTP client takes 15 MB

@@ -4,7 +4,6 @@ import asyncio
 import errno
 import gc
 import weakref
-from types import SimpleNamespace
 
 import pytest
 
@@ -25,10 +24,9 @@ def swarm(tmp_path):
         yield Miniature(tmp_path, precision="int8", tile_rows=16, norm_gains=True)
 
 
-@pytest.fixture(params=[False, True], ids=["written ahead", "large"])
+@pytest.fixture(params=[False, True], ids=["small", "large"])
 def is_large(request, monkeypatch):
     if request.param:
-        monkeypatch.setattr(evidence, "MAX_WRITE_AHEAD_BYTES", 0)
         monkeypatch.setattr("swarmpipe.worker.audit.evidence_files.MAX_HEAP_BYTES", 0)
     return request.param
 
@@ -67,13 +65,12 @@ def fill_disk(patch):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     patch.setattr(files, "write_file", fail_write)
-    patch.setattr("shutil.disk_usage", lambda path: SimpleNamespace(free=0))
 
 
 def test_unsampled_update_is_released_by_its_admission(swarm, is_large):
     task = create_task(swarm)
     apply_retention(get_store(swarm))
-    assert swarm.verify(task).outcome == "passed" and count_files(swarm) == (not is_large)
+    assert swarm.verify(task).outcome == "passed" and count_files(swarm) == 1
     admission = swarm.sign_admission(task.get_evidence_id(), is_sampled=False)
     apply_retention(get_store(swarm), resolved_sequence=1, admissions=[admission])
     assert swarm.verify(task).outcome == "withheld" and count_files(swarm) == 0
@@ -89,10 +86,8 @@ def test_power_cut_before_the_sample_is_known_loses_no_evidence(swarm, stage_ind
 
 
 @pytest.mark.parametrize("cause", ["check", "lost admission", "exit"])
-def test_evidence_survives_a_power_cut(swarm, is_large, monkeypatch, cause):
+def test_evidence_survives_a_power_cut(swarm, is_large, cause):
     store = restart_store(swarm)
-    if cause == "lost admission":
-        monkeypatch.setattr(evidence, "SAMPLE_WAIT_S", 0.0)
     task = create_task(swarm)
     apply_retention(store, checked_ids=[task.get_evidence_id()] if cause == "check" else [])
     if cause == "exit":

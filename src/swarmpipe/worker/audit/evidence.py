@@ -2,11 +2,7 @@
 
 import asyncio
 import contextlib
-import errno
-import math
-import shutil
 import threading
-import time
 import weakref
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -25,9 +21,6 @@ from swarmpipe.worker.audit.evidence_files import Bundle, BundleKey, EvidenceFil
 from swarmpipe.worker.work_items import Hop, LocalUpdate, Pass, encode_receipt
 
 FAILOVER_STEPS = 2  # A new supervisor may learn of an open check this many steps after it started.
-SAMPLE_WAIT_S = 5.0  # Without an admission by then, the connection may have lost the notice of a sample.
-MAX_BUNDLE_COUNT = 8192  # This bounds the store while no step is saved.
-MAX_WRITE_AHEAD_BYTES = 64 << 20  # Syncing all evidence of `20b` would add 360 GB of writes a day.
 
 
 @dataclass
@@ -44,7 +37,7 @@ class EvidenceStore:
     """The coroutines and apply_retention belong to the event loop; any thread may call the other methods.
 
     The index is weak, so a blob is served for as long as anything holds it. A bundle is synced as soon as its check
-    opens, and that of an update before its submission unless it exceeds MAX_WRITE_AHEAD_BYTES.
+    opens, and that of an update before its submission.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -63,6 +56,10 @@ class EvidenceStore:
     @property
     def pinned_count(self) -> int:
         return sum(bundle.is_checked for bundle in self._list_bundles())
+
+    @property
+    def bundle_count(self) -> int:
+        return len(self._bundles)
 
     def list_pinned_steps(self, stage_index: int, step_span: int) -> set[int]:
         """Return the saved steps of a stage that an open check can need."""
@@ -93,7 +90,7 @@ class EvidenceStore:
         return unsaved.admission if (unsaved := self._updates.get(update_id)) else None
 
     def retain_pass(self, config: RunConfig, hop: Hop, result: Pass) -> Bundle:
-        """Keep the evidence of a receipt until an admitted update commits to it, or no supervisor can check it."""
+        """Keep the evidence of a receipt until the log resolves an admitted update with it, or no check can open."""
         receipt, step = result.receipt, result.receipt.weights_step
         key = BundleKey(encode_receipt(result.signed_receipt).root, step, receipt.stage_index)
         if (bundle := self._bundles.get(key.evidence_id)) and bundle.last_step >= step + config.revertible_step_count:
@@ -110,10 +107,14 @@ class EvidenceStore:
     def write_update(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> None:
         """Keep the evidence of update until its sample is known. After an OSError, update must not be submitted.
 
-        sync_bundles must precede the submission. Of large evidence, only the free space is checked. Blocking.
+        sync_update must succeed before the submission. Blocking.
         """
         config, header = layout.config, update.header
-        passes = [self.retain_pass(config, hop, result) for hop in hops for result in hop.list_passes()]
+        with self._lock:
+            passes = [self.retain_pass(config, hop, result) for hop in hops for result in hop.list_passes()]
+            receipt_ids = [item.key.evidence_id for item in passes]
+            last_step = header.version + config.pipeline.max_staleness
+            self._updates[update.update_id] = UnsavedUpdate(update, receipt_ids, last_step)
         pass_blobs = (blob for item in passes for blob in item.blobs)
         blobs = dict.fromkeys([update.header_blob, update.hop_records, update.tiles, *pass_blobs])
         if header.arithmetic != "inexact":  # An exact check compares hashes, so it reads no result.
@@ -122,22 +123,14 @@ class EvidenceStore:
             screened = self._select_tiles([update], [tile.index for tile in list_screened_tiles(layout)])
             blobs = dict.fromkeys([*screened, *(blob for blob in blobs if blob not in outputs)])
         key = BundleKey(update.update_id, header.version, layout.stage_index)
-        bundle = Bundle(key, list(blobs), header.version + config.revertible_step_count)
-        bundle.sync_time = time.monotonic() + SAMPLE_WAIT_S
-        if bundle.byte_count <= MAX_WRITE_AHEAD_BYTES:
+        bundle = Bundle(key, list(blobs), header.version + config.revertible_step_count, needs_sync=True)
+        try:
             self._files.write_bundle(bundle)
-            bundle.sync_time = 0.0
-        else:
-            unwritten = [other for other in self._list_unsynced_bundles(SAMPLE_WAIT_S) if other.path is None]
-            byte_count = sum(other.byte_count for other in (bundle, *unwritten))
-            if byte_count > shutil.disk_usage(self._directory).free:
-                raise OSError(errno.ENOSPC, f"No space left on device for {byte_count} bytes of audit evidence")
+        except OSError:
+            with self._lock:
+                self._updates.pop(update.update_id, None)
+            raise
         self._add_bundle(bundle)
-        last_step = header.version + config.pipeline.max_staleness
-        with self._lock:
-            self._updates[update.update_id] = UnsavedUpdate(
-                update, [item.key.evidence_id for item in passes], last_step
-            )
 
     def apply_retention(self, message: RetainEvidence) -> None:
         """Release what message does not list and no supervisor can still select. sync_bundles must follow."""
@@ -148,48 +141,60 @@ class EvidenceStore:
             for terms_id in message.checked_tiles.keys() - self._bundles.keys():
                 blobs = self._select_tiles(updates, [message.checked_tiles[terms_id]])
                 self._add_bundle(Bundle(BundleKey(terms_id, message.step), blobs, -1))
-            self._updates = {
-                update_id: unsaved
-                for update_id, unsaved in self._updates.items()
-                if unsaved.update.header.sequence > message.resolved_sequence and unsaved.last_step >= message.step
-            }
+            self._remove_resolved_updates(message)
             listed_ids = {*message.checked_ids, *message.screened_ids, *message.checked_tiles}
             for evidence_id, bundle in list(self._bundles.items()):
                 if bundle.is_checked:
                     bundle.last_step = max(bundle.last_step, message.step + FAILOVER_STEPS)
                 bundle.is_checked = evidence_id in message.checked_ids
                 if bundle.is_checked:
-                    bundle.sync_time = 0.0
+                    bundle.needs_sync = True
                 elif evidence_id not in listed_ids and message.step > bundle.last_step:
                     self._release_bundle(bundle)
 
     def sync_unanswered_bundles(self) -> None:
         """Sync every bundle that may be sampled, before this process exits. Blocking."""
-        self._sync_bundles(self._list_unsynced_bundles(SAMPLE_WAIT_S))
+        self._sync_bundles(self._list_unsynced_bundles())
 
     async def sync_bundles(self) -> None:
         """Sync the bundles that are due, and delete the released files. After an OSError, memory serves them."""
         async with self._files_lock:
             paths, self._released = [bundle.path for bundle in self._released if bundle.path], []
-            if (bundles := self._list_unsynced_bundles(0.0)) or paths:
+            if (bundles := self._list_unsynced_bundles()) or paths:
                 await asyncio.to_thread(self._sync_bundles, bundles, paths)
 
+    async def sync_update(self, update_id: bytes) -> bool:
+        """Return whether the evidence of this update survives a power cut. A later call tries again."""
+        await self.sync_bundles()
+        return (bundle := self._bundles.get(update_id)) is not None and bundle.is_synced
+
     def _apply_admission(self, signed: Signed) -> None:
-        """The receipts of an admitted update are matched, so they are checked only with it."""
         admission = signed.read(Admission)
         if (unsaved := self._updates.get(admission.update_id)) and unsaved.admission is None:
             unsaved.admission = signed
             self.admission_count += 1
-            evidence_ids = unsaved.receipt_ids + ([] if admission.is_sampled else [admission.update_id])
-            for bundle in filter(None, map(self._bundles.get, evidence_ids)):
-                bundle.last_step, bundle.sync_time = -1, math.inf
+            if not admission.is_sampled and (bundle := self._bundles.get(admission.update_id)):
+                bundle.last_step = -1
+
+    def _remove_resolved_updates(self, message: RetainEvidence) -> None:
+        """The receipts of an admitted update are matched, so they are checked only with it.
+
+        A salvage commits to the same receipts in a later update, whose admission may select them again.
+        """
+        matched_ids: set[bytes] = set()
+        for update_id, unsaved in list(self._updates.items()):
+            if unsaved.update.header.sequence <= message.resolved_sequence or unsaved.last_step < message.step:
+                del self._updates[update_id]
+                matched_ids.update(unsaved.receipt_ids if unsaved.admission else ())
+        if matched_ids:
+            matched_ids.difference_update(*(unsaved.receipt_ids for unsaved in self._updates.values()))
+        for bundle in filter(None, map(self._bundles.get, matched_ids)):
+            bundle.last_step = -1
 
     def _add_bundle(self, bundle: Bundle) -> Bundle:
         with self._lock:
             indexed = self._bundles.setdefault(bundle.key.evidence_id, bundle)
             indexed.last_step = max(indexed.last_step, bundle.last_step)
-            if len(self._bundles) > MAX_BUNDLE_COUNT:
-                self._release_bundle(next(item for item in self._bundles.values() if item.sync_time == math.inf))
         return bundle
 
     def _release_bundle(self, bundle: Bundle) -> None:
@@ -216,9 +221,8 @@ class EvidenceStore:
         with self._lock:
             return list(self._bundles.values())
 
-    def _list_unsynced_bundles(self, lookahead_s: float) -> list[Bundle]:
-        due_time = time.monotonic() + lookahead_s
-        return [bundle for bundle in self._list_bundles() if bundle.sync_time <= due_time and not bundle.is_synced]
+    def _list_unsynced_bundles(self) -> list[Bundle]:
+        return [bundle for bundle in self._list_bundles() if bundle.needs_sync and not bundle.is_synced]
 
     def _sync_bundles(self, bundles: Iterable[Bundle], released_paths: Iterable[Path] = ()) -> None:
         for path in released_paths:

@@ -1,6 +1,5 @@
 """A worker's audit evidence on disk: one file for each bundle."""
 
-import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -28,9 +27,10 @@ class Bundle:
     key: BundleKey
     blobs: list[Blob]
     last_step: int  # After this step, the bundle is released unless the supervisor lists it.
-    sync_time: float = math.inf  # From this monotonic time on, the bundle belongs on disk.
+    needs_sync: bool = False  # The bundle belongs on disk.
     is_checked: bool = False
     is_synced: bool = False
+    has_failed_sync: bool = False
     path: Path | None = None
 
     @property
@@ -51,24 +51,31 @@ class EvidenceFiles:
     def __init__(self, directory: Path) -> None:
         self._files = BlobDirectory(directory / "records")
 
-    def write_bundle(self, bundle: Bundle) -> None:
-        """Write bundle without syncing it. Raises OSError."""
-        if bundle.path:
-            return
+    def write_bundle(self, bundle: Bundle, durable: bool = False) -> None:
+        """Raises OSError."""
         blobs = bundle.blobs
         index = encode(FileIndex(bundle.key, [(blob.digests, len(blob.chunks)) for blob in blobs]))
         digests = [blob.digests if all(map(len, blob.chunks)) else hash_chunks(blob.chunks) for blob in blobs]
         chunks = [index, *(chunk for blob in blobs for chunk in blob.chunks)]
         packed = Blob(chunks, hash_chunks([index]) + b"".join(digests))
-        self._files.put(packed, durable=False)
+        self._files.put(packed, durable=durable)
         bundle.path = self._files.get_path(packed.root)
 
     def sync_bundle(self, bundle: Bundle) -> None:
-        """Make bundle survive a power cut. If it is written, this allocates nothing and succeeds on a full disk."""
-        self.write_bundle(bundle)
+        """Make bundle survive a power cut, or raise OSError. The first sync of a written one succeeds on a full disk.
+
+        A failed fsync can discard the data, and a second one would then succeed, so a retry writes a new file.
+        """
+        try:
+            if bundle.path and not bundle.has_failed_sync:
+                files.sync_file(bundle.path)
+            else:
+                self.write_bundle(bundle, durable=True)
+        except OSError:
+            bundle.has_failed_sync = True
+            raise
         assert bundle.path is not None
-        files.sync_file(bundle.path)
-        bundle.is_synced = True
+        bundle.is_synced, bundle.has_failed_sync = True, False
         # A check can stay open for days, so a large bundle moves off the heap.
         if bundle.byte_count > MAX_HEAP_BYTES and (stored := self._files.get(bytes.fromhex(bundle.path.stem))):
             for blob, copy in zip(bundle.blobs, _unpack_blobs(stored), strict=True):
@@ -83,7 +90,7 @@ class EvidenceFiles:
             except ProtocolError:
                 files.delete_file(path)
             else:
-                yield Bundle(key, list(map(register, _unpack_blobs(packed))), -1, 0.0, is_checked=True, path=path)
+                yield Bundle(key, list(map(register, _unpack_blobs(packed))), -1, True, is_checked=True, path=path)
 
 
 def _unpack_blobs(packed: Blob) -> Iterator[Blob]:

@@ -23,6 +23,7 @@ from swarmpipe.protocol.peer_messages import (
     Repair,
 )
 from swarmpipe.protocol.session_messages import FlowControl, Wiring
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.endpoint import Connection, Priority
 from swarmpipe.worker.compute import Job, JobTimes, Urgency
@@ -73,8 +74,9 @@ class Pipeline:
         self.apply_effects(self.machine.handle_disconnection(node_id, time.monotonic()))
 
     def set_accepting(self, is_accepting: bool) -> None:
-        if is_accepting != self.state.is_accepting:
-            self.state.is_accepting = is_accepting
+        previous = self.state.is_accepting, self.state.can_open_hop
+        self.state.is_accepting, self.state.max_open_count = is_accepting, self._count_free_hops()
+        if previous != (is_accepting, self.state.can_open_hop):
             self._tick()
 
     @contextlib.asynccontextmanager
@@ -169,7 +171,11 @@ class Pipeline:
             result = JobResult(*times, self.trainer.deferred_job_count, output)
             if job.open_hop and job.kind in ("forward", "backward"):
                 self._record_pass(job.kind, job.open_hop)
+        self.state.max_open_count = self._count_free_hops()
         self.apply_effects(self.machine.complete(job, result, time.monotonic()))
+
+    def _count_free_hops(self) -> int:
+        return MAX_UPDATE_HOPS - len(self.trainer.hops) - len(self.trainer.salvaged_hops)
 
     def _record_pass(self, event: str, open_hop: OpenHop) -> None:
         """A pass has a result after its last segment."""

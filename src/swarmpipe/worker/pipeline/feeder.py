@@ -85,7 +85,7 @@ class Feeder:
 
     def feed_pipeline(self) -> None:
         state = self._state
-        if not state.is_accepting:
+        if not state.can_open_hop:
             return
         if state.config.pipeline.has_long_passes:  # a new lease then takes far less time than an old one adds to a step
             self._leases = self._list_current_leases()
@@ -115,7 +115,7 @@ class Feeder:
     def _can_start(self) -> bool:
         state = self._state
         max_queued_count = MAX_LOCAL_QUEUE if state.statistics.forward_time.sample_count else 1
-        has_slot = len(state.queued_hops) < max_queued_count
+        has_slot = state.can_open_hop and len(state.queued_hops) < max_queued_count
         if not (has_slot and self._leases and state.router.successors) or self._is_window_full():
             return False
         excess_s = state.replica.get_upload_backlog_s() - max(0.02, MAX_LOCAL_QUEUE * state.service_s)

@@ -21,7 +21,6 @@ from swarmpipe.worker.pipeline.state import PipelineState
 from swarmpipe.worker.pipeline.streams import Streams
 
 MAX_QUEUED_COUNT = 24
-MAX_OPEN_COUNT = 1024
 MAX_UNREPORTED_LOSSES = 4096
 CLAIM_TIMEOUT_S = 5.0
 
@@ -48,8 +47,8 @@ class HopLifeCycle:
     @property
     def has_free_slot(self) -> bool:
         state = self._state
-        is_full = len(state.queued_hops) >= MAX_QUEUED_COUNT or len(state.open_hops) >= MAX_OPEN_COUNT
-        return state.is_accepting and not is_full and not state.replica.has_session_expired
+        is_full = len(state.queued_hops) >= MAX_QUEUED_COUNT
+        return state.can_open_hop and not is_full and not state.replica.has_session_expired
 
     def handle_forward_segment(self, sender_id: int, message: ForwardSegment) -> None:
         state = self._state

@@ -10,6 +10,7 @@ from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.peer_messages import Abort, ForwardAck
 from swarmpipe.protocol.session_messages import StageView
 from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS
 from swarmpipe.worker.pipeline.effects import Effect, Emit, ReleasePass, Reply, Send
 from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import Router
@@ -55,6 +56,7 @@ class PipelineState:
         self.open_hops: dict[int, OpenHop] = {}  # by batch id
         self.queued_hops: set[OpenHop] = set()
         self.is_accepting = False
+        self.max_open_count = MAX_UPDATE_HOPS  # The next local update has room for this many more hops.
         self.statistics = HopStatistics(self.layout)
         self.initial_latency_s = max(0.6, config.optimizer.step_interval_s / 20)
         remaining_stage_count = config.model.stage_count - 1 - self.layout.stage_index
@@ -65,6 +67,11 @@ class PipelineState:
         self.router = Router(generator, self.initial_latency_s, initial_round_trip_s)
         self.on_close: list[Callable[[OpenHop, bool], None]] = []  # with whether a node's failure lost the hop
         self.estimate_wait_s: Callable[[], float] = float
+
+    @property
+    def can_open_hop(self) -> bool:
+        """A hop beyond max_open_count could be dropped in its backward pass, unpaid in every stage before this one."""
+        return self.is_accepting and len(self.open_hops) < self.max_open_count
 
     @property
     def upload_s(self) -> float:

@@ -143,7 +143,7 @@ def test_http_dataset_equals_the_directory_and_downloads_each_shard_once(directo
 
 def test_cache_of_downloads_is_bounded(directory, server, tmp_path, monkeypatch):
     monkeypatch.setattr("swarmpipe.data.source.MAX_CACHED_FILES", 3)
-    monkeypatch.setattr("swarmpipe.data.source.MAX_MAPPED_FILES", 4)
+    monkeypatch.setattr("swarmpipe.data.source.MAX_OPEN_FILES", 4)
     config = create_test_config()
     dataset, local = Dataset.open(server.url, tmp_path / "cache"), Dataset.open(str(directory))
     assert all(np.array_equal(dataset.read_batch(config, i), local.read_batch(config, i)) for i in range(20))

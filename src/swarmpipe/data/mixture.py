@@ -2,7 +2,7 @@
 
 import bisect
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -34,6 +34,7 @@ def check_compatibility(first: Dataset, location: str, config: RunConfig) -> byt
     if (dataset.vocabulary_size, dataset.read_tokenizer()) != (first.vocabulary_size, first.read_tokenizer()):
         raise UserError(f"dataset {location} has another tokenizer or end token than the run's first dataset")
     dataset.count_batches(config)
+    dataset.read_heldout(config, "report", 1)
     return dataset.digest
 
 
@@ -55,6 +56,24 @@ def _count_batches(phase: DataPhase, stop_batch_id: int) -> list[int]:
     return [cycle_count * len(positions) + bisect.bisect_left(positions, position) for positions in cycle]
 
 
+def _get_phase_index(phases: Sequence[DataPhase], batch_id: int) -> int:
+    return bisect.bisect_right(phases, batch_id, key=lambda phase: phase.first_batch_id) - 1
+
+
+def get_dataset_index(phases: Sequence[DataPhase], batch_id: int) -> int:
+    phase = phases[_get_phase_index(phases, batch_id)]
+    counts, later_counts = _count_batches(phase, batch_id), _count_batches(phase, batch_id + 1)
+    return next(index for index, count in enumerate(counts) if later_counts[index] > count)
+
+
+def select_reissues(
+    phases: Sequence[DataPhase], batch_ids: Iterable[int], failed_indices: Collection[int]
+) -> Iterable[int]:
+    """Omit the batches of datasets that fail or have weight 0. They would be issued first, again and again."""
+    excluded = {*failed_indices, *(index for index, record in enumerate(phases[-1].datasets) if not record.weight)}
+    return (batch_id for batch_id in batch_ids if not excluded or get_dataset_index(phases, batch_id) not in excluded)
+
+
 class Mixture:
     """phases may grow. Datasets are opened on first use, so one that is unavailable delays only its own batches."""
 
@@ -65,15 +84,13 @@ class Mixture:
         self._config = config
         self._phases = phases
         self._cache_directory = cache_directory
-        self._datasets = {first.digest: first}
+        self._datasets = {("", first.digest): first}  # by location and digest
         self._start_ids: dict[tuple[int, int], int] = {}
 
     def read_batch(self, batch_id: int) -> NDArray[np.uint32]:
-        phase_index = bisect.bisect_right(self._phases, batch_id, key=lambda phase: phase.first_batch_id) - 1
+        phase_index, index = _get_phase_index(self._phases, batch_id), get_dataset_index(self._phases, batch_id)
         phase = self._phases[phase_index]
-        counts, later_counts = _count_batches(phase, batch_id), _count_batches(phase, batch_id + 1)
-        index = next(index for index, count in enumerate(counts) if later_counts[index] > count)
-        dataset_batch_id = self._get_start_id(phase_index, index) + counts[index]
+        dataset_batch_id = self._get_start_id(phase_index, index) + _count_batches(phase, batch_id)[index]
         return self.open_dataset(index).read_batch(self._get_config(phase), dataset_batch_id)
 
     def _get_start_id(self, phase_index: int, index: int) -> int:
@@ -102,9 +119,9 @@ class Mixture:
         if index >= len(self._phases[-1].datasets):
             raise UserError(f"this copy of the log has no dataset with {index=} yet")
         record = self._phases[-1].datasets[index]
-        if record.digest not in self._datasets:
+        if (key := (record.location, record.digest)) not in self._datasets:
             dataset = Dataset.open(record.location, self._cache_directory)
             if dataset.digest != record.digest:
                 raise UserError(f"dataset {record.location} has changed since it was added to the run")
-            self._datasets[record.digest] = dataset
-        return self._datasets[record.digest]
+            self._datasets[key] = dataset
+        return self._datasets[key]

@@ -52,7 +52,7 @@ class SampleOrder:
 
         Another sequence length shuffles a window differently, so the rest of a partly read window is skipped.
         """
-        if other is self:
+        if other._sequence_length == self._sequence_length:
             return sample_index
         return other._window_starts[bisect_left(self._window_starts, sample_index)]
 

@@ -1,21 +1,50 @@
 """Hash-checked access to the files of a dataset in a directory or on an HTTP server."""
 
 import contextlib
-import functools
 import http.client
-import mmap
 import os
+import shutil
 import tempfile
+import threading
 import urllib.request
+import zlib
+from array import array
+from collections import OrderedDict
 from pathlib import Path
 
 from swarmpipe.data.manifest import compute_digest
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.files import write_atomically
 
 HTTP_TIMEOUT_S = 30.0
-MAX_MAPPED_FILES = 192
+MAX_OPEN_FILES = 192
 MAX_CACHED_FILES = 512  # eight shuffle windows; a coordinator's cache shares its disk with the log
 MAX_FILE_BYTES = 256 << 20  # a manifest of 2.5M shards; a shard has at most 64 MiB
+BLOCK_BYTES = 4096  # zlib keeps the GIL for a checksum of this size
+
+
+class _VerifiedFile:
+    """An open file with the checksums of its verified content. Another process may truncate or rewrite it."""
+
+    def __init__(self, path: Path, content: bytes) -> None:
+        view = memoryview(content)
+        self._size = len(content)
+        self._checksums = array("L", (zlib.crc32(view[i : i + BLOCK_BYTES]) for i in range(0, self._size, BLOCK_BYTES)))
+        self._file = path.open("rb", buffering=0)
+
+    def close(self) -> None:
+        self._file.close()
+
+    def read_range(self, offset: int, byte_count: int) -> bytes:
+        start, stop = offset - offset % BLOCK_BYTES, offset + byte_count
+        if stop > self._size:
+            raise OSError(f"it has fewer than {stop} bytes")
+        blocks = os.pread(self._file.fileno(), -(-(stop - start) // BLOCK_BYTES) * BLOCK_BYTES, start)
+        for position in range(0, stop - start, BLOCK_BYTES):
+            checksum = zlib.crc32(blocks[position : position + BLOCK_BYTES])
+            if checksum != self._checksums[(start + position) // BLOCK_BYTES]:
+                raise OSError("it has changed since its digest was verified")
+        return blocks[offset - start : stop - start]
 
 
 class DatasetSource:
@@ -24,8 +53,8 @@ class DatasetSource:
     def __init__(self, location: str, cache_directory: Path | None) -> None:
         self.location = location
         self._is_remote = location.startswith(("http://", "https://"))
-        self._verified_paths: dict[str, Path] = {}
-        self._map_file = functools.lru_cache(MAX_MAPPED_FILES)(self._open_mapping)
+        self._files: OrderedDict[str, _VerifiedFile] = OrderedDict()  # the most recently read is last
+        self._lock = threading.Lock()
         if self._is_remote and cache_directory is None:
             self._temporary_directory = tempfile.TemporaryDirectory(prefix="swarmpipe-shards-")
             cache_directory = Path(self._temporary_directory.name)
@@ -39,48 +68,57 @@ class DatasetSource:
                 else (self._directory / name).open("rb")
             ) as stream:
                 content: bytes = stream.read(MAX_FILE_BYTES + 1)
+                if len(content) > MAX_FILE_BYTES:
+                    raise UserError(f"{name} of dataset {self.location} exceeds {MAX_FILE_BYTES} bytes")
+                content += stream.read()  # Only a read without a size raises for a body below its Content-Length.
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise UserError(f"cannot read {name} of dataset {self.location}: {error}") from error
-        if len(content) > MAX_FILE_BYTES:
-            raise UserError(f"{name} of dataset {self.location} exceeds {MAX_FILE_BYTES} bytes")
         if expected_digest is not None and compute_digest(content) != expected_digest:
             raise UserError(f"{name} of dataset {self.location} is corrupt: its digest differs from the manifest's")
         return content
 
     def read_range(self, name: str, expected_digest: str, offset: int, byte_count: int) -> bytes:
-        """Read part of a file. The first call for each name verifies the whole file, and downloads it if needed.
+        """Read part of a file, from any thread. A new or changed file is verified whole, and downloaded if needed."""
+        with self._lock:
+            if file := self._files.get(name):
+                self._files.move_to_end(name)
+                with contextlib.suppress(OSError):
+                    return file.read_range(offset, byte_count)
+                self._files.pop(name).close()
+            try:
+                file = self._files[name] = self._open_file(name, expected_digest)
+                if len(self._files) > MAX_OPEN_FILES:
+                    self._files.popitem(last=False)[1].close()
+                return file.read_range(offset, byte_count)
+            except OSError as error:
+                raise UserError(f"cannot read {name} of dataset {self.location}: {error}") from error
 
-        Files are mapped, because a system call for each sample makes a reading thread contend for the GIL.
-        """
-        try:
-            content = self._map_file(name, expected_digest)[offset : offset + byte_count]
-        except (OSError, ValueError) as error:
-            self._verified_paths.pop(name, None)
-            raise UserError(f"cannot read {name} of dataset {self.location}: {error}") from error
-        if len(content) != byte_count:
-            raise UserError(f"{name} of dataset {self.location} has fewer than {offset + byte_count} bytes")
-        return content
-
-    def _open_mapping(self, name: str, expected_digest: str) -> mmap.mmap:
-        if name not in self._verified_paths or not self._verified_paths[name].exists():
-            self._verified_paths[name] = self._fetch_file(name, expected_digest)
-        with self._verified_paths[name].open("rb") as file:
-            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-
-    def _fetch_file(self, name: str, expected_digest: str) -> Path:
+    def _open_file(self, name: str, expected_digest: str) -> _VerifiedFile:
         path = self._directory / name
         if not self._is_remote:
-            self.read_file(name, expected_digest)
-        elif not path.is_file() or compute_digest(path.read_bytes()) != expected_digest:
-            content = self.read_file(name, expected_digest)
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(content)
-            self._trim_cache(path)
-        return path
+            return _VerifiedFile(path, self.read_file(name, expected_digest))
+        with contextlib.suppress(OSError):
+            if compute_digest(content := path.read_bytes()) == expected_digest:
+                return _VerifiedFile(path, content)
+        content = self.read_file(name, expected_digest)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self._trim_cache(path, len(content))
+        write_atomically(path, [content])
+        return _VerifiedFile(path, content)
 
-    def _trim_cache(self, new_path: Path) -> None:
-        """Delete the oldest downloads beside new_path. Those that are mapped stay readable."""
-        with contextlib.suppress(OSError):  # another dataset of the mix may be trimming them too
-            paths = sorted(set(new_path.parent.glob(f"*{new_path.suffix}")) - {new_path}, key=os.path.getmtime)
-            for path in paths[: max(0, len(paths) + 1 - MAX_CACHED_FILES)]:
-                path.unlink()
+    def _trim_cache(self, new_path: Path, byte_count: int) -> None:
+        """Delete the oldest downloads beside new_path, so that with it the cache leaves as much free as it takes."""
+        statuses = {}
+        for path in new_path.parent.glob(f"*{new_path.suffix}"):
+            with contextlib.suppress(FileNotFoundError):  # another dataset of the mix may be trimming them too
+                statuses[path] = path.stat()
+        paths = sorted(statuses, key=lambda path: statuses[path].st_mtime_ns, reverse=True)
+        cached_bytes = sum(status.st_size for status in statuses.values())
+        max_bytes = (shutil.disk_usage(new_path.parent).free + cached_bytes) // 2
+        if byte_count > max_bytes:
+            raise OSError(f"the disk of its cache {new_path.parent} has under {2 * byte_count:,} bytes free")
+        while len(paths) >= MAX_CACHED_FILES or cached_bytes + byte_count > max_bytes:
+            cached_bytes -= statuses[path := paths.pop()].st_size
+            path.unlink(missing_ok=True)
+            if file := self._files.pop(path.relative_to(self._directory).as_posix(), None):
+                file.close()  # an open file keeps its blocks

@@ -144,8 +144,6 @@ class Evaluator:
                     config, evaluation.split, evaluation.sequence_count, start=evaluation.first_sequence
                 )
             except UserError as error:
-                if not evaluation.dataset_index:  # without the first dataset, this referee cannot work at all
-                    raise
                 raise MissingWeightsError(str(error)) from error
             activations = inputs[0] if indices.start else None
             if evaluation.is_backward:

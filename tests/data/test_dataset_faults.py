@@ -1,0 +1,90 @@
+"""A dataset that is rewritten, slow or cut off gives the right tokens or a UserError."""
+
+import http.server
+import os
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
+
+from swarmpipe.data.manifest import compute_digest
+from swarmpipe.data.sample_order import SampleOrder
+from swarmpipe.data.source import DatasetSource
+from swarmpipe.runtime.errors import UserError
+
+CONTENT = bytes(range(251)) * 100
+DIGEST = compute_digest(CONTENT)
+
+
+@pytest.fixture
+def server():
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            server.requested_paths.append(self.path)
+            time.sleep(server.delay_s)
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(CONTENT)))
+            self.end_headers()
+            self.wfile.write(CONTENT[: server.byte_count])
+
+        def log_message(self, *_):
+            pass
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.requested_paths, server.delay_s, server.byte_count = [], 0.0, len(CONTENT)
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize("damaged", [CONTENT[::-1], CONTENT[:-5]], ids=["overwritten", "truncated"])
+def test_shard_that_changes_in_place_is_refused_until_it_is_intact(tmp_path, damaged):
+    (path := tmp_path / "a.tokens").write_bytes(CONTENT)
+    source, offset = DatasetSource(str(tmp_path), None), len(CONTENT) - 9000
+    assert source.read_range("a.tokens", DIGEST, offset, 9000) == CONTENT[offset:]
+    path.write_bytes(damaged)
+    with pytest.raises(UserError, match=r"a\.tokens .* is corrupt"):
+        source.read_range("a.tokens", DIGEST, offset, 9000)
+    path.write_bytes(CONTENT)
+    assert source.read_range("a.tokens", DIGEST, offset, 9000) == CONTENT[offset:]
+
+
+def test_concurrent_reads_download_a_shard_once(server, tmp_path):
+    server.delay_s, source = 0.2, DatasetSource(server.url, tmp_path)
+    with ThreadPoolExecutor(8) as executor:
+        results = list(executor.map(lambda offset: source.read_range("a.tokens", DIGEST, offset, 5000), range(8)))
+    assert results == [CONTENT[offset : offset + 5000] for offset in range(8)]
+    assert server.requested_paths == ["/a.tokens"]
+
+
+def test_truncated_body_is_a_failed_read_and_not_corruption(server, tmp_path):
+    server.byte_count, source = 100, DatasetSource(server.url, tmp_path)
+    with pytest.raises(UserError, match=r"cannot read a\.tokens .*IncompleteRead"):
+        source.read_range("a.tokens", DIGEST, 0, 10)
+    server.byte_count = len(CONTENT)
+    assert source.read_range("a.tokens", DIGEST, 0, 10) == CONTENT[:10]
+
+
+def test_cache_leaves_as_much_free_space_as_it_takes(server, tmp_path, monkeypatch):
+    disk = SimpleNamespace(size=5 * len(CONTENT))
+
+    def get_disk_usage(_):
+        return SimpleNamespace(free=disk.size - sum(map(os.path.getsize, tmp_path.iterdir())))
+
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+    source = DatasetSource(server.url, tmp_path)
+    for index in range(6):
+        assert source.read_range(f"{index}.tokens", DIGEST, 7, 10) == CONTENT[7:17]
+    assert len(list(tmp_path.iterdir())) == 2
+    disk.size = 2 * len(CONTENT) - 2
+    with pytest.raises(UserError, match="bytes free"):
+        source.read_range("6.tokens", DIGEST, 7, 10)
+
+
+def test_position_is_kept_between_equal_orders_that_two_threads_created():
+    first, second = (SampleOrder([1000] * 3, 8, 0) for _ in range(2))
+    assert first.convert_index(17, second) == 17

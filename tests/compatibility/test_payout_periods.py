@@ -7,10 +7,13 @@ the later log, a compensation, the finish, and then a second overturn and compen
 
 import contextlib
 import json
+import math
 import sqlite3
+from types import SimpleNamespace
 
 import pytest
 
+from swarmpipe.ledger import statements
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runlog.replica import Replay
 from swarmpipe.storage.archive import Archive
@@ -35,8 +38,9 @@ def directory(request, tmp_path):
 
 
 @pytest.mark.parametrize("change_snapshot", [None, delete_snapshot, rewrite_snapshot])
-def test_every_export_is_unchanged(directory, change_snapshot):
+def test_every_export_is_unchanged(directory, change_snapshot, monkeypatch):
     """Later releases may only append columns."""
+    monkeypatch.setattr(statements, "time", SimpleNamespace(time=lambda: math.inf))  # The stored dates have passed.
     if change_snapshot:
         change_snapshot(directory)
     exports = json.loads(directory.with_name(f"{directory.name}-exports.json").read_text())

@@ -10,7 +10,7 @@ import pytest
 
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.ledger.statements import find_boundary
-from swarmpipe.ledger.unverified import compute_compensation
+from swarmpipe.ledger.unverified import compute_compensation, list_unverified_rows
 from swarmpipe.runlog import entries
 from swarmpipe.runlog import ledger_index as index
 from swarmpipe.runlog.entries import CreditCompensated, FlagOverturned
@@ -182,7 +182,9 @@ def test_index_gives_the_statements_of_a_replay_without_reading_old_records(log,
 
 def test_unverified_credit_is_listed_and_its_compensation_has_its_own_column(log):
     log.save_step(checks=complete_check(101, 12, "unverified"))
-    assert run_command("ledger", "unverified", log.directory).splitlines()[1:] == ["bob,101,13,0,unverified,7,6,False"]
+    assert run_command("ledger", "unverified", log.directory).splitlines()[1:] == [
+        "bob,101,13,0,unverified,7,6,False,0"
+    ]
     assert "has 13 unverified" in find_operator_rejection(log.state, CreditCompensated({101: 14}, "outage"), False)
     assert "has 0 unverified" in find_operator_rejection(log.state, CreditCompensated({100: 1}, "outage"), False)
     for _ in range(2):
@@ -206,6 +208,7 @@ def test_expired_credit_is_compensated_only_for_excused_nodes(log):
     log.save_step(checks=complete_check(101, 13, "unverified"))
     assert compute_compensation(log.state, NODE_IDS, excused_ids=[]) == {101: 15}
     assert [row["compensation"] for row in export_rows(log, "--accounts")] == [0, 13]
+    assert [(row.unverified, row.compensation) for row in list_unverified_rows(log.state)] == [(2, 0)]
 
 
 def test_period_of_the_last_step_closes_with_the_settlement(log):
@@ -213,10 +216,11 @@ def test_period_of_the_last_step_closes_with_the_settlement(log):
     log.save_step(log.create_work(100, [1]), checks=[open_check(100, 13)])
     log.append_entry(entries.TrainingEnded())
     assert "closes when the audits are settled" in get_error("ledger", "export", log.directory, "--to-step", 7)
-    log.append_entry(entries.RunFinished())
-    rows = export_rows(log, "--since", "2026-01-22", "--before", "2126-01-01")
+    log.append_entry(entries.RunFinished(ends_period=True))
+    rows = export_rows(log, "--since", "2026-01-22", "--before", "2026-01-23")
+    assert rows == export_rows(log, "--from-step", 7, "--to-step", 7)
     assert [(row["payable"], row["pending"], row["unverified"]) for row in rows] == [(0, 0, 14), (13, 0, 0), (13, 0, 0)]
-    assert {row["payable"] for row in export_rows(log, "--since", "2126-01-01", "--before", "2126-02-01")} == {0}
+    assert {row["payable"] for row in export_rows(log, "--since", "2026-01-23", "--before", "2026-01-24")} == {0}
 
 
 @pytest.mark.parametrize("covers_payouts", [False, True])

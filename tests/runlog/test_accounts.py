@@ -1,6 +1,7 @@
 import pytest
 
 from swarmpipe.coordinator.leader.decisions import Leader
+from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.ledger.statements import create_node_rows, sum_by_account
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.session_messages import JoinRequest
@@ -25,7 +26,7 @@ def find_join_rejection(log):
 
 
 def is_unwired(log, node_id):
-    return log.state.penalties.is_barred(node_id, log.state.nodes[node_id].account, "wire", log.state.step)
+    return not OffenseTracker(log.state, lambda *_, **__: None, 0).is_allowed(node_id, "wire")
 
 
 def count_suspended_steps(log):
@@ -69,6 +70,16 @@ def test_overturn_ends_the_suspension_forgets_the_incident_and_replaces_the_answ
     assert count_suspended_steps(log) == 0 and log.state.appeals[100].answer == OVERTURN_ANSWER
     log.flag_node(101)
     assert count_suspended_steps(log) == HOLDING_STEPS
+
+
+@pytest.mark.parametrize(("flagged_id", "expected_ids"), [(100, [101, 102]), (104, [100, 101, 102])])
+def test_suspension_follows_the_invite_of_each_other_node(log, flagged_id, expected_ids):
+    log.append_entry(entries.InviteCreated(entries.InviteRecord(b"trusted", "ada", 9, True)))
+    log.append_entry(entries.NodesAdmitted([entries.NodeRecord(n, b"", "ada", b"trusted", "", 0) for n in (104, 105)]))
+    log.flag_node(flagged_id)
+    assert [
+        node_id for node_id in log.state.nodes if node_id != flagged_id and is_unwired(log, node_id)
+    ] == expected_ids
 
 
 def test_flag_of_a_trusted_node_leaves_the_other_machines_of_its_account_working(log):

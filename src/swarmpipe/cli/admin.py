@@ -1,6 +1,7 @@
 """The `admin` commands."""
 
 import argparse
+import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -248,10 +249,10 @@ def print_replay(path: Path, location: "RunLocation | None") -> None:
 def run_overturn(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.entries import FlagOverturned
 
-    get_run_location(arguments).require_live().execute(
-        lambda client: client.commit_entry(FlagOverturned(arguments.node_id))
-    )
+    entry = FlagOverturned(arguments.node_id, time.time())
+    get_run_location(arguments).require_live().execute(lambda client: client.commit_entry(entry))
     print(f"Node {arguments.node_id} is no longer flagged. Its voided credit is pending again, and it may rejoin.")
+    print("What was under audit, or what the lab before a restore may have paid, is in `swarmpipe ledger unverified`.")
 
 
 def run_new_key(arguments: argparse.Namespace) -> None:

@@ -3,6 +3,7 @@
 import argparse
 import io
 import sys
+import time
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING
@@ -15,12 +16,13 @@ from swarmpipe.cli.arguments import (
     get_run_location,
     parse_index,
 )
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
 
 if TYPE_CHECKING:
     from swarmpipe.ledger.statements import AccountRow, NodeRow, Period, Statements
     from swarmpipe.ledger.unverified import UnverifiedRow
+    from swarmpipe.operations.runs import RunLocation
 
     Row = AccountRow | NodeRow | UnverifiedRow
 
@@ -54,6 +56,8 @@ def add_compensate_command(commands: Subparsers) -> None:
     parser = add_command(commands, "compensate", "record the decision to pay for unverified or expired credit")
     add_run_arguments(parser)
     add_owner_arguments(parser).add_argument("--all", action="store_true", help="all unverified credit, but no expired")
+    help_text = "with --all, also pay the credit that the lab before a restore may have paid"
+    parser.add_argument("--include-uncertain", action="store_true", help=help_text)
     parser.add_argument("--reason", metavar="TEXT", required=True, help="kept in the log")
     parser.set_defaults(run=run_compensate)
 
@@ -81,26 +85,56 @@ def add_period_arguments(parser: argparse.ArgumentParser, description: str) -> N
 
 def parse_time(text: str) -> datetime:
     try:
-        time = datetime.fromisoformat(text)
+        date = datetime.fromisoformat(text)
     except ValueError:
         raise argparse.ArgumentTypeError(f"{text!r} is not a date like 2027-01-31 or 2027-01-31T12:00") from None
-    return time if time.tzinfo else time.replace(tzinfo=UTC)
+    return date if date.tzinfo else date.replace(tzinfo=UTC)
 
 
 def get_period(arguments: argparse.Namespace, statements: "Statements") -> "Period":
     from swarmpipe.ledger.statements import Period
 
-    first_step = statements.find_first_step(arguments.since) if arguments.since else arguments.from_step or 0
-    last_step = arguments.to_step
-    if arguments.before:
-        save = statements.find_save(statements.find_first_step(arguments.before) - 1)
-        last_step = save.step if save else -1
-        has_duration = arguments.since and arguments.since < arguments.before
-        if has_duration and save and save == statements.find_save(first_step - 1):
-            return Period(first_step, last_step)  # No step has a time in this period, so it pays nothing.
-    if last_step is not None and last_step < first_step:
+    since, before, last_step = arguments.since, arguments.before, arguments.to_step
+    if since and before and since >= before:
+        raise UserError(f"the period is empty: --since {since.isoformat()} is not before {before.isoformat()}")
+    first_step = statements.find_first_step(since) if since else arguments.from_step or 0
+    if before:
+        last_step = statements.find_first_step(before) - 1
+    elif last_step is not None:
+        statements.check_last_step(last_step)
+    if last_step is not None and last_step < first_step - bool(since or before):  # Dates may enclose no step.
         raise UserError(f"the period is empty: {first_step=} is after {last_step=}")
     return Period(first_step, last_step)
+
+
+def get_payout_period(arguments: argparse.Namespace, statements: "Statements") -> "Period":
+    """Return a closed period, unless the arguments select none. Print the next one's start if it is not obvious."""
+    period, state = get_period(arguments, statements), statements.state
+    if period.last_step is None and (arguments.since or arguments.from_step is not None):
+        period = statements.close_period(period.first_step)
+        notice = "this period has no end, so it ends at the latest closed step"
+    elif period.last_step is not None and state.step <= period.last_step < statements.last_closed_step:
+        notice = "the settlement or a later decision follows this period"
+    else:
+        return period
+    assert period.last_step is not None
+    print(f"swarmpipe: {notice}; the next period has --from-step {period.last_step + 1}", file=sys.stderr)
+    return period
+
+
+def record_period_end(location: "RunLocation", statements: "Statements", date: datetime) -> None:
+    """Log the step that date stands for, so that a corrected clock cannot move it. A stopped run has no leader."""
+    from swarmpipe.runlog.entries import PeriodClosed
+
+    entry = PeriodClosed(date.timestamp(), statements.find_first_step(date))
+    if location.live and entry.unix_time not in statements.state.period_ends.date_steps:
+        try:
+            location.live.execute(lambda client: client.commit_entry(entry))
+        except UnavailableError:
+            if not location.archive_paths:
+                raise
+            notice = f"the log cannot record this date now; the next period has --from-step {entry.first_step}"
+            print(f"swarmpipe: {notice}", file=sys.stderr)
 
 
 def print_rows(rows: "Sequence[Row]", row_type: "type[Row]", row_format: str) -> None:
@@ -117,9 +151,11 @@ def run_export(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.hops import HopRow, iterate_hops
     from swarmpipe.ledger.statements import AccountRow, NodeRow, Statements, sum_by_account
 
-    archive = get_run_location(arguments).open_archive()
-    statements = Statements(archive)
-    period = get_period(arguments, statements)
+    location = get_run_location(arguments)
+    statements = Statements(archive := location.open_archive())
+    period = get_payout_period(arguments, statements)
+    if arguments.before:
+        record_period_end(location, statements, arguments.before)
     if arguments.hops:
         write_rows(iterate_hops(archive, period), HopRow, arguments.format, sys.stdout)
     elif arguments.accounts:
@@ -138,8 +174,8 @@ def run_explain(arguments: argparse.Namespace) -> None:
     node_ids = select_node_ids(state, arguments.account, arguments.node)
     if arguments.from_step is None and not arguments.since:
         last_step = state.step if period.last_step is None else period.last_step
-        save = statements.find_save(last_step - EXPLAINED_STEP_COUNT)
-        period = Period(save.step if save else 0, period.last_step)
+        end = statements.find_end(last_step - EXPLAINED_STEP_COUNT)
+        period = Period(end.step if end else 0, period.last_step)
     for line in explain_balances(statements, node_ids, period):
         print(line)
 
@@ -162,12 +198,18 @@ def run_compensate(arguments: argparse.Namespace) -> None:
     location = get_run_location(arguments)
     live, state = location.require_live(), require_state(location.open_archive())
     node_ids = list(state.nodes) if arguments.all else select_node_ids(state, arguments.account, arguments.node)
-    totals = compute_compensation(state, node_ids, [] if arguments.all else {arguments.node, *state.appeals})
+    omits_uncertain = arguments.all and not arguments.include_uncertain
+    excused_ids = set() if arguments.all else {arguments.node, *state.appeals}
+    totals = compute_compensation(state, node_ids, excused_ids, omits_uncertain)
+    if uncertain_credit := sum(state.ledger.read_balance(node_id).uncertain_credit for node_id in node_ids):
+        effect = "only --include-uncertain, --account or --node pays them" if omits_uncertain else "this includes them"
+        print(f"The lab before a restore may have paid {uncertain_credit:,} credits of these nodes; {effect}.")
     if not totals:
         raise UserError(
             "no unverified credit of these nodes is without compensation; see `swarmpipe ledger unverified`. "
-            "Expired credit needs --node, or --account and an appeal"
+            "Expired credit needs --node, or --account and an appeal, and uncertain credit --include-uncertain"
         )
-    live.execute(lambda client: client.commit_entry(CreditCompensated(totals, arguments.reason)))
+    entry = CreditCompensated(totals, arguments.reason, time.time(), omits_uncertain)
+    live.execute(lambda client: client.commit_entry(entry))
     amount = sum(total - state.ledger.get_balance(node_id).compensation for node_id, total in totals.items())
     print(f"Recorded {amount:,} credits for {len(totals)} nodes. The ledger shows them in its column `compensation`.")

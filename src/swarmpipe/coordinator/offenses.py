@@ -78,7 +78,8 @@ class OffenseTracker:
         """node_id may belong to any stage."""
         state = self._state
         arguments = node_id, state.nodes[node_id].account, duty, state.step, state.is_revoked
-        return not (state.penalties.is_barred(*arguments) or self._unsaved_table.is_barred(*arguments))
+        is_barred = state.penalties.is_barred(*arguments) or self._unsaved_table.is_barred(*arguments)
+        return not (is_barred or state.is_suspended(node_id))
 
     def list_barred_ids(self, node_ids: Iterable[int], duty: Duty) -> set[int]:
         return {node_id for node_id in node_ids if not self.is_allowed(node_id, duty)}

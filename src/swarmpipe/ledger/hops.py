@@ -7,7 +7,7 @@ from typing import Literal
 
 import msgspec
 
-from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements, require_period
+from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements
 from swarmpipe.runlog.credit.accounting import is_delivered, list_hop_prices
 from swarmpipe.runlog.credit.balance import CreditState, VoidReason
 from swarmpipe.runlog.entries import PRICE_SCALE
@@ -42,7 +42,8 @@ def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRo
     for entry, records in islice(iterate_entries(archive), entry_count):
         state = apply_entry(state, entry, records)
         passes.update(state.ledger.entry_passes)
-    state = require_period(state, period)
+    if state is None:
+        return
     read_balance = state.ledger.read_balance
 
     @functools.lru_cache(CACHED_NODE_COUNT)

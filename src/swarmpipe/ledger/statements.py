@@ -3,6 +3,7 @@
 import bisect
 import functools
 import math
+import time
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 
@@ -10,6 +11,7 @@ import msgspec
 
 from swarmpipe.runlog.credit.balance import Totals
 from swarmpipe.runlog.ledger_index import Save
+from swarmpipe.runlog.period_ends import PeriodEnd
 from swarmpipe.runlog.replica import Replay, apply_entry, iterate_entries, load_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
@@ -19,7 +21,7 @@ NO_TOTALS = Totals()
 
 
 class Period(msgspec.Struct, frozen=True):
-    """Saved steps from first_step to last_step, inclusive. No last_step extends it to the end of the log."""
+    """The steps from first_step to last_step, inclusive. No last_step extends it to the end of the log."""
 
     first_step: int = 0
     last_step: int | None = None
@@ -69,43 +71,78 @@ class Statements:
     def saves(self) -> list[Save]:
         return self.index.list_saves()
 
-    def find_first_step(self, time: datetime) -> int:
-        """Return the first step saved at or after time. Until the run finishes, this machine's clock must agree."""
-        save, text = find_boundary(self.saves, time.timestamp()), f"{time.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC"
-        is_past = time <= datetime.now(UTC)
-        if save and is_past:
-            return save.step
-        if self.state.phase == "finished":
-            return save.step if save else self.state.step + 1
-        reason = f"no step has been saved since {text}" if is_past else f"this machine's clock is before {text}"
-        raise UserError(
-            f"{reason}, so the period is not closed; wait for a later step, or select it with --from-step and --to-step"
-        )
+    @functools.cached_property
+    def ends(self) -> list[PeriodEnd]:
+        """The end of each step's period, by step. That of an open step is its save."""
+        ends = {save.step: PeriodEnd(save.entry_index, save.step) for save in self.saves}
+        ends.update((end.step, end) for end in self.state.period_ends.items)
+        return [ends[step] for step in sorted(ends)]
 
-    def find_save(self, max_step: int) -> Save | None:
-        """Return the latest save of a step up to max_step."""
-        index = bisect.bisect_right(self.saves, max_step, key=lambda save: save.step)
-        return self.saves[index - 1] if index else None
+    @property
+    def last_closed_step(self) -> int:
+        """The latest step whose period can no longer change, or -1."""
+        open_step = self.state.step if self.state.period_ends.is_step_open else None
+        return next((end.step for end in reversed(self.ends) if not end.is_skipped and end.step != open_step), -1)
+
+    def find_first_step(self, date: datetime) -> int:
+        """Return the step that date stands for. The dates of earlier exports outrank every clock."""
+        period_ends, unix_time = self.state.period_ends, date.timestamp()
+        if unix_time in period_ends.date_steps:
+            return period_ends.date_steps[unix_time]
+        return period_ends.clamp_step(unix_time, self._find_step_by_clocks(date))
+
+    def _find_step_by_clocks(self, date: datetime) -> int:
+        """Return the first step at or after date. While an entry can still precede date, it must have passed."""
+        state, unix_time = self.state, date.timestamp()
+        save, is_past = find_boundary(self.saves, unix_time), unix_time <= time.time()
+        if save and (is_past or state.phase == "finished"):
+            return save.step
+        if state.phase == "finished":
+            if decision := next((end for end in self.ends if end.unix_time and end.unix_time >= unix_time), None):
+                return decision.step
+            if is_past or not _allows_decision(state):
+                return self.last_closed_step + 1
+        text = f"{date.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC"
+        reason = f"no step has been saved since {text}" if is_past else f"this machine's clock is before {text}"
+        raise UserError(f"{reason}, so the period is not closed; wait, omit its end, or select it with --to-step")
+
+    def find_end(self, max_step: int) -> PeriodEnd | None:
+        """Return the end of the latest period up to that of max_step."""
+        index = bisect.bisect_right(self.ends, max_step, key=lambda end: end.step)
+        return self.ends[index - 1] if index else None
+
+    def check_last_step(self, step: int) -> None:
+        """Raise UserError unless step has a closed period in this log."""
+        self._check_closed(step)
+        if (end := self.find_end(step)) and (end.step != step or end.is_skipped):
+            next_step = next(end.step for end in self.ends if end.step > step and not end.is_skipped)
+            raise UserError(
+                f"step {step} was skipped by a restore; the next period that can end is that of {next_step}"
+            )
+
+    def close_period(self, first_step: int) -> Period:
+        """Return the longest closed period from first_step on. After the finish, it may be empty."""
+        if self.state.phase != "finished":
+            self._check_closed(max(first_step, self.last_closed_step))
+        return Period(first_step, self.last_closed_step)
 
     def find_entries(self, period: Period) -> range:
-        """Return the entries of a closed period: those after the save before it, up to the save of its last step.
+        """Return the entries after the end of the period before first_step, up to the end of that of last_step."""
+        previous = self.find_end(period.first_step - 1)
+        start = previous.entry_index + 1 if previous and period.first_step else 0
+        if period.last_step is None:
+            return range(start, self.state.entry_count)
+        self._check_closed(period.last_step)
+        last = self.find_end(period.last_step)
+        return range(start, max(start, last.entry_index + 1 if last else 0))
 
-        The period of the run's last step also has the settlement.
-        """
-        state = require_period(self.state, period)
-        if period == WHOLE_RUN:
-            return range(state.entry_count)
-        if state.phase == "finished" and period.first_step > state.step:
-            return range(state.entry_count, state.entry_count)
-        for step in filter(None, (period.first_step, period.last_step)):
-            if (save := self.find_save(step)) and save.step != step:
-                raise UserError(f"step {step} was skipped by a restore; the saved step before it is {save.step}")
-        previous, last = self.find_save(period.first_step - 1), self.find_save(period.last_step or 0)
-        is_last = period.last_step == state.step and (state.has_last_step or state.has_training_ended)
-        if is_last and state.phase != "finished":
-            raise UserError(f"step {state.step} is the run's last, and its period closes when the audits are settled")
-        stop = state.entry_count if is_last or period.last_step is None or last is None else last.entry_index + 1
-        return range(previous.entry_index + 1 if previous else 0, stop)
+    def _check_closed(self, step: int) -> None:
+        state = self.state
+        if step > max(state.step, self.last_closed_step):
+            suffix = f", and the last period is that of step {self.last_closed_step}" * (state.phase == "finished")
+            raise UserError(f"step {step} is not saved; the latest saved step is {state.step}{suffix}")
+        if step == state.step and state.period_ends.is_step_open:
+            raise UserError(f"step {step} is the run's last, and its period closes when the audits are settled")
 
     def compute_node_rows(self, period: Period) -> list[NodeRow]:
         if period == WHOLE_RUN:
@@ -113,6 +150,14 @@ class Statements:
         indices = self.find_entries(period)
         opening, closing = self.index.load_totals(indices.start), self.index.load_totals(indices.stop)
         return _create_rows(self.state, opening, closing)
+
+
+def _allows_decision(state: RunState) -> bool:
+    """Return whether an overturn or a compensation could change a balance."""
+    return bool(state.flags) or any(
+        balance.sum_compensable_credit(includes_expired=True) > balance.compensation
+        for balance in map(state.ledger.read_balance, state.ledger.balances)
+    )
 
 
 def find_boundary(saves: Iterable[Save], unix_time: float) -> Save | None:

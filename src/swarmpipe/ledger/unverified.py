@@ -12,11 +12,12 @@ class UnverifiedRow(msgspec.Struct):
     account: str
     node_id: int
     unverified: int
-    compensation: int  # decided so far
+    compensation: int  # decided so far for the unverified credit
     reasons: str
     step: int | None  # of the latest such change, if the balance still lists it
     pass_count: int  # the node's passed audits, which tell the operator how far to trust it
     is_flagged: bool
+    uncertain: int  # the part without compensation that the lab before a restore may have paid
 
 
 def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
@@ -26,16 +27,20 @@ def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
         if balance.void_lots and (amount := balance.sum_void_credit(UNVERIFIED_REASONS)):
             reasons = " ".join(reason for reason in UNVERIFIED_REASONS if balance.void_lots.get(reason))
             step = max((notice.step for notice in balance.notices if notice.kind in UNVERIFIED_REASONS), default=None)
-            details = balance.compensation, reasons, step, balance.pass_count, balance.is_flagged
+            compensation = amount - balance.sum_uncompensated_credit()
+            details = compensation, reasons, step, balance.pass_count, balance.is_flagged, balance.uncertain_credit
             rows.append(UnverifiedRow(state.nodes[node_id].account, node_id, amount, *details))
     return sorted(rows, key=lambda row: (row.account, row.node_id))
 
 
-def compute_compensation(state: RunState, node_ids: Iterable[int], excused_ids: Container[int]) -> dict[int, int]:
+def compute_compensation(
+    state: RunState, node_ids: Iterable[int], excused_ids: Container[int], omits_uncertain: bool = False
+) -> dict[int, int]:
     """Return the totals of a CreditCompensated for node_ids. Only excused_ids are paid their expired credit too."""
     totals = {}
     for node_id in node_ids:
         balance = state.ledger.read_balance(node_id)
-        if (total := balance.sum_compensable_credit(node_id in excused_ids)) > balance.compensation:
+        total = balance.sum_compensable_credit(node_id in excused_ids) - balance.uncertain_credit * omits_uncertain
+        if total > balance.compensation:
             totals[node_id] = total
     return totals

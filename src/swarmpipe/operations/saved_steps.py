@@ -31,7 +31,9 @@ class SavedStep:
         """No step selects the latest one."""
         state = require_period(require_state(archive), Period(last_step=step or 0))
         if step is not None and step < state.step:
-            state = next(state for state in iterate_states(archive) if state.step == step)
+            state = next(state for state in iterate_states(archive) if state.step >= step)
+            if state.step != step:
+                raise UserError(f"step {step} was skipped by a restore; the next saved step is {state.step}")
         return cls(location, state)
 
     def load_weights(self, stage_index: int, scratch_directory: Path) -> Floats:

@@ -109,6 +109,7 @@ class AuditAssignment(Message, frozen=True):
     entry_count: int  # The referee reads the log at least this far.
     attestations: list[Signed] = []  # The referee compares these with its own witness.
     max_step: int | None = None  # A true statement that was signed before its check opened names no later step.
+    update_sequence: int = -1  # for the subject's Flag
 
 
 class AuditReport(Message, frozen=True):

@@ -277,7 +277,8 @@ class VerdictService:
                             await asyncio.to_thread(_verify_inputs, path, stage)
                     except (UserError, UnavailableError) as error:
                         return Verdict("deferred", reason=f"the inputs of the replay are damaged: {error}"[:500]), flags
-                    flag = Flag(node_id, reason, evidence_id, assignment.entry_count)
+                    sequence = assignment.update_sequence if node_id == task.node_id else -1
+                    flag = Flag(node_id, reason, evidence_id, assignment.entry_count, sequence)
                     await asyncio.to_thread(retain_evidence, self._directory, flag)
                     await asyncio.to_thread(write_durably, path.with_suffix(".flag"), [encode(flag)])
                     self.pending_flags[node_id] = flag

@@ -170,6 +170,7 @@ class Flag(Record, frozen=True):
     reason: str
     evidence_id: bytes
     entry_count: int = 0  # The log's length when the failed check was assigned. A later overturn invalidates the flag.
+    update_sequence: int = -1  # The update with the false statement, which stays void after an overturn.
 
 
 class DatasetLoss(Record, frozen=True):
@@ -249,6 +250,7 @@ class NodesFlagged(BaseEntry, frozen=True):
 
 class FlagOverturned(BaseEntry, frozen=True):
     node_id: int
+    unix_time: float = 0.0  # 0 up to 0.4.0, whose overturns also released credit that a former lab may have paid
 
 
 class CreditCompensated(BaseEntry, frozen=True):
@@ -256,6 +258,15 @@ class CreditCompensated(BaseEntry, frozen=True):
 
     totals: dict[int, int]  # by node id, earlier decisions included, so that a repeated entry changes nothing
     reason: str
+    unix_time: float = 0.0  # 0 up to 0.4.0
+    omits_uncertain: bool = False  # totals exclude each Balance.uncertain_credit, and add no expired credit
+
+
+class PeriodClosed(BaseEntry, frozen=True):
+    """An export has ended a period at this date, which therefore stands for first_step, whatever clocks say later."""
+
+    unix_time: float
+    first_step: int  # of the next period
 
 
 class InviteCreated(BaseEntry, frozen=True):
@@ -322,6 +333,7 @@ class RollbackRequested(BaseEntry, frozen=True):
 
     step: int
     weights_roots: list[bytes] = []  # one a stage; the leader fills them in
+    is_revertible: bool = False  # Cancelling or replacing it undoes its change of the rate. False up to 0.4.0.
 
 
 class RollbackCancelled(BaseEntry, frozen=True):
@@ -334,6 +346,7 @@ class RunRestored(BaseEntry, frozen=True):
     next_step: int
     covers_payouts: bool  # False: the old lab may have paid credit that is pending here
     revokes_invites: bool = False  # the new authority is not endorsed by the one that they pin
+    ends_period: bool = False  # see PeriodEnds; False up to 0.4.0
 
 
 class FinishRequested(BaseEntry, frozen=True):
@@ -357,10 +370,13 @@ class AuditsRecorded(BaseEntry, frozen=True):
 class RunFinished(BaseEntry, frozen=True):
     """Every stage is settled. All credit becomes final or void, and workers exit."""
 
+    ends_period: bool = False  # see PeriodEnds; False up to 0.4.0
+
 
 OperatorEntry = (
     FlagOverturned
     | CreditCompensated
+    | PeriodClosed
     | InviteCreated
     | InvitesImported
     | AppealAnswered

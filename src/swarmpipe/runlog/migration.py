@@ -192,9 +192,9 @@ class MigratedLedger(Ledger):
         for sample in stored.samples:
             self._open_audit(step, stage_index, sample.node_id, sample)
 
-    def apply_flag(self, step: int, unix_time: float, node_id: int) -> None:
+    def apply_flag(self, step: int, unix_time: float, flag: entries.Flag) -> None:
         """A flag only suspended its node's audits, and an overturn resumed them."""
-        self._open_balance(node_id).apply_flag(step, unix_time)
+        self._open_balance(flag.node_id).apply_flag(step, unix_time)
 
     def _find_early_result(self, node_id: int, update: SavedUpdate | StoredUpdate) -> bool | None:
         update_id, is_passed = self.early_results.get(node_id, {}).get(update.sequence, (None, None))

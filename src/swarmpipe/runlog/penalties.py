@@ -45,13 +45,16 @@ class PenaltyTable(msgspec.Struct):
     def suspend_account(self, account: str, end_step: int) -> None:
         self.accounts.setdefault(account, PenaltyHistory()).suspension_end_step = end_step
 
+    def is_suspended(self, account: str, step: int) -> bool:
+        return account in self.accounts and step < self.accounts[account].suspension_end_step
+
     def is_barred(
         self, node_id: int, account: str, duty: Duty, step: int, is_revoked: Callable[[int], bool] = lambda _: False
     ) -> bool:
         """A penalty covers its node and, until that is revoked, the account's nodes from first_covered_id on."""
         if (history := self.accounts.get(account)) is None:
             return False
-        if step < history.suspension_end_step or (node_id in self.nodes and self.nodes[node_id].is_barred(duty, step)):
+        if node_id in self.nodes and self.nodes[node_id].is_barred(duty, step):
             return True
         return any(
             duty in penalty.duties

@@ -8,6 +8,7 @@ import msgspec
 
 from swarmpipe.config.changes import PASS_KEYS, apply_changes
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.config.migration import REMOVED_PASS_KEYS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, Contact
@@ -24,6 +25,7 @@ from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, Ref
 from swarmpipe.runlog.migration import MigratedLedger, create_ledger
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
+from swarmpipe.runlog.period_ends import PeriodEnds
 from swarmpipe.runlog.progress import RECENT_LOSS_COUNT, LossPoint, Progress, StepPoint, append_point
 from swarmpipe.runlog.tables import Table
 
@@ -86,6 +88,8 @@ class RunState(msgspec.Struct):
     file_learning_rate: float = 0.0  # of the latest SettingsChanged; config.learning_rate stays the initial rate
     pending_values: dict[str, Any] = {}  # of PASS_KEYS, until the next step is saved
     earlier_configs: list[tuple[int, RunConfig]] = []  # with the step that replaced each
+    period_ends: PeriodEnds = msgspec.field(default_factory=PeriodEnds)
+    revertible_rate: float | None = None  # the base_learning_rate before the unsaved rollback, unless it was set since
 
     def __post_init__(self) -> None:
         if not self.data_phases:
@@ -223,6 +227,14 @@ class RunState(msgspec.Struct):
         """Return the sequence up to which saved steps have admitted or refused the node's updates, or -1."""
         return self.ledger.get_balance(node_id).resolved_sequence
 
+    def is_trusted(self, node_id: int) -> bool:
+        invite = self.invites.get(self.nodes[node_id].invite_id)
+        return invite is not None and invite.is_trusted
+
+    def is_suspended(self, node_id: int) -> bool:
+        """Return whether a flag in the node's account takes all of its duties."""
+        return self.penalties.is_suspended(self.nodes[node_id].account, self.step) and not self.is_trusted(node_id)
+
     def is_revoked(self, node_id: int) -> bool:
         return self.nodes[node_id].invite_id in self.revoked_invite_ids
 
@@ -258,8 +270,7 @@ class RunState(msgspec.Struct):
         """Return the account that two holders may not share, or "" if the operator vouches for the node's host."""
         if (node := self.nodes.get(node_id)) is None or node.host_id:
             return ""
-        invite = self.invites.get(node.invite_id)
-        return "" if invite and invite.is_trusted else node.account
+        return "" if self.is_trusted(node_id) else node.account
 
     def count_hosts(self, holders: Sequence[Holder]) -> int:
         """Return the number of unflagged holders that differ in host and account."""
@@ -312,9 +323,11 @@ class RunState(msgspec.Struct):
     def begin_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         """Apply all of an entry that decisions depend on. complete_entry must follow before the next entry."""
         self.ledger.entry_ids, self.ledger.entry_passes = set(), []
+        self.period_ends.apply_entry(entry, self.entry_count, self.step, self.next_step)
         match entry:
             case entries.LogUpgraded() if isinstance(self.ledger, MigratedLedger):
                 self.ledger = self.ledger.upgrade(self.step)
+                self.pending_values = {key: value for key, value in self.pending_values.items() if key in PASS_KEYS}
             case entries.RolesAssigned():
                 self.leader_index, self.supervisor_indices = entry.leader_index, entry.supervisor_indices
                 self.supervisor_hosts = entry.supervisor_hosts
@@ -340,16 +353,16 @@ class RunState(msgspec.Struct):
                 unix_time = entry.unix_time or (self.last_saved.unix_time if self.last_saved else 0.0)
                 for flag in entry.flags:
                     self._set_flag(flag.node_id, flag)
-                    self.ledger.apply_flag(self.step, unix_time, flag.node_id)
+                    self.ledger.apply_flag(self.step, unix_time, flag)
                     for stage in self.stages:
                         stage.optimizer.apply_flag(flag.node_id)
             case entries.FlagOverturned():
                 self._set_flag(entry.node_id, None)
                 self._answer_appeal(entry.node_id, OVERTURN_ANSWER)
-                self.ledger.apply_overturn(self.step, self.entry_count + 1, entry.node_id)
+                self.ledger.apply_overturn(self.step, self.entry_count + 1, entry)
             case entries.CreditCompensated():
                 for node_id, total in entry.totals.items():
-                    self.ledger.apply_compensation(self.step, node_id, total)
+                    self.ledger.apply_compensation(self.step, node_id, total, entry.omits_uncertain)
             case entries.InviteCreated():
                 self._add_invites([entry.invite])
             case entries.InvitesImported():
@@ -378,10 +391,12 @@ class RunState(msgspec.Struct):
                 self.progress.dataset_losses = entry.datasets
                 self.divergence = self.divergence or entry.pause_reason
             case entries.RollbackRequested():
-                self.rollback = entry
-                self._set_base_rate(min(self.base_learning_rate, self.get_base_rate(entry.step)))
+                self._cancel_rollback()
+                self.rollback, rate = entry, self.base_learning_rate
+                self._set_base_rate(min(rate, self.get_base_rate(entry.step)))
+                self.revertible_rate = rate if entry.is_revertible else None
             case entries.RollbackCancelled():
-                self.rollback = None
+                self._cancel_rollback()
             case entries.RunRestored():
                 self.skipped_step_count += entry.next_step - self.next_step
                 self.restored_step, self.key_generations, self.added_referees = entry.next_step, {}, []
@@ -402,6 +417,7 @@ class RunState(msgspec.Struct):
             case entries.RunFinished():
                 self.phase = "finished"
                 self.ledger.apply_settlement(self.step, self.ledger.list_unsettled_ids())
+        self.period_ends.update_open_step(entry, self.has_last_step)
         self.entry_count += 1
 
     def complete_entry(self, entry: entries.Entry) -> None:
@@ -423,17 +439,16 @@ class RunState(msgspec.Struct):
             self.accounts.open_account(invite.account)
 
     def _set_flag(self, node_id: int, flag: Flag | None) -> None:
-        """Add or remove a flag. It suspends the account's other nodes too, unless the operator vouches for the node."""
+        """Add or remove a flag. It suspends the account's other nodes too, except the trusted ones."""
         node = self.nodes[node_id]
-        account, invite = self.accounts.open_account(node.account), self.invites.get(node.invite_id)
+        account = self.accounts.open_account(node.account)
         if flag:
             self.flags[node_id] = flag
             account.flag_steps[node_id] = self.recent_flag_steps[node_id] = self.step
         else:
             del self.flags[node_id], account.flag_steps[node_id]
             self.recent_flag_steps.pop(node_id, None)
-        if not (invite and invite.is_trusted):
-            self.penalties.suspend_account(node.account, self.get_suspension_end(node.account))
+        self.penalties.suspend_account(node.account, self.get_suspension_end(node.account))
 
     def _answer_appeal(self, node_id: int, answer: str) -> None:
         """Close the node's appeal, or replace its earlier answer."""
@@ -446,7 +461,7 @@ class RunState(msgspec.Struct):
         if "learning_rate" in values:
             self.file_learning_rate = values.pop("learning_rate")
             self._set_base_rate(self.file_learning_rate)
-        self.pending_values.update({key: values.pop(key) for key in PASS_KEYS if key in values})
+        self.pending_values.update({key: values.pop(key) for key in PASS_KEYS + REMOVED_PASS_KEYS if key in values})
         self.config = apply_changes(self.config, values)
         if entry.datasets:
             self._add_data_phase(self.batches.next_batch_id, entry.datasets)
@@ -470,7 +485,13 @@ class RunState(msgspec.Struct):
             DataPhase(first_batch_id, config.model.sequence_length, config.pipeline.microbatch_size, datasets)
         )
 
+    def _cancel_rollback(self) -> None:
+        if self.rollback and self.revertible_rate is not None:
+            self._set_base_rate(self.revertible_rate)
+        self.rollback = None
+
     def _set_base_rate(self, learning_rate: float) -> None:
+        self.revertible_rate = None
         if learning_rate != self.base_learning_rate:
             self.rate_changes.append((self.step, self.base_learning_rate))
             self.base_learning_rate = learning_rate

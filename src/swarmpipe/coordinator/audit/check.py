@@ -52,6 +52,7 @@ class Origin(msgspec.Struct, frozen=True, array_like=True):
     task: CheckTask
     # The process that held the evidence in memory. None means that the subject had to store it before submitting.
     incarnation: int | None
+    update_sequence: int = -1  # The update that is paid for the statement, if one was admitted when the check opened.
 
 
 @dataclass(eq=False)

@@ -12,6 +12,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator
 
 from swarmpipe.coordinator.audit.check import Check, Origin, Queued, WithPeer, WithReferee, read_progress
+from swarmpipe.coordinator.audit.edges import EdgeTable
 from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
 from swarmpipe.coordinator.stage_context import StageContext
@@ -57,7 +58,12 @@ class CheckTable:
     """on_passed is called before a passed check is removed. changed_ids collects the nodes whose checks changed."""
 
     def __init__(
-        self, stage: StageContext, sampler: Sampler, verifiers: Verifiers, on_passed: Callable[[Check, Verdict], None]
+        self,
+        stage: StageContext,
+        sampler: Sampler,
+        verifiers: Verifiers,
+        edges: EdgeTable,
+        on_passed: Callable[[Check, Verdict], None],
     ) -> None:
         self.checks: dict[bytes, Check] = {}
         self.changed_ids: set[int] = set()
@@ -68,6 +74,7 @@ class CheckTable:
         self._stage = stage
         self._sampler = sampler
         self._verifiers = verifiers
+        self._edges = edges
         self._on_passed = on_passed
         self._checks_by_node: defaultdict[int, list[Check]] = defaultdict(list)
         self._results: defaultdict[int, dict[bytes, tuple[Check, CheckClosed]]] = defaultdict(dict)  # until logged
@@ -79,6 +86,7 @@ class CheckTable:
     def open_check(self, origin: Origin, sequence: int = -1, screener_id: int = 0) -> None:
         """Check a statement, unless it has a result. A screener_id disputes it, even if its check is already open."""
         state = self._stage.state
+        origin = Origin(origin.task, origin.incarnation, self._edges.find_sequence(origin.task))
         check = Check.create(origin, state.step, sequence)
         if check.check_id in self._results[check.node_id] or self._is_closed_in_log(check):
             return
@@ -173,6 +181,8 @@ class CheckTable:
             key: step for key, step in self._lost_steps.items() if step + FORGIVENESS_STEPS > state.step
         }
         for check in list(self.checks.values()):
+            # They would flag their signer again after an overturn.
+            check.attestations = [signed for signed in check.attestations if signed.signer_id not in state.flags]
             has_moved = state.nodes[check.node_id].stage_index != stage_index
             awaits_log = check.is_durable and self._list_unlogged_openings(check)  # Its new supervisor reads it there.
             if self._is_closed_in_log(check) or (has_moved and not awaits_log):
@@ -218,6 +228,7 @@ class CheckTable:
             failure_count=sum(outcome != "unanswered" for outcome in check.referee_outcomes),  # Downloads resume.
             attestations=check.attestations,
             max_step=get_checked_steps(self._stage.config, check.opened.step)[-1],
+            update_sequence=max(check.origin.update_sequence, self._edges.find_sequence(check.task)),
         )
         now, is_referee = self._stage.now, verifier_id == REFEREE_ID
         check.phase = WithReferee(due_s, now) if is_referee else WithPeer(due_s, verifier_id, due_s - now)

@@ -10,11 +10,11 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
-from swarmpipe.protocol.audit_messages import ReceiptsConsumed
+from swarmpipe.protocol.audit_messages import CheckTask, ReceiptsConsumed, ReceiptTask, UpdateTask
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.hop_rules import validate_sources
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import HopRecord, Receipt
+from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
 from swarmpipe.runtime.errors import ProtocolError
 
 
@@ -22,6 +22,7 @@ class Commitment(NamedTuple):
     step: int  # This is the latest saved step at the admission.
     receipt_ids: set[bytes]
     start_step: int = 0  # The submitting process signed every receipt of a later lease.
+    sequence: int = -1  # of the latest update with this hop
 
 
 class ConsumedReceipt(NamedTuple):
@@ -48,13 +49,22 @@ class EdgeTable:
             receipt_ids = {signed.compute_id() for signed in record.list_own_receipts()}
             if earlier := self._commitments.get(key := (update.node_id, batch_id)):
                 receipt_ids |= earlier.receipt_ids
-            self._commitments[key] = Commitment(self._stage.state.step, receipt_ids, start_step)
+            self._commitments[key] = Commitment(self._stage.state.step, receipt_ids, start_step, update.header.sequence)
             for index, signed in ((stage_index - 1, record.upstream), (stage_index + 1, record.downstream)):
                 if signed:
                     self._outgoing[index].append(signed)
         for receipt_id, consumed in self._taken.items():  # A false version makes a receipt stale before its hop.
             if consumed.signed.signer_id == update.node_id and self.is_equivocation(consumed):
                 self._unmatched[receipt_id] = consumed
+
+    def find_sequence(self, task: CheckTask) -> int:
+        """Return the sequence of the update that is paid for the task's statement, or -1."""
+        if isinstance(task, UpdateTask):
+            return task.statement.read(UpdateHeader).sequence
+        with contextlib.suppress(KeyError, ProtocolError):
+            if isinstance(task, ReceiptTask):
+                return self._commitments[task.node_id, task.statement.read(Receipt).batch_id].sequence
+        return -1
 
     def send_consumed(self) -> None:
         stage = self._stage

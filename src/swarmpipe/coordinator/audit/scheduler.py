@@ -62,9 +62,9 @@ class AuditScheduler:
         verifiers = Verifiers(stage)
         self.sampler = Sampler(stage)
         self._stage = stage
-        self._checks = CheckTable(stage, self.sampler, verifiers, self._handle_passed_check)
-        self._screens = ScreenTable(stage, self.sampler, verifiers, self._checks)
         self._edges = EdgeTable(stage)
+        self._checks = CheckTable(stage, self.sampler, verifiers, self._edges, self._handle_passed_check)
+        self._screens = ScreenTable(stage, self.sampler, verifiers, self._checks)
         self._start_step = stage.state.step
         self._processes: dict[int, Process] = {}
         self._reconnect_time = 0.0

@@ -79,6 +79,7 @@ class Verifiers:
         failure_count: int = 0,
         attestations: Sequence[Signed] = (),
         max_step: int | None = None,
+        update_sequence: int = -1,
     ) -> float:
         """Send the assignment, and return the time at which its report is overdue."""
         stage, nodes, is_referee = self._stage, self._stage.state.nodes, verifier_id == REFEREE_ID
@@ -99,6 +100,7 @@ class Verifiers:
             entry_count=stage.state.entry_count,
             attestations=list(attestations) if is_referee else [],
             max_step=max_step,
+            update_sequence=update_sequence,
         )
         stage.send(verifier_id, assignment)
         self._task_counts[verifier_id] += 1

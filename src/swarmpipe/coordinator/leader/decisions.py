@@ -137,7 +137,11 @@ class Leader:
         state = self.state
         if state.has_training_ended:
             is_due = state.is_finish_forced or (state.awaits_referees and not self.awaited_ids)
-            return entries.RunFinished() if is_due and state.phase == "settling" and not self.pending_flags else None
+            return (
+                entries.RunFinished(ends_period=True)
+                if is_due and state.phase == "settling" and not self.pending_flags
+                else None
+            )
         if state.rollback:
             return None
         timeout_s = max(MIN_LAST_STEP_TIMEOUT_S, LAST_STEP_TIMEOUT_STEPS * state.step_interval_s)

@@ -20,6 +20,9 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             return "" if entry.node_id in state.flags else f"node {entry.node_id} is not flagged"
         case entries.CreditCompensated():
             return find_compensation_rejection(state, entry)
+        case entries.PeriodClosed():
+            is_ordered = state.period_ends.clamp_step(entry.unix_time, entry.first_step) == entry.first_step
+            return "" if is_ordered else "another export has just closed a period near this date; repeat this one"
         case entries.AppealAnswered():
             return find_answer_rejection(state.appeals, entry.node_id, entry.answer)
         case entries.InviteRevoked():

@@ -63,6 +63,13 @@ class AdmissionControl:
             del member.submitted[min(member.submitted)]  # An honest replica has dropped it as stale.
         member.submitted[header.sequence] = update
 
+    def refuse_flagged_updates(self) -> None:
+        """Workers drop the updates that depend on a flagged node at once, so an overturn must not admit them again."""
+        for member in self._stage.members.values():
+            for update in member.submitted.values():
+                if self._stage.state.depends_on_flagged(update.header.dependencies):
+                    update.refusal = "flagged_dependency"
+
     def select_updates(self, replicas: Iterable[Member]) -> dict[int, NodeAdmission]:
         """Return by node id what a cutoff resolves. The other updates stay submitted for a later step."""
         state, stage_index = self._stage.state, self._stage.stage_index

@@ -139,6 +139,7 @@ class GrantTable:
             (earlier := owner.update) is None
             or earlier.update_id == update.update_id
             or not self._is_fresh(earlier.header.version)
+            or earlier.refusal == "flagged_dependency"
             or self._stage.state.depends_on_flagged(earlier.header.dependencies)
         )
 

@@ -188,6 +188,8 @@ class Supervisor:
                 if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
                     self.remove_member(node_id, "dismissed")
             self.audits.follow_log()
+        if isinstance(entry, entries.NodesFlagged):
+            self.admission.refuse_flagged_updates()
         if isinstance(entry, entries.NodesFlagged) and self.round and not state.imposed_roots:
             self._abandon_round("a flag was logged during the round")  # only in a race with the cutoff, or in a stall
         elif isinstance(entry, entries.NodesFlagged) and state.last_saved:

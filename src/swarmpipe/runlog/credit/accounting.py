@@ -24,6 +24,8 @@ from swarmpipe.runlog.entries import (
     CheckEvent,
     CheckOpened,
     CheckProgress,
+    Flag,
+    FlagOverturned,
     NodeWork,
     SavedUpdate,
     StageRecord,
@@ -87,13 +89,19 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         for event in audits.checks:
             self._apply_check_event(step, stage_index, event)
 
-    def apply_flag(self, step: int, unix_time: float, node_id: int) -> None:
-        self._open_balance(node_id).apply_flag(step, unix_time)
-        self._dismiss_checks(step, node_id)
+    def apply_flag(self, step: int, unix_time: float, flag: Flag) -> None:
+        balance = self._open_balance(flag.node_id)
+        balance.apply_flag(step, unix_time)
+        if flag.update_sequence >= 0:
+            balance.dismissed_sequences.append(flag.update_sequence)
+        self._dismiss_checks(step, flag.node_id)
 
-    def apply_overturn(self, step: int, entry_count: int, node_id: int) -> None:
-        balance = self._open_balance(node_id)
-        balance.is_flagged, balance.overturn_entry_count = False, entry_count
+    def apply_overturn(self, step: int, entry_count: int, entry: FlagOverturned) -> None:
+        balance = self._open_balance(node_id := entry.node_id)
+        if balance.is_flag_uncertain and entry.unix_time:
+            balance.uncertain_credit += balance.sum_void_credit(["flagged"])
+            self._forfeit_credit(step, node_id, "restored")
+        balance.is_flagged, balance.is_flag_uncertain, balance.overturn_entry_count = False, False, entry_count
         for lot in balance.void_lots.pop("flagged", []):
             balance.add_lot(lot)
         self._void_dismissed_updates(step, balance)
@@ -101,19 +109,26 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         if self.is_settled:
             self._settle_balance(step, node_id)
 
-    def apply_compensation(self, step: int, node_id: int, total: int) -> None:
+    def apply_compensation(self, step: int, node_id: int, total: int, omits_uncertain: bool) -> None:
         balance = self._open_balance(node_id)
         if total > balance.compensation:
             balance.add_notice(step, "compensated", total - balance.compensation)
             balance.compensation = total
-            balance.expired_compensation = max(0, total - self.get_unverified_credit(node_id))
+            if not omits_uncertain:
+                balance.expired_compensation = max(0, total - self.get_unverified_credit(node_id))
+            balance.uncertain_credit = min(balance.uncertain_credit, balance.sum_uncompensated_credit())
 
     def apply_restore(self, step: int, covers_payouts: bool) -> None:
-        """No audit survives a restore. Unless covers_payouts, the former lab may have paid any pending credit."""
+        """No audit survives a restore. Unless covers_payouts, the former lab may have paid pending or void credit."""
         for node_id in self.list_unsettled_ids():
             balance = self.balances[node_id]
             if not balance.is_flagged and (balance.open_checks or (balance.pending_lots and not covers_payouts)):
                 self._forfeit_credit(step, node_id, "restored")
+        for node_id in [] if covers_payouts else list(self.balances):
+            if self.read_balance(node_id).void_lots:
+                balance = self.balances[node_id]
+                balance.uncertain_credit = balance.sum_uncompensated_credit()
+                balance.is_flag_uncertain = balance.is_flagged
 
     def apply_settlement(self, step: int, node_ids: Iterable[int]) -> None:
         """Make the pending credit of node_ids final, except that of nodes with an open audit."""

@@ -82,6 +82,8 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     totals: Totals = Totals()  # As of the end of the latest entry.
     needs_pass: bool = False  # A check has expired, and no update has passed one since.
     expiry_step: int = -1  # The latest in which a check expired. Updates up to this version are refused.
+    uncertain_credit: int = 0  # The unverified credit without compensation that a former lab may have paid.
+    is_flag_uncertain: bool = False  # A former lab may have overturned the flag, and paid the credit that it voided.
 
     def apply_flag(self, step: int, unix_time: float) -> None:
         self.is_flagged, self.flag_step, self.flag_unix_time = True, step, unix_time
@@ -182,6 +184,10 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
         """Return the total of compensation after a decision to pay the unverified credit, and perhaps the expired."""
         expired = self.sum_void_credit(["expired"]) if includes_expired else self.expired_compensation
         return self.sum_void_credit(UNVERIFIED_REASONS) + expired
+
+    def sum_uncompensated_credit(self) -> int:
+        """Return the unverified credit that no decision has paid."""
+        return self.sum_compensable_credit(includes_expired=False) - self.compensation
 
     def get_void_reasons(self) -> dict[int, VoidReason]:
         """Return the reason by sequence of each update whose hops are void."""

@@ -115,7 +115,7 @@ class CreditRules:
         if isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
                 node = self._nodes[flag.node_id]
-                node.dismissed_sequences.update(node.list_open_sequences())
+                node.dismissed_sequences.update(node.list_open_sequences(), [flag.update_sequence])
                 node.flag_step, node.open_steps = self._step, {}
                 if not flag.evidence_id:
                     self._report(f"the flag of node {flag.node_id} names no evidence")

@@ -6,6 +6,7 @@ from contextlib import closing
 from pathlib import Path
 
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements
+from swarmpipe.ledger.unverified import list_unverified_rows
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog.state import RunState
@@ -50,10 +51,8 @@ def _check_periods(statements: Statements, findings: Findings) -> None:
 
 def _check_unverified_credit(state: RunState, findings: Findings) -> None:
     """The log does not show whether the lab or the node was unreachable, so the operator must decide."""
-    totals = ((node_id, state.ledger.read_balance(node_id).totals) for node_id in state.ledger.balances)
-    if credits := {
-        key: item.unverified - item.compensation for key, item in totals if item.unverified > item.compensation
-    }:
+    rows = list_unverified_rows(state)
+    if credits := {row.node_id: row.unverified - row.compensation for row in rows if row.unverified > row.compensation}:
         findings.add_warning(
             f"{sum(credits.values())} credits of {len(credits)} nodes, such as node {min(credits)}, are unpaid because "
             "the lab could not verify them; if it caused that, use `swarmpipe admin compensate`"

@@ -1,0 +1,129 @@
+"""A period that was exported never changes, and consecutive periods add up to what is owed."""
+
+import asyncio
+import time
+from datetime import UTC, datetime
+from types import SimpleNamespace
+
+import pytest
+
+from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
+from swarmpipe.runlog import entries
+from tests.cli.commands import capture_command, get_error, run_command
+from tests.compatibility.archives import parse_rows
+from tests.ledger.run_log import START_TIME, RunLog, complete_check
+
+
+def get_date(offset_s=0.0):
+    return datetime.fromtimestamp(time.time() + offset_s, UTC).isoformat()
+
+
+def sum_column(rows, name):
+    return sum(row[name] for row in rows)
+
+
+def end_by_request(lab):
+    lab.append_entry(entries.PauseChanged(True))
+    lab.append_entry(entries.FinishRequested())
+
+
+def end_by_total_steps(lab):
+    lab.append_entry(entries.SettingsChanged({"total_steps": 4, "warmup_steps": 1}))
+
+
+@pytest.mark.parametrize("end_training", [end_by_request, end_by_total_steps])
+def test_finish_without_a_last_step_puts_the_settlement_into_the_next_period(lab, end_training):
+    rows = lab.pay_period(5)
+    end_training(lab)
+    assert lab.export_rows("--to-step", 5) == rows
+    lab.finish_run()
+    assert lab.export_rows("--to-step", 5) == rows
+    assert "--from-step 6" in capture_command("ledger", "export", lab.coordinator_directory, "--to-step", 5)[2]
+    assert sum_column(lab.pay_period(6), "payable") == sum_column(rows, "pending") == 8
+    assert lab.payouts == lab.sum_owed_credit()
+
+
+def test_period_that_closed_when_total_steps_was_raised_stays_closed(lab):
+    lab.append_entry(entries.SettingsChanged({"total_steps": 6, "warmup_steps": 1}))
+    lab.save_work()
+    assert lab.pay_period(6) is None
+    lab.append_entry(entries.SettingsChanged({"total_steps": 100}))
+    rows = lab.pay_period(6)
+    end_by_total_steps(lab)
+    lab.finish_run()
+    assert rows and lab.export_rows("--to-step", 6) == rows
+
+
+@pytest.mark.parametrize("is_finished_by_0_4_0", [False, True])
+def test_each_decision_after_the_finish_has_its_own_period(lab, is_finished_by_0_4_0):
+    lab.flag_node(100)
+    lab.append_entry(entries.FinishRequested())
+    lab.save_step(checks=complete_check(101, 2, "unverified"))
+    lab.append_entry(entries.TrainingEnded())
+    lab.append_entry(entries.RunFinished()) if is_finished_by_0_4_0 else lab.finish_run()
+    date, rows = get_date(), lab.pay_period(6)
+    assert sum_column(rows, "pending") == 0 and lab.export_rows("--before", date) == rows
+    lab.compensate_all()
+    lab.overturn_flag(100)
+    assert lab.export_rows("--to-step", 6) == lab.export_rows("--before", date) == rows
+    later_rows = lab.export_rows("--since", date, "--before", get_date())
+    assert (sum_column(later_rows, "payable"), sum_column(later_rows, "compensation")) == (2, 2)
+    assert (sum_column(lab.pay_period(7), "compensation"), sum_column(lab.pay_period(8), "payable")) == (2, 2)
+    assert lab.pay_period(9) is None and lab.payouts == lab.sum_owed_credit()
+
+
+def test_future_date_closes_no_period_while_a_decision_can_precede_it(lab):
+    lab.save_step(checks=complete_check(101, 2, "unverified"))
+    lab.finish_run()
+    assert "not closed" in get_error("ledger", "export", lab.coordinator_directory, "--before", get_date(3600))
+    lab.compensate_all()
+    assert lab.export_rows("--before", get_date(3600)) == lab.export_rows()
+
+
+def test_period_without_an_end_omits_what_the_next_period_has(lab):
+    lab.save_step(checks=complete_check(101, 2, "unverified"))
+    lab.compensate_all()
+    assert lab.export_rows("--from-step", 0) == lab.export_rows("--to-step", 6)
+    assert "--from-step 7" in capture_command("ledger", "export", lab.coordinator_directory, "--from-step", 3)[2]
+    lab.save_step()
+    assert sum_column(lab.export_rows("--from-step", 7), "compensation") == 2
+
+
+@pytest.mark.parametrize("options", [[], ["--hops"], ["--since", "2020-01-01"]])
+def test_period_before_step_0_pays_nothing(lab, options):
+    assert lab.export_rows("--before", "2020-02-01", *options) == []
+
+
+def test_period_may_start_at_a_step_that_a_restore_skipped(lab):
+    lab.pay_period(5)
+    lab.restore_backup(lab.write_backup(), "--log", lab.directory)
+    lab.save_step()
+    assert lab.pay_period(6) is None
+    lab.save_step()
+    assert sum_column(lab.pay_period(lab.state.step), "payable") == 8
+    assert lab.payouts == lab.sum_owed_credit()
+
+
+def test_exported_date_keeps_its_step_after_the_only_clock_is_corrected(tmp_path, monkeypatch):
+    """One step is saved a day, from January 15. The clock of step 3 and of the first export is 60 days ahead."""
+    log = RunLog(tmp_path, ["ada", "bob"], audit_rate=0.0)
+
+    async def commit_entry(entry):
+        assert not find_operator_rejection(log.state, entry, False)
+        log.append_entry(entry)
+
+    live = SimpleNamespace(execute=lambda operation: asyncio.run(operation(SimpleNamespace(commit_entry=commit_entry))))
+    location = SimpleNamespace(live=live, open_archive=lambda: log.archive)
+    monkeypatch.setattr("swarmpipe.cli.ledger.get_run_location", lambda _: location)
+
+    def export_payable(*options):
+        return int(parse_rows(run_command("ledger", "export", tmp_path, *options))[0]["payable"])
+
+    for step in range(1, 4):
+        log.save_step(log.create_work(100, [1]), unix_time=START_TIME + (step + 60 * (step == 3)) * 86400)
+    assert export_payable("--before", "2026-02-01") == 2
+    while log.state.step < 50:
+        log.save_step(log.create_work(100, [1]))
+    assert export_payable("--before", "2026-02-01") == export_payable("--before", "2026-01-25") == 2
+    assert 2 + export_payable("--since", "2026-02-01", "--before", "2026-03-01") == export_payable("--to-step", 44)
+    assert find_operator_rejection(log.state, entries.PeriodClosed(START_TIME + 17 * 86400, 2), False)

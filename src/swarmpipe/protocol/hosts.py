@@ -47,4 +47,13 @@ def select_independent(items: Iterable[T], get_key: Callable[[T], HostKey], max_
 
 
 def count_independent(keys: Iterable[HostKey], max_count: int) -> int:
-    return len(select_independent(keys, lambda key: key, max_count))
+    """A greedy choice usually reaches max_count within the first keys, which spares a large stage the matching."""
+    seen_keys, host_ids, accounts = [], set[str](), set[str]()
+    for host_id, account in keys:
+        seen_keys.append((host_id, account))
+        if host_id not in host_ids and not (account and account in accounts):
+            host_ids.add(host_id)
+            accounts.add(account)
+        if len(host_ids) >= max_count:
+            return max_count
+    return len(select_independent(seen_keys, lambda key: key, max_count))

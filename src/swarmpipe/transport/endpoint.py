@@ -8,6 +8,7 @@ import logging
 import os
 import socket
 import ssl
+import sys
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
@@ -55,6 +56,7 @@ HANDSHAKE_TIMEOUT_S = 15.0
 HANDSHAKE_EVICTION_DIVISOR = 64
 CLOSE_TIMEOUT_S = 1.0
 LISTEN_BACKLOG = 4096
+ACCEPT_BATCH_COUNT = 32
 MAX_WAITING_MESSAGE_COUNT = 1024  # one-way messages to a peer that is being dialled
 FORWARDING_UPLINK_SHARE = 1 / 3
 MAX_FORWARDED_CIRCUIT_COUNT = 256
@@ -195,7 +197,7 @@ class Endpoint:
         """Return the bound port."""
         try:
             self._server = await asyncio.get_running_loop().create_server(
-                self.switch.create_protocol if self.switch else self.accept_stream, host, port, backlog=LISTEN_BACKLOG
+                self._accept_socket, host, port, backlog=LISTEN_BACKLOG
             )
         except (OSError, OverflowError) as error:
             raise UserError(f"cannot listen on {host}:{port}: {error}") from error
@@ -204,6 +206,27 @@ class Endpoint:
         self._listening_sockets = self._server.sockets
         self._start_timers()
         return bound_port
+
+    def _accept_socket(self) -> asyncio.Protocol:
+        if sys.platform != "win32":
+            asyncio.get_running_loop().call_soon(self._accept_backlog)
+        return self._create_protocol()
+
+    def _create_protocol(self) -> asyncio.Protocol:
+        return self.switch.create_protocol() if self.switch else self.accept_stream()
+
+    def _accept_backlog(self) -> None:
+        """uvloop accepts one socket in each iteration, so a busy node would accept only those that have timed out."""
+
+        async def adopt_socket(raw_socket: socket.socket) -> None:
+            with contextlib.suppress(OSError):
+                await asyncio.get_running_loop().connect_accepted_socket(self._create_protocol, raw_socket)
+
+        for listener in () if self._is_closed else self._listening_sockets:
+            with contextlib.suppress(OSError), listener.dup() as duplicate:  # BlockingIOError ends the backlog.
+                duplicate.setblocking(False)
+                for _ in range(ACCEPT_BATCH_COUNT):
+                    self.start_task(adopt_socket(duplicate.accept()[0]))
 
     async def _reopen_listener(self) -> None:
         """On Windows, asyncio closes the listening socket when one inbound connection is aborted."""
@@ -299,10 +322,11 @@ class Endpoint:
 
         def create_connection(stream: Stream) -> Connection:
             stream.route = route
-            return self._add_connection(stream, node_id)
+            return self._add_connection(stream)
 
         def create_stream(on_handshake: HandshakeCallback) -> Stream:
             stream = self._create_stream(is_client, on_handshake)
+            stream.expected_node_id = node_id
             self._assign_budget(stream, node_id, "worker" if node_id >= FIRST_WORKER_ID else "coordinator")
             return stream
 
@@ -349,11 +373,11 @@ class Endpoint:
             logger.debug("an inbound handshake failed: %s", error)
             return
         try:
-            self._add_connection(stream, None)
+            self._add_connection(stream)
         except UnavailableError as rejection:
             stream.close(str(rejection))
 
-    def _add_connection(self, stream: Stream, expected_node_id: int | None) -> Connection:
+    def _add_connection(self, stream: Stream) -> Connection:
         if self._is_closed:
             raise UnavailableError("the endpoint closed")
         certificate = stream.get_peer_certificate()
@@ -364,14 +388,12 @@ class Endpoint:
         if reason := self.access.find_retirement(peer):
             stream.write_immediately(stream.encrypt(encode_signal(Signal.FAIL, reason.encode())))
             raise UnavailableError(reason)
-        if expected_node_id is not None and peer.node_id != expected_node_id:
-            raise UnavailableError(f"its certificate has node_id={peer.node_id}; expected {expected_node_id}")
         if certificate is not None:
             self._assign_budget(stream, peer.node_id, peer.role)
         connection = Connection(self._node, stream, peer, self._handle_close)
         self._pool.add_connection(connection)
         # A connection from the peer also satisfies those who wait for a dial to it.
-        if expected_node_id is None:
+        if stream.expected_node_id is None:
             for contact in [contact for contact in self._dials if contact.node_id == peer.node_id]:
                 self._release_waiters(contact, connection)
         return connection

@@ -21,6 +21,8 @@ T = TypeVar("T")
 TURN_S = 0.005  # A turn ends after the first message that finishes beyond it.
 MAX_TURN_STEP_COUNT = 128  # of records and fragments; it bounds the handlers that a turn defers to a later iteration
 ITERATION_S = 0.02  # of waiting input, in each iteration of the event loop
+LATENESS_FACTOR = 4  # If the rest of an iteration takes longer, waiting input gets this multiple of its duration.
+OPENING_TURN_COUNT = 8  # They cover a handshake and the first requests.
 MAX_STALL_S = (
     0.05  # A turn is charged at most this much beyond its CPU time, since the process may have been suspended.
 )
@@ -37,7 +39,7 @@ class ClassLimits(NamedTuple):
 
 
 # Without a certificate, and during an inbound handshake, a peer is a network address.
-ANONYMOUS_LIMITS = ClassLimits(TimeLimit(0.25, 1.0), TimeLimit(0.5, ITERATION_S))
+ANONYMOUS_LIMITS = ClassLimits(TimeLimit(0.25, 1.0), TimeLimit(0.5, 0.1))
 WORKER_LIMITS = ClassLimits(TimeLimit(1 / 3, 1.0), TimeLimit(0.8, 1.0))
 LAB_LIMITS = ClassLimits(TimeLimit(0.5, 5.0), TimeLimit(1.0, 5.0))  # One handler may apply a large step of the log.
 
@@ -60,7 +62,7 @@ class TimeBudget:
 class _PeerBudget(TimeBudget):
     def __init__(self, limit: TimeLimit) -> None:
         super().__init__(limit)
-        self.waiting_queues: deque[InputQueue] = deque()
+        self.waiting_queues: list[tuple[int, int, InputQueue]] = []  # a heap
         self.is_scheduled = False
 
 
@@ -87,9 +89,17 @@ class InputScheduler:
         self._get_peer(peer_key).charge_time(start_time, duration_s)
         self._total.charge_time(start_time, duration_s)
 
-    def add_queue(self, queue: "InputQueue", is_first: bool) -> None:
-        peer = self._get_peer(queue.peer_key)
-        (peer.waiting_queues.appendleft if is_first else peer.waiting_queues.append)(queue)
+    def add_queue(self, queue: "InputQueue") -> None:
+        """Of a peer's streams, those that have begun to open are first, then the new ones, and then all others.
+
+        The newest of the new ones is first, because under overload the oldest is about to be abandoned by its dialler.
+        """
+        peer, arrival_number = self._get_peer(queue.peer_key), next(self._arrival_numbers)
+        if queue.turn_count:
+            entry = 0 if queue.turn_count < OPENING_TURN_COUNT else 2, arrival_number, queue
+        else:
+            entry = 1, -arrival_number, queue
+        heapq.heappush(peer.waiting_queues, entry)
         if not peer.is_scheduled:
             self._schedule_peer(peer)
             self._start_timer()
@@ -112,21 +122,23 @@ class InputScheduler:
         return max(self._heap[0][0], self._total.ready_time) if self._heap else math.inf
 
     def _start_timer(self) -> None:
-        if (next_time := self._get_next_time()) < self._timer_time:
+        now = time.perf_counter()
+        if (next_time := max(self._get_next_time(), now)) < self._timer_time:
             if self._timer is not None:
                 self._timer.cancel()
-            self._timer_time, delay_s = next_time, max(0.0, next_time - time.perf_counter())
-            self._timer = asyncio.get_running_loop().call_later(delay_s, self._serve_peers)
+            self._timer_time = next_time
+            self._timer = asyncio.get_running_loop().call_later(next_time - now, self._serve_peers)
 
     def _serve_peers(self) -> None:
+        now = time.perf_counter()
+        deadline = now + max(ITERATION_S, LATENESS_FACTOR * (now - self._timer_time))
         self._timer, self._timer_time = None, -math.inf  # _start_timer has no effect until the end of this method
-        deadline = time.perf_counter() + ITERATION_S
         try:
             while self._get_next_time() <= time.perf_counter() < deadline:
                 ready_time, _, peer = heapq.heappop(self._heap)
                 try:
                     if peer.ready_time == ready_time:  # An asynchronous handler may have been charged meanwhile.
-                        peer.waiting_queues.popleft().run_turn()
+                        heapq.heappop(peer.waiting_queues)[2].run_turn()
                 finally:
                     self._schedule_peer(peer)
         finally:
@@ -147,7 +159,7 @@ class InputQueue:
         self.scheduler: InputScheduler | None = None
         self.peer_key: Hashable = None
         self.queued_bytes = 0
-        self.has_priority = False  # over the peer's other queues, for one turn
+        self.turn_count = 0
         self._jobs: deque[tuple[Callable[[bytes], None], bytes]] = deque()
         self._on_drained: Callable[[], None] | None = None
         self._paused_transports: set[asyncio.Transport] = set()
@@ -169,7 +181,7 @@ class InputQueue:
         elif self.scheduler is None or self.scheduler.is_ready(self.peer_key):
             self.run_turn()
         else:
-            self.scheduler.add_queue(self, self.has_priority)
+            self.scheduler.add_queue(self)
 
     def defer_job(self, job: Callable[[bytes], None], data: bytes = b"") -> None:
         """Let the running job continue before all others, in the next turn."""
@@ -195,7 +207,8 @@ class InputQueue:
         return time.perf_counter() > self._turn_end_time
 
     def run_turn(self) -> None:
-        self._is_running, self.has_priority, self._turn_step_count = True, False, 0
+        self._is_running, self._turn_step_count = True, 0
+        self.turn_count += 1
         try:
             self.call_metered(self._run_jobs)
         finally:
@@ -203,7 +216,7 @@ class InputQueue:
             if not self._jobs:
                 self._finish_backlog()
             elif self.scheduler is not None:
-                self.scheduler.add_queue(self, is_first=False)
+                self.scheduler.add_queue(self)
 
     def call_metered(self, function: Callable[..., T], *arguments: Any) -> T:
         """Call function, and charge its duration to the peer."""

@@ -50,7 +50,9 @@ class ConnectionPool:
         if connection.peer.role != "anonymous":
             self._supersede_connections(connection)
         self._connections.add(connection)
-        if _count_sockets(self._connections) > self._max_connections:
+        # Subflows have at most half of max_connections, and counting them reads every connection.
+        is_half_full = 2 * len(self._connections) > self._max_connections
+        if is_half_full and _count_sockets(self._connections) > self._max_connections:
             self._evict_connection(connection)
 
     def remove_connection(self, connection: Connection) -> None:

@@ -15,9 +15,11 @@ from typing import Literal, Protocol, cast
 
 from cryptography import x509
 
+from swarmpipe.protocol.contact import ANONYMOUS_ID
 from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.versions import MIN_WIRE_VERSION, WIRE_VERSION, find_version_conflict
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.transport.certificates import read_peer
 from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.frames import TLS_RECORD_BYTES
 from swarmpipe.transport.input_scheduler import InputQueue
@@ -71,6 +73,7 @@ class Stream(asyncio.Protocol):
         self.subflow_group: SubflowGroup | None = None
         self.accept_subflow: Callable[[bytes], Subflow | None] | None = None  # by its token
         self.listener: StreamListener | None = None
+        self.expected_node_id: int | None = None
         self.input_queue = InputQueue()
         self.max_queued_bytes = math.inf if is_client else CIPHERTEXT_SLICE_BYTES  # of input_queue; a ClientHello fits
         self.peer_session_id = b""
@@ -260,6 +263,8 @@ class Stream(asyncio.Protocol):
         try:
             if self.listener is None:
                 self._tls.do_handshake()
+                if reason := self._find_wrong_peer():  # Without the last flight, that peer never has a connection.
+                    return self.close(reason)
                 self.write_immediately(self._outgoing.read())
                 self._on_handshake(self, None)
             elif plaintext := self._tls.read(TLS_RECORD_BYTES):
@@ -269,9 +274,20 @@ class Stream(asyncio.Protocol):
             self._has_buffered_record = bool(self._incoming.pending)
         except ssl.SSLWantReadError:
             if self._outgoing.pending:
-                if self.listener is None:  # The peer's last flight precedes new handshakes, and messages may follow it.
-                    self.input_queue.has_priority, self.max_queued_bytes = True, math.inf
+                if self.listener is None:  # Messages may follow the peer's last flight at once.
+                    self.max_queued_bytes = math.inf
                 self.write_immediately(self._outgoing.read())
+
+    def _find_wrong_peer(self) -> str:
+        """Return why the peer is not expected_node_id, or ""."""
+        if self.expected_node_id is None:
+            return ""
+        try:
+            node_id = read_peer(certificate).node_id if (certificate := self.get_peer_certificate()) else ANONYMOUS_ID
+        except ProtocolError as error:
+            return str(error)
+        is_expected = node_id == self.expected_node_id
+        return "" if is_expected else f"its certificate has node_id={node_id}; expected {self.expected_node_id}"
 
     def _read_hello(self, data: bytes) -> bytes:
         """Return the bytes after the hello, or none while it is incomplete."""

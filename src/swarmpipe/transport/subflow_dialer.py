@@ -7,6 +7,7 @@ listener, or by a TCP simultaneous open. No relay takes part, and a circuit gets
 import asyncio
 import contextlib
 import socket
+import weakref
 from typing import Annotated
 
 import msgspec
@@ -42,6 +43,7 @@ class SubflowDialer:
         self._node = node
         self._max_connections = max_connections
         self._requesting: set[Connection] = set()
+        self._groups = weakref.WeakValueDictionary[bytes, SubflowGroup]()  # of the accepted streams, by token
 
     def follow_traffic(self, connections: list[Connection]) -> None:
         for connection in connections:
@@ -63,13 +65,14 @@ class SubflowDialer:
         with contextlib.ExitStack() as stack:
             sockets = _bind_sockets(stack, stream, count)
         group = stream.open_subflow_group(request.token)
+        self._groups[group.token] = group
         group.reserve_subflows(count, CONNECT_TIMEOUT_S)
         self._node.start_task(_connect_subflows(stream, group, sockets, request.ports))
         return AddSubflows(group.token, [raw_socket.getsockname()[1] for raw_socket in sockets])
 
     def accept_subflow(self, token: bytes) -> Subflow | None:
-        groups = (connection.stream.subflow_group for connection in self._node.connections)
-        return next((_create_subflow(group) for group in groups if group and group.token == token), None)
+        group = self._groups.get(token)
+        return _create_subflow(group) if group and not group.is_closed else None
 
     def _count_addable(self, connection: Connection) -> int:
         """Each request doubles the count, within the node's limit."""

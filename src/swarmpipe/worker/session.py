@@ -108,6 +108,8 @@ class Session:
         """A session ends with its connection: the next one may come from another address, and pushes may be lost."""
         loop, connection = asyncio.get_running_loop(), self.endpoint.get_connection(supervisor.node_id)
         timeout_s = HEARTBEAT_TIMEOUT_FRACTION * self._timeout_s
+        if connection:  # Between two heartbeats it is idle, and the pool would evict it before any busy one.
+            connection.is_pinned = True
         while not self.has_expired:
             self._expiry_time = get_boot_time() + self._timeout_s
             self._heartbeat_request.clear()

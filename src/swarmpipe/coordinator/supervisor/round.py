@@ -129,9 +129,11 @@ class Round:
         if not isinstance(phase := self.phase, Aggregating) or node_id not in phase.awaited_counts:
             return []
         del phase.awaited_counts[node_id]
-        statements = {item.tile_index: item for item in (self._read_statement(node_id, s) for s in message.statements)}
-        if len(statements) < len(message.statements):
-            raise ProtocolError(f"node {node_id} reported a tile twice")
+        statements: dict[int, AggregateStatement] = {}
+        for signed in message.statements:  # The first duplicate ends it, which bounds the signatures to verify.
+            statement = self._read_statement(node_id, signed)
+            if statements.setdefault(statement.tile_index, statement) is not statement:
+                raise ProtocolError(f"node {node_id} reported a tile twice")
         member = self.replicas[node_id]
         for index, assignment in enumerate(self.assignments):
             if assignment.owner is member and index not in statements:

@@ -6,7 +6,7 @@ import string
 import numpy as np
 import pytest
 from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, processors
-from transformers import AutoTokenizer
+from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from swarmpipe.data.manifest import StoredTokenizer, get_token_dtype
 from swarmpipe.data.tokenization import create_encoder
@@ -108,3 +108,30 @@ def test_declared_end_token_precedes_conventional_names(tmp_path, name):
     save_source(tmp_path, tokenizer, tokenizer_config=GENERIC | {"eos_token": "<eos>"})
     encoder = create_encoder(str(tmp_path / name))
     assert (encoder.end_token, encoder.tokenizer_json) == ("<eos>", tokenizer.to_str())
+
+
+def test_bpe_dropout_is_disabled(tmp_path):
+    (tokenizer := create_llama_2_tokenizer()).model.dropout = 0.5
+    save_source(tmp_path, tokenizer, tokenizer_config=GENERIC)
+    encoder = create_encoder(str(tmp_path))
+    assert len(set(encoder.encode_documents(["a a a a a a"] * 50))) == 1
+    PretrainedModel(str(tmp_path)).check_tokenizer(encoder.tokenizer_json)
+
+
+def test_export_keeps_generation_settings_of_config_json_and_defaults_of_absent_keys(tmp_path):
+    save_source(source := tmp_path / "model", create_byte_level_tokenizer(), tokenizer_config=GENERIC)
+    (source / "generation_config.json").unlink()
+    document = json.loads((source / "config.json").read_text()) | {"do_sample": True, "repetition_penalty": 1.3}
+    del document["max_position_embeddings"]
+    (source / "config.json").write_text(json.dumps(document))
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    stored = StoredTokenizer(create_encoder(str(source)).tokenizer_json, 2)
+    export_model(config, lambda i: create_initial_weights(create_layout(config, i)), stored, tmp_path / "export")
+
+    def read_settings(directory):
+        model, tokenizer = AutoModelForCausalLM.from_pretrained(directory), AutoTokenizer.from_pretrained(directory)
+        generation = model.generation_config
+        lengths = model.config.max_position_embeddings, tokenizer.model_max_length
+        return generation.do_sample, generation.repetition_penalty, generation.eos_token_id, *lengths
+
+    assert read_settings(tmp_path / "export") == read_settings(source)

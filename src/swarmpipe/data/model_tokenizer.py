@@ -27,8 +27,16 @@ def load_model_tokenizer(directory: Path) -> tuple["Tokenizer", str | None]:
     return stored if has_same_ids(stored, loaded.backend_tokenizer) else loaded.backend_tokenizer, loaded.eos_token
 
 
+def disable_options(tokenizer: "Tokenizer") -> None:
+    """Some tokenizer files enable options that would truncate or pad documents, or give duplicates different ids."""
+    tokenizer.no_truncation()
+    tokenizer.no_padding()
+    if getattr(tokenizer.model, "dropout", None):
+        tokenizer.model.dropout = None
+
+
 def has_same_ids(first: "Tokenizer", second: "Tokenizer") -> bool:
-    """Return whether both have one vocabulary, and agree on the text of every token. Turns off their truncation."""
+    """Return whether both have one vocabulary, and agree on the text of every token. Calls disable_options on both."""
     if (vocabulary := first.get_vocab()) != second.get_vocab():
         return False
     tokens = first.decode_batch([[token_id] for token_id in sorted(vocabulary.values())], skip_special_tokens=False)
@@ -36,8 +44,7 @@ def has_same_ids(first: "Tokenizer", second: "Tokenizer") -> bool:
     texts = [separator + separator.join(group) for separator in PROBE_SEPARATORS for group in groups]
 
     def encode_texts(tokenizer: "Tokenizer") -> list[list[int]]:
-        tokenizer.no_truncation()
-        tokenizer.no_padding()
+        disable_options(tokenizer)
         return [encoding.ids for encoding in tokenizer.encode_batch_fast(texts, add_special_tokens=False)]
 
     return encode_texts(first) == encode_texts(second)

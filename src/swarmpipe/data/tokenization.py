@@ -8,7 +8,12 @@ from typing import Protocol
 import numpy as np
 
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, get_token_dtype
-from swarmpipe.data.model_tokenizer import TOKENIZER_FILE_PATTERNS, download_files, load_model_tokenizer
+from swarmpipe.data.model_tokenizer import (
+    TOKENIZER_FILE_PATTERNS,
+    disable_options,
+    download_files,
+    load_model_tokenizer,
+)
 from swarmpipe.runtime.errors import UserError
 
 END_OF_TEXT_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>")
@@ -100,9 +105,7 @@ def create_encoder(tokenizer_name: str | None, end_token: str | None = None) -> 
             tokenizer, declared_token = load_model_tokenizer(directory)
     except Exception as error:  # tokenizers raises the base class
         raise UserError(f"cannot load tokenizer {path}: {error}") from error
-    # Some tokenizer files enable these, which would silently truncate or pad documents.
-    tokenizer.no_truncation()
-    tokenizer.no_padding()
+    disable_options(tokenizer)
     selected_token = declared_token if end_token is None else end_token
     candidates = END_OF_TEXT_TOKENS if selected_token is None else [selected_token]
     for token in candidates:

@@ -31,10 +31,17 @@ def export_tokenizer(
         "model_input_names": ["input_ids", "attention_mask"],
         "clean_up_tokenization_spaces": False,
         "eos_token": None if stored is None else tokenizer.id_to_token(stored.end_token_id),
-        **source_config,
+        **{key: _tag_tokens(value) for key, value in source_config.items()},
     }
     write_atomically(output_directory / TOKENIZER_NAME, [json.dumps(document, ensure_ascii=False).encode()])
     write_atomically(output_directory / "tokenizer_config.json", [json.dumps(tokenizer_config, indent=2).encode()])
+
+
+def _tag_tokens(value: Any) -> Any:
+    """tokenizer_config.json, unlike special_tokens_map.json, needs the type of each token that is an object."""
+    if isinstance(value, list):
+        return list(map(_tag_tokens, value))
+    return {"__type": "AddedToken", **value} if isinstance(value, dict) and "content" in value else value
 
 
 def _create_byte_tokenizer() -> Any:

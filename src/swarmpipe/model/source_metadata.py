@@ -15,13 +15,6 @@ KEPT_CONFIG_KEYS = ("bos_token_id", "eos_token_id", "pad_token_id", "max_positio
 DROPPED_TOKENIZER_KEYS = ("added_tokens_decoder", "auto_map", "tokenizer_file", "vocab_file")
 
 
-def _tag_token(value: Any) -> Any:
-    """tokenizer_config.json, unlike special_tokens_map.json, needs the type of each token that is an object."""
-    if isinstance(value, list):
-        return list(map(_tag_token, value))
-    return {"__type": "AddedToken", **value} if isinstance(value, dict) and "content" in value else value
-
-
 class SourceMetadata(msgspec.Struct, frozen=True):
     """The defaults describe a run from random weights."""
 
@@ -36,11 +29,19 @@ class SourceMetadata(msgspec.Struct, frozen=True):
             path = directory / name
             return dict(json.loads(path.read_bytes())) if path.exists() else {}
 
-        model_config = {key: value for key, value in read_document("config.json").items() if key in KEPT_CONFIG_KEYS}
-        tokenizer_config = {"tokenizer_class": None} | read_document("tokenizer_config.json")  # None: by model_type
+        from transformers import AutoConfig, GenerationConfig
+
+        # These supply the defaults of absent keys, and the generation settings of older models from config.json.
+        model_config = AutoConfig.from_pretrained(directory, trust_remote_code=False).to_dict()
+        generation_config = read_document("generation_config.json") or {
+            key: value
+            for key, value in GenerationConfig.from_model_config(read_document("config.json")).to_diff_dict().items()
+            if key != "_from_model_config"
+        }
+        defaults = {"tokenizer_class": None, "model_max_length": None}  # null has the effect of an absent key
+        tokenizer_config = defaults | read_document("chat_template.json") | read_document("tokenizer_config.json")
         if "added_tokens_decoder" not in tokenizer_config:  # otherwise `transformers` ignores this older file
-            tokenizer_config |= {k: _tag_token(v) for k, v in read_document("special_tokens_map.json").items()}
-        tokenizer_config |= read_document("chat_template.json")
+            tokenizer_config |= read_document("special_tokens_map.json")
         paths = {path.stem: path for path in sorted(directory.glob("additional_chat_templates/*.jinja"))}
         if (default_path := directory / "chat_template.jinja").exists():
             paths["default"] = default_path
@@ -48,8 +49,8 @@ class SourceMetadata(msgspec.Struct, frozen=True):
         if templates:
             tokenizer_config["chat_template"] = templates[0]["template"] if list(paths) == ["default"] else templates
         return cls(
-            model_config,
-            read_document("generation_config.json") or {k: v for k, v in model_config.items() if "token_id" in k},
+            {key: value for key, value in model_config.items() if key in KEPT_CONFIG_KEYS},
+            generation_config,
             {key: value for key, value in tokenizer_config.items() if key not in DROPPED_TOKENIZER_KEYS},
             read_document(TOKENIZER_NAME).get("post_processor"),
         )

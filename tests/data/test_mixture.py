@@ -69,3 +69,18 @@ def test_replaced_dataset_is_refused(create_mixture, tmp_path):
     write_dataset(tmp_path / "1", 2)
     with pytest.raises(UserError, match="has changed since it was added"):
         mixture.read_batch(0)
+
+
+def test_moved_dataset_is_read_at_its_new_location(tmp_path):
+    first, second = (write_dataset(tmp_path / str(index), index) for index in range(2))
+
+    def create_phase(first_batch_id, name):
+        records = [DatasetRecord("", first.digest, 0.0), DatasetRecord(str(tmp_path / name), second.digest, 1.0)]
+        return DataPhase(first_batch_id, 32, 2, records)
+
+    mixture = Mixture(first, CONFIG, phases := [create_phase(0, "1")])
+    mixture.read_batch(0)
+    expected = second.read_batch(CONFIG, 300)
+    (tmp_path / "1").rename(tmp_path / "moved")
+    phases.append(create_phase(1, "moved"))
+    assert np.array_equal(mixture.read_batch(300), expected)

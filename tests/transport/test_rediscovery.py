@@ -16,7 +16,7 @@ from tests.transport.test_relay import start_relay
 @pytest.fixture(autouse=True)
 def short_intervals(monkeypatch):
     for module in (attachment, contact_discovery):
-        monkeypatch.setattr(module, "PROBE_LIFETIME_S", 0.05, raising=False)
+        monkeypatch.setattr(module, "PROBE_LIFETIME_S", 0.05)
     monkeypatch.setattr(contact_discovery, "MIN_INTERVAL_S", 0.0)
 
 

@@ -30,6 +30,7 @@ RETRY_DELAY_S = 0.5
 CLOSE_MARGIN = 1.6  # An update that misses its cutoff is lost if it has one hop of the oldest version.
 MAX_LINK_RATIO = 10.0  # A link's delay counts up to this many times the shortest round trip of a heartbeat.
 CLOSE_DURATION_DECAY = 0.93
+MAX_BUNDLE_COUNT = 8192  # Beyond this much evidence, a replica takes no hops until a saved step releases some.
 
 
 class Replica:
@@ -56,6 +57,7 @@ class Replica:
         self._applied_view: StageView | None = None
         self._loaded_admission_count = 0
         self._submitted_sequence = -1  # The evidence of a later update is not synced yet.
+        self._has_sync_failed = False
         self._cutoff_time = 0.0
         self._close_time = 0.0  # The latest update began to close at this time.
         self._close_duration_s = context.view.step_interval_s / 10  # the recent maximum from then until its admission
@@ -177,6 +179,7 @@ class Replica:
             self._is_able()
             and not self.context.view.is_paused
             and len(self.trainer.updates) < self.context.config.max_unsaved_updates
+            and self._can_keep_evidence()
         )
         self.pipeline.set_accepting(is_accepting)
 
@@ -215,6 +218,12 @@ class Replica:
 
     def _is_able(self) -> bool:
         return self.is_enabled and self.base_step >= max(self.context.view.min_version, self.context.saved_step - 1)
+
+    def _can_keep_evidence(self) -> bool:
+        """A step needs work, so each interval without a save allows one more bundle."""
+        context, now = self.context, time.monotonic()
+        interval_count = (now - context.commit_times.get(context.saved_step, now)) / context.view.step_interval_s
+        return not self._has_sync_failed and self.evidence.bundle_count < MAX_BUNDLE_COUNT + interval_count
 
     async def _follow_view(self) -> None:
         """Rebase whenever this replica holds the viewed step and the view has changed."""
@@ -275,9 +284,17 @@ class Replica:
             return
         self._close_time = time.monotonic()
         if closed := await self.compute.run(Urgency.UPDATE, "update", self.trainer.close_update):
-            await self.evidence.sync_bundles()
-            self._submitted_sequence = closed[0].header.sequence
-            self.submit_update(closed[0])
+            await self._submit_durable_update(closed[0])
+
+    async def _submit_durable_update(self, update: LocalUpdate) -> None:
+        """A sampled update without evidence voids the escrow, so it waits for the disk until a rebase drops it."""
+        while not await self.evidence.sync_update(update.update_id):
+            self._has_sync_failed = any(item is update for item in self.trainer.updates)
+            if not self._has_sync_failed:
+                return
+            await asyncio.sleep(RETRY_DELAY_S)
+        self._submitted_sequence, self._has_sync_failed = update.header.sequence, False
+        self.submit_update(update)
 
     async def _load_admitted_updates(self) -> None:
         """An update enters the local weights only after its admission, so every term of an offset has been sampled."""

@@ -118,7 +118,7 @@ def get_payout_period(arguments: argparse.Namespace, statements: "Statements") -
     else:
         return period
     assert period.last_step is not None
-    print(f"swarmpipe: {notice}; the next period has --from-step {period.last_step + 1}", file=sys.stderr)
+    print_notice(f"{notice}; the next period has --from-step {period.last_step + 1}")
     return period
 
 
@@ -133,8 +133,11 @@ def record_period_end(location: "RunLocation", statements: "Statements", date: d
         except UnavailableError:
             if not location.archive_paths:
                 raise
-            notice = f"the log cannot record this date now; the next period has --from-step {entry.first_step}"
-            print(f"swarmpipe: {notice}", file=sys.stderr)
+            print_notice(f"the log cannot record this date now; the next period has --from-step {entry.first_step}")
+
+
+def print_notice(text: str) -> None:
+    print(f"swarmpipe: {text}", file=sys.stderr)
 
 
 def print_rows(rows: "Sequence[Row]", row_type: "type[Row]", row_format: str) -> None:
@@ -148,7 +151,6 @@ def print_rows(rows: "Sequence[Row]", row_type: "type[Row]", row_format: str) ->
 @suspend_garbage_collection()  # collections would take three quarters of the time to load the state
 def run_export(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.formats import write_rows
-    from swarmpipe.ledger.hops import HopRow, iterate_hops
     from swarmpipe.ledger.statements import AccountRow, NodeRow, Statements, sum_by_account
 
     location = get_run_location(arguments)
@@ -157,7 +159,12 @@ def run_export(arguments: argparse.Namespace) -> None:
     if arguments.before:
         record_period_end(location, statements, arguments.before)
     if arguments.hops:
-        write_rows(iterate_hops(archive, period), HopRow, arguments.format, sys.stdout)
+        from swarmpipe.ledger.hop_batches import LocatedHopRow, locate_hops  # It imports numpy.
+        from swarmpipe.ledger.hops import iterate_hops
+
+        hops = iterate_hops(archive, period)
+        rows = locate_hops(hops, statements.state, lambda: location.load_description().dataset, print_notice)
+        write_rows(rows, LocatedHopRow, arguments.format, sys.stdout)
     elif arguments.accounts:
         print_rows(sum_by_account(statements.compute_node_rows(period)), AccountRow, arguments.format)
     else:

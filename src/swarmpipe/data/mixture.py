@@ -88,10 +88,19 @@ class Mixture:
         self._start_ids: dict[tuple[int, int], int] = {}
 
     def read_batch(self, batch_id: int) -> NDArray[np.uint32]:
+        dataset, config, dataset_batch_id = self._resolve_batch(batch_id)
+        return dataset.read_batch(config, dataset_batch_id)
+
+    def locate_batch(self, batch_id: int) -> tuple[int, int]:
+        """Return the epoch and the index of the batch within its dataset."""
+        dataset, config, dataset_batch_id = self._resolve_batch(batch_id)
+        return divmod(dataset_batch_id, dataset.count_batches(config))
+
+    def _resolve_batch(self, batch_id: int) -> tuple[Dataset, RunConfig, int]:
         phase_index, index = _get_phase_index(self._phases, batch_id), get_dataset_index(self._phases, batch_id)
         phase = self._phases[phase_index]
         dataset_batch_id = self._get_start_id(phase_index, index) + _count_batches(phase, batch_id)[index]
-        return self.open_dataset(index).read_batch(self._get_config(phase), dataset_batch_id)
+        return self.open_dataset(index), self._get_config(phase), dataset_batch_id
 
     def _get_start_id(self, phase_index: int, index: int) -> int:
         """Return the first batch of a dataset that no earlier phase has used, in the shape of this phase."""

@@ -1,0 +1,16 @@
+# A wrong clock closed a payout period early
+
+**Found by** the design review in `journal/ledger.md`.
+
+**How it showed.** If the only coordinator also exported while its clock was ahead, the boundary of that date moved once the clock was corrected. The
+credit between the two boundaries was in neither file.
+
+**Cause.** Each export derived the boundary from the steps' times again, and nothing remembered the earlier answer.
+
+**Fix.** An export of a live run commits `PeriodClosed` with the step that `--before` stands for. That date keeps its step, and other dates are
+ordered around it. An export from a directory has no leader, so the fault remains for a stopped run whose clock was ahead at its last steps and still
+is. `--to-step` avoids it.
+
+**Cost.** Format: a new entry. The first export of each date needs a leader, and appends one entry.
+
+**Test.** `test_exported_date_keeps_its_step_after_the_only_clock_is_corrected` in `tests/ledger/test_closed_periods.py`.

@@ -1,0 +1,44 @@
+"""`ledger export --hops` names the dataset, epoch and batch that a hop has trained on."""
+
+import shutil
+
+import pytest
+
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.mix_records import DatasetRecord
+from swarmpipe.data.mixture import Mixture
+from swarmpipe.runlog import entries
+from tests.cli.commands import run_command
+
+
+@pytest.fixture
+def locations(lab, small_dataset):
+    """The first 16 batches are of the first dataset. A second, which has only a few, then supplies every other one."""
+    (lab.root / "text.txt").write_text("\n".join(f"line {index} of a short text" for index in range(200)))
+    options = "--output-directory", lab.root / "second", "--heldout-fraction", 0.1, "--jobs", 1
+    run_command("data", "prepare", lab.root / "text.txt", *options)
+    locations = [str(small_dataset), str(lab.root / "second")]
+    digests = [Dataset.open(location).digest for location in locations]
+    lab.append_entry(
+        entries.SettingsChanged({}, [DatasetRecord("", digests[0], 1.0), DatasetRecord(locations[1], digests[1], 1.0)])
+    )
+    lab.save_work(hop_count=30)
+    return locations
+
+
+def test_rows_of_a_mix_name_the_batch_that_was_read(lab, locations):
+    datasets = list(map(Dataset.open, locations))
+    mixture, rows = Mixture(datasets[0], lab.config, lab.state.data_phases), lab.export_rows("--hops")
+    assert sorted(row["batch_id"] for row in rows) == list(range(136))
+    for row in rows:
+        dataset = datasets[row["dataset_index"]]
+        assert row["batch_index"] < dataset.count_batches(lab.config)
+        assert (dataset.read_batch(lab.config, row["batch_index"]) == mixture.read_batch(row["batch_id"])).all()
+    epochs = [max(row["epoch"] for row in rows if row["dataset_index"] == index) for index in range(2)]
+    assert epochs == [0, 59 // datasets[1].count_batches(lab.config)] != [0, 0]
+
+
+def test_rows_have_no_epoch_if_a_dataset_is_gone(lab, locations):
+    expected_rows = [row | {"epoch": None, "batch_index": None} for row in lab.export_rows("--hops")]
+    shutil.rmtree(locations[1])
+    assert lab.export_rows("--hops") == expected_rows

@@ -1,8 +1,10 @@
 """Who may use, name and retire a key, against a real coordinator."""
 
+import re
 import shutil
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -12,8 +14,8 @@ from swarmpipe.protocol.session_messages import JoinReply
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.transport.anonymous import call_anonymously
-from swarmpipe.volunteer.suitability import request_offer
-from swarmpipe.worker.identity import create_join_request, open_identity
+from swarmpipe.volunteer.suitability import probe_run, request_offer
+from swarmpipe.worker.identity import IDENTITY_FILE_NAME, create_join_request, open_identity, read_identity
 from swarmpipe.worker.settings import WorkerSettings
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
@@ -69,6 +71,32 @@ def test_used_directory_keeps_the_account_and_host_of_a_trusted_invite(run, tmp_
     with pytest.raises(UserError, match="has host_id='rack-1'"):
         open_directory(tmp_path, invite, account="first", host_id="rack-2")
     assert open_directory(tmp_path, invite) == node_id
+
+
+def test_doctor_fails_a_directory_that_join_would_refuse(run, tmp_path):
+    def get_run_finding(invite, directory):
+        settings = WorkerSettings(directory=directory, invite=parse_invite(invite), listen_host="127.0.0.1")
+        finding = run_event_loop(probe_run(settings))[1][0]
+        return f"{finding.level}: {finding.text}"
+
+    invite = run.create_invite("carl", "--max-nodes=1")
+    assert get_run_finding(invite, tmp_path).startswith("ok")
+    open_directory(tmp_path, invite)
+    assert not get_run_finding(invite, tmp_path).startswith("fail")
+    assert re.match("fail.*has reached its limit", get_run_finding(invite, tmp_path / "new"))
+    assert re.match("fail.*earns for account 'carl'", get_run_finding(run.create_invite("dora"), tmp_path))
+    run_command("invite", "revoke", run.lab, "--account=carl")
+    assert re.match("fail.*revoked.*empty --directory", get_run_finding(run.create_invite("carl"), tmp_path))
+    identity = replace(read_identity(tmp_path), authority_fingerprint=bytes(32))
+    (tmp_path / IDENTITY_FILE_NAME).write_bytes(msgspec.json.encode(identity))
+    assert re.match("fail.*belongs to another run", get_run_finding(run.create_invite("carl"), tmp_path))
+
+
+def test_invite_file_in_another_encoding_or_a_missing_one_is_named(tmp_path):
+    path = tmp_path / "invite.txt"
+    assert "is not the name of a file" in get_error("doctor", path)
+    path.write_text("swarmpipe1-abc", "utf-16")
+    assert "save it as UTF-8" in get_error("doctor", path)
 
 
 @pytest.mark.parametrize(("account", "expected_names"), [("gpu-owner", ("gpu-owner",)), ("stranger", ())])

@@ -12,7 +12,9 @@ import pytest
 
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.run_file import load_run_file
-from swarmpipe.protocol.identity_messages import IncarnationStatement
+from swarmpipe.protocol.identity_messages import IncarnationStatement, verify_join_request
+from swarmpipe.protocol.invite import Invite
+from swarmpipe.protocol.session_messages import JoinRequest
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.replica import load_state, read_summaries
@@ -94,11 +96,15 @@ def test_flag_evidence_is_kept_and_names_the_release_that_replays_it(run):
 
 def test_worker_keeps_its_identity(run, monkeypatch):
     async def grant_incarnation(host, port, fingerprint, request, reply_type, *options):
+        if isinstance(request, JoinRequest):  # No earlier release recorded which invite the directory has used.
+            verify_join_request(request)
+            assert request.public_key == run.state.nodes[WORKER_ID].public_key
+            return reply_type(), b""
         statement = request.statement.verify(IncarnationStatement, run.state.nodes[WORKER_ID].public_key)
         return reply_type(statement.min_incarnation), b""
 
     monkeypatch.setattr("swarmpipe.worker.identity.call_anonymously", grant_incarnation)
-    invite = SimpleNamespace(authority_fingerprint=AUTHORITY_FINGERPRINT, coordinators=run.lab.description.coordinators)
+    invite = Invite(run.lab.description.coordinators, AUTHORITY_FINGERPRINT, bytes(16))
     identity, credentials = asyncio.run(open_identity(WorkerSettings(directory=run.worker, invite=invite), None))
     assert (identity.incarnation, credentials.peer.node_id) == (2, WORKER_ID)
     assert credentials.peer.public_key == run.state.nodes[WORKER_ID].public_key

@@ -10,12 +10,14 @@ import pytest
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport import input_scheduler
 from swarmpipe.transport.certificates import ANONYMOUS_PEER, create_anonymous_context
+from swarmpipe.transport.circuits import READ_BYTES
 from swarmpipe.transport.connection import Connection, NodeState
 from swarmpipe.transport.handshake import open_stream
 from swarmpipe.transport.input_scheduler import ClassLimits, TimeLimit
 from swarmpipe.transport.scheduler import Scheduler
 from swarmpipe.transport.stream import Stream
 from tests.transport.network import Echo, Note, add_subflows, wait_until
+from tests.transport.test_relay import start_hidden_node, start_relay
 
 HANDLER_S = 0.004
 MESSAGE_COUNT = 48
@@ -169,5 +171,27 @@ def test_anonymous_connection_closes_when_too_much_of_its_input_waits(network):
             connection.send(Work(index))
         with pytest.raises(UnavailableError, match="closed"):
             await connection.call(Work(-1), type(None), 30)
+
+    network.run(run_case)
+
+
+def test_circuit_forwards_within_the_share_of_its_sender(network, monkeypatch):
+    set_limits(monkeypatch, peer=STRICT_LIMIT)
+
+    async def run_case():
+        relay, records = await start_relay(network), []
+        client, server = [await start_hidden_node(network, node_id, relay) for node_id in (100, 101)]
+        connection, charge_bytes = await client.connect(server.contact), relay.switch.charge_bytes
+
+        def charge_bytes_slowly(end, byte_count):
+            if end.node_id == 100:
+                records.append((byte_count, time.perf_counter()))
+                time.sleep(HANDLER_S)
+            charge_bytes(end, byte_count)
+
+        relay.switch.charge_bytes = charge_bytes_slowly
+        message = Echo(os.urandom(MESSAGE_COUNT * READ_BYTES))
+        assert await connection.call(message, Echo, 60) == message
+        assert_strict_share(records)
 
     network.run(run_case)

@@ -197,9 +197,13 @@ def run_doctor(arguments: argparse.Namespace) -> None:
         measure_operation_rate,
         probe_run,
     )
+    from swarmpipe.worker.settings import WorkerSettings
 
     if invite:
-        config, findings = run_event_loop(probe_run(invite, arguments.listen_host, arguments.port))
+        settings = WorkerSettings(
+            directory=arguments.directory, invite=invite, listen_host=arguments.listen_host, listen_port=arguments.port
+        )
+        config, findings = run_event_loop(probe_run(settings))
     else:
         config = create_config({"model": arguments.model, "stage_count": 3})
         findings = [

@@ -8,7 +8,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
-from swarmpipe.protocol.session_messages import RunPhase
+from swarmpipe.protocol.session_messages import JoinRequest, RunPhase
 from swarmpipe.protocol.work import Digest
 from swarmpipe.runlog.entries import Flag, InviteRecord
 
@@ -77,6 +77,7 @@ class DescribeRun(Message, frozen=True):
 
     token: Digest
     probe_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] = 0
+    join_request: JoinRequest | None = None  # The offer has a rejection if the run would refuse this one.
 
 
 class RunOffer(Message, frozen=True):

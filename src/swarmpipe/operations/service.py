@@ -1,10 +1,10 @@
 """Answers the operator's and the volunteer's commands inside a coordinator."""
 
 import asyncio
-import contextlib
 import itertools
 
 from swarmpipe.config.changes import apply_changes
+from swarmpipe.coordinator.leader.join_rules import find_directory_rejection
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.status import FindAccounts, GetStatus, RunStatus
 from swarmpipe.data.mixture import check_compatibility
@@ -28,6 +28,7 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.work import redact_accounts
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection
@@ -41,11 +42,12 @@ class OperatorService:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
         self.status = StatusService(coordinator)
+        self._log_read = CoalescedCall(lambda: coordinator.log.catch_up())  # Anonymous requests cause it too.
         coordinator.on_start.append(self._start)
 
     async def _start(self, coordinator: Coordinator) -> None:
-        self._tasks = TaskSet()
-        self._tasks.spawn_service(self.status.run())
+        tasks = TaskSet()
+        tasks.spawn_service(self.status.run())
         coordinator.endpoint.register(
             FindAccounts, lambda _, request: self.status.find_accounts(request.query), ["admin"]
         )
@@ -56,21 +58,15 @@ class OperatorService:
         coordinator.endpoint.register(CheckDataset, lambda _, m: asyncio.to_thread(self._check_dataset, m), ["admin"])
         coordinator.endpoint.register(DescribeRun, self._describe_run, ["anonymous"])
         VolunteerService(coordinator)
-        await self._tasks.run()
+        await tasks.run()
 
     async def _catch_up(self) -> bool:
         """Return whether the state now holds every committed entry. A frozen or isolated coordinator lacks some."""
-        is_current = asyncio.Event()
-
-        async def read_log() -> None:
-            with contextlib.suppress(UnavailableError, OSError):
-                await self._coordinator.log.catch_up()
-                is_current.set()
-
-        self._tasks.spawn(read_log())  # The timeout must not cancel it between archiving an entry and applying it.
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(is_current.wait(), CATCH_UP_TIMEOUT_S)
-        return is_current.is_set()
+        try:
+            await asyncio.wait_for(self._log_read.request_call(), CATCH_UP_TIMEOUT_S)
+        except (UnavailableError, OSError):  # TimeoutError is an OSError.
+            return False
+        return True
 
     async def _read_state(self) -> RunState:
         if not await self._catch_up():
@@ -138,6 +134,10 @@ class OperatorService:
         if invite.invite_id in state.revoked_invite_ids:
             return RunOffer(rejection="the invite was revoked; ask the operator for a new one")
         if rejection := "" if invite.is_trusted else state.get_account_rejection(invite.account):
+            return RunOffer(rejection=rejection)
+        if state.has_training_ended:
+            return RunOffer(rejection=f"training ended at step {state.step}")
+        if request.join_request and (rejection := find_directory_rejection(state, invite, request.join_request)):
             return RunOffer(rejection=rejection)
         return RunOffer(
             config=redact_accounts(state.config, invite.account),

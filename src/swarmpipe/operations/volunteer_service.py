@@ -1,6 +1,5 @@
 """Answers `volunteer ledger` and `volunteer appeal` inside a coordinator, for flagged and revoked nodes too."""
 
-import asyncio
 from typing import TypeVar
 
 from swarmpipe.coordinator.process import Coordinator
@@ -16,7 +15,10 @@ from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runlog.entries import AppealFiled, Proposal
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import complete_despite_cancellation
 from swarmpipe.transport.endpoint import Connection
+
+FORWARDING_TIMEOUT_S = 5.0
 
 S = TypeVar("S", bound=Statement)
 
@@ -25,7 +27,7 @@ class VolunteerService:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
         coordinator.endpoint.register(GetNodeAccount, self._handle_account_request, ["anonymous"])
-        coordinator.endpoint.register(FileAppeal, self._handle_appeal, ["anonymous"])
+        coordinator.endpoint.register(FileAppeal, self._handle_appeal, ["anonymous", "coordinator"])
 
     def _verify_statement(self, signed: Signed, statement_type: type[S]) -> S:
         coordinator = self._coordinator
@@ -43,9 +45,12 @@ class VolunteerService:
         self._verify_statement(request.statement, LedgerStatement)
         return self._describe_account(request.statement.signer_id)
 
-    async def _handle_appeal(self, _: Connection, request: FileAppeal) -> NodeAccount:
+    async def _handle_appeal(self, connection: Connection, request: FileAppeal) -> NodeAccount:
         coordinator, node_id = self._coordinator, request.statement.signer_id
         message = self._verify_statement(request.statement, AppealStatement).message
+        contacts, index = coordinator.lab.description.coordinators, coordinator.state.leader_index
+        if connection.peer.role == "anonymous" and index != coordinator.index and index in range(len(contacts)):
+            return await coordinator.endpoint.call(contacts[index], request, NodeAccount, FORWARDING_TIMEOUT_S)
 
         def propose_appeal() -> Proposal | None:
             state = coordinator.state
@@ -57,5 +62,6 @@ class VolunteerService:
             return AppealFiled(Appeal(node_id, message, coordinator.get_unix_time(), state.step, flag_reason)), []
 
         # The requester may disconnect, which must not cancel the append between the log and the state.
-        await asyncio.shield(coordinator.log.append(propose_appeal))
+        if propose_appeal():  # A repeated appeal must not queue ahead of the leader's entries.
+            await complete_despite_cancellation(coordinator.log.append(propose_appeal))
         return self._describe_account(node_id)

@@ -248,7 +248,7 @@ class RunState(msgspec.Struct):
                 "and then use `swarmpipe volunteer appeal`, or join with a new --directory after the suspension"
             )
         if self.is_revoked(node_id):
-            return f"the invite of node {node_id} was revoked"
+            return f"the invite of node {node_id} was revoked, and a new invite needs an empty --directory"
         return ""
 
     def get_suspension_end(self, account: str) -> int:

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from typing import cast
 
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.transport.input_scheduler import InputQueue, InputScheduler
 from swarmpipe.transport.link import get_wire_size
 from swarmpipe.transport.pool import IDLE_TIMEOUT_S
 from swarmpipe.transport.sockets import close_transport, configure_transport
@@ -50,9 +51,12 @@ class _CircuitEnd(asyncio.BufferedProtocol):
         self._circuit = circuit
         self.node_id = node_id
         self._is_reading = True
+        self._input_queue = InputQueue()
+        self._input_queue.scheduler, self._input_queue.peer_key = switch.input_scheduler, node_id
 
     def update_reading(self) -> None:
-        should_read = self.other is not None and not (self.other.is_full or self.throttle_count)
+        is_throttled = self.throttle_count or self._input_queue.queued_bytes
+        should_read = self.other is not None and not (self.other.is_full or is_throttled)
         if should_read != self._is_reading and not self.transport.is_closing():
             self._is_reading = should_read
             (self.transport.resume_reading if should_read else self.transport.pause_reading)()
@@ -68,7 +72,8 @@ class _CircuitEnd(asyncio.BufferedProtocol):
         return self._switch.read_buffer
 
     def buffer_updated(self, nbytes: int) -> None:
-        self.forward_bytes(bytes(self._switch.read_buffer[:nbytes]))
+        self._input_queue.submit_job(self.forward_bytes, bytes(self._switch.read_buffer[:nbytes]), None)
+        self.update_reading()
 
     def pause_writing(self) -> None:
         self.is_full = True
@@ -79,7 +84,7 @@ class _CircuitEnd(asyncio.BufferedProtocol):
             self.other.update_reading()
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._switch.close_circuit(self._circuit)
+        self._input_queue.call_when_drained(lambda: self._switch.close_circuit(self._circuit))
 
 
 class _Demultiplexer(asyncio.Protocol):
@@ -124,11 +129,13 @@ class CircuitSwitch:
     def __init__(
         self,
         accept_stream: Callable[[], Stream],
+        input_scheduler: InputScheduler,
         max_circuit_count: int,
         get_rate: Callable[[], float | None],
         on_forwarded: Callable[[int], object] = lambda byte_count: None,
     ) -> None:
         self.accept_stream = accept_stream
+        self.input_scheduler = input_scheduler
         self.read_buffer = memoryview(bytearray(READ_BYTES))
         self.forwarded_bytes: Counter[int] = Counter()  # by the node id of the sender
         self.circuits: set[_Circuit] = set()

@@ -88,7 +88,7 @@ class Endpoint:
         self._listening_sockets: Sequence[socket.socket] = ()
         self._sweep_timer: asyncio.TimerHandle | None = None
         self._inbound_handshakes: dict[Stream, None] = {}
-        self._input_schedulers = create_input_schedulers()
+        self.input_schedulers = create_input_schedulers()
         self._dials: dict[Contact, DialWaiters] = {}
         self._is_closed = False
         self.access = self._node.access
@@ -98,6 +98,7 @@ class Endpoint:
         if forwards_traffic:
             switch = self.switch = CircuitSwitch(
                 self.accept_stream,
+                self.input_schedulers["worker"],
                 MAX_FORWARDED_CIRCUIT_COUNT,
                 lambda: FORWARDING_UPLINK_SHARE * self.get_upload_rate(),
                 self._count_forwarded_bytes,
@@ -306,7 +307,7 @@ class Endpoint:
     def accept_stream(self) -> Stream:
         stream = self._create_stream(False, self._finish_inbound_handshake)
         stream.accept_subflow = self._subflows.accept_subflow
-        stream.input_queue.scheduler = self._input_schedulers["anonymous"]
+        stream.input_queue.scheduler = self.input_schedulers["anonymous"]
         if len(self._inbound_handshakes) >= self.max_connections + 64:
             self._evict_handshakes()
         self._inbound_handshakes[stream] = None
@@ -358,7 +359,7 @@ class Endpoint:
         )
 
     def _assign_budget(self, stream: Stream, node_id: int, role: Role) -> None:
-        stream.input_queue.scheduler, stream.input_queue.peer_key = self._input_schedulers[role], node_id
+        stream.input_queue.scheduler, stream.input_queue.peer_key = self.input_schedulers[role], node_id
 
     def _evict_handshakes(self) -> None:
         """Close the oldest handshakes of the networks that have the most. A batch amortizes the sorting."""
@@ -464,7 +465,7 @@ class Endpoint:
         if not self._is_closed and any(listener.fileno() < 0 for listener in self._listening_sockets):
             self.start_task(self._reopen_listener())
         self._pool.sweep_connections()
-        for scheduler in set(self._input_schedulers.values()):
+        for scheduler in set(self.input_schedulers.values()):
             scheduler.remove_idle_peers()
         self._node.scheduler.update_rate_estimate()
 

@@ -51,7 +51,9 @@ class Relay:
         self.endpoint = Endpoint(
             credentials, link=link, max_frame_bytes=MAX_FRAME_BYTES, max_connections=MAX_CONNECTION_COUNT
         )
-        self.switch = CircuitSwitch(self.endpoint.accept_stream, MAX_CIRCUIT_COUNT, lambda: rate)
+        self.switch = CircuitSwitch(
+            self.endpoint.accept_stream, self.endpoint.input_schedulers["worker"], MAX_CIRCUIT_COUNT, lambda: rate
+        )
         self.endpoint.switch = self.switch
         self.forwarders = ForwarderTable(random.SystemRandom())
         self.introduction_counts: Counter[str] = Counter()  # by method

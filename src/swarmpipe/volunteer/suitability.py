@@ -27,6 +27,7 @@ from swarmpipe.planning.requirements import (
 from swarmpipe.planning.roofline import Estimate, Machine, Swarm, estimate_run
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite
+from swarmpipe.protocol.session_messages import JoinRequest
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.formatting import escape_text, format_bytes, format_duration
 from swarmpipe.runtime.machine import read_memory
@@ -34,6 +35,8 @@ from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.volunteer.limits import Limits
 from swarmpipe.volunteer.state_files import measure_directory
+from swarmpipe.worker.identity import create_join_request, prepare_identity
+from swarmpipe.worker.settings import WorkerSettings
 
 OFFER_TIMEOUT_S = 8.0
 TYPICAL_REPLICA_COUNT, TYPICAL_UPLOAD_MBPS = 100, 40.0  # of the other volunteers, which set the step interval
@@ -48,11 +51,11 @@ class Finding(NamedTuple):
     text: str
 
 
-async def request_offer(invite: Invite, probe_port: int = 0) -> RunOffer:
+async def request_offer(invite: Invite, probe_port: int = 0, join_request: JoinRequest | None = None) -> RunOffer:
     """Return what the run offers the holder of invite, without joining it."""
 
     async def request(contact: Contact) -> RunOffer:
-        message, fingerprint = DescribeRun(invite.token, probe_port), invite.authority_fingerprint
+        message, fingerprint = DescribeRun(invite.token, probe_port, join_request), invite.authority_fingerprint
         return (await call_anonymously(contact.host, contact.port, fingerprint, message, RunOffer, OFFER_TIMEOUT_S))[0]
 
     offer = await call_first_available(invite.coordinators, request)
@@ -61,15 +64,17 @@ async def request_offer(invite: Invite, probe_port: int = 0) -> RunOffer:
     return offer
 
 
-async def probe_run(invite: Invite, listen_host: str, listen_port: int) -> tuple[RunConfig | None, list[Finding]]:
-    """Listen where the worker would, and have a coordinator dial back."""
+async def probe_run(settings: WorkerSettings) -> tuple[RunConfig | None, list[Finding]]:
+    """Listen where the worker would, and have a coordinator dial back and check the directory's key."""
+    listen_host, listen_port = settings.listen_host, settings.listen_port
     try:
         server = await asyncio.start_server(lambda _, writer: writer.close(), listen_host, listen_port)
     except (OSError, OverflowError) as error:
         raise UserError(f"cannot listen on {listen_host}:{listen_port}: {error}") from error
     with contextlib.closing(server):
         try:
-            offer = await request_offer(invite, server.sockets[0].getsockname()[1])
+            join_request = create_join_request(settings, (await prepare_identity(settings, None)).seed)
+            offer = await request_offer(settings.invite, server.sockets[0].getsockname()[1], join_request)
         except (UnavailableError, UserError) as error:
             return None, [Finding("fail", "run", str(error))]
     assert offer.config is not None, "an offer without a rejection has the configuration"

@@ -81,6 +81,23 @@ def create_join_request(settings: WorkerSettings, seed: bytes) -> JoinRequest:
     return sign_join_request(JoinRequest(settings.invite.token, signer.public_key, *options), signer)
 
 
+async def prepare_identity(settings: WorkerSettings, link: Link | None) -> Identity:
+    """Return the identity with which the directory would join the invite's run. It writes nothing."""
+    check_worker_directory(settings.directory)
+    invite = settings.invite
+    if not (settings.directory / IDENTITY_FILE_NAME).exists():
+        return Identity(authority_fingerprint=invite.authority_fingerprint, seed=secrets.token_bytes(32))
+    identity = read_identity(settings.directory)
+    if identity.authority_fingerprint != invite.authority_fingerprint:
+        if identity.authority_fingerprint not in await _fetch_fingerprints(invite, link):
+            raise UserError(
+                f"{settings.directory} belongs to another run, unless this invite is of a restored lab that "
+                "does not answer now; use another directory for another run"
+            )
+        identity.authority_fingerprint, identity.is_admitted = invite.authority_fingerprint, False
+    return identity
+
+
 async def open_identity(
     settings: WorkerSettings, link: Link | None, report_error: Callable[[str], None] = lambda _: None
 ) -> tuple[Identity, Credentials]:
@@ -88,19 +105,8 @@ async def open_identity(
 
     report_error receives the reason for each retry.
     """
-    check_worker_directory(settings.directory)
     path, invite = settings.directory / IDENTITY_FILE_NAME, settings.invite
-    is_restart = path.exists()
-    identity = Identity(authority_fingerprint=invite.authority_fingerprint, seed=secrets.token_bytes(32))
-    if is_restart:
-        identity = read_identity(settings.directory)
-        if identity.authority_fingerprint != invite.authority_fingerprint:
-            if identity.authority_fingerprint not in await _fetch_fingerprints(invite, link):
-                raise UserError(
-                    f"{settings.directory} belongs to another run, unless this invite is of a restored lab that "
-                    "does not answer now; use another directory for another run"
-                )
-            identity.authority_fingerprint, identity.is_admitted = invite.authority_fingerprint, False
+    is_restart, identity = path.exists(), await prepare_identity(settings, link)
     identity.incarnation, identity.coordinators = identity.incarnation + 1, invite.coordinators
     route, was_admitted = (invite, link, report_error, identity.is_admitted), identity.is_admitted
     request = create_join_request(settings, identity.seed)

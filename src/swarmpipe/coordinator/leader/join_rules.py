@@ -1,8 +1,9 @@
-"""Which JoinRequest of an admitted key the leader refuses."""
+"""Which JoinRequest the run refuses because of the directory that it comes from."""
 
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.identity_messages import verify_join_request
 from swarmpipe.protocol.session_messages import JoinRequest
-from swarmpipe.runlog.entries import NodeRecord
+from swarmpipe.runlog.entries import InviteRecord, NodeRecord
 from swarmpipe.runlog.state import RunState
 
 NEW_DIRECTORY_ADVICE = "join with an empty --directory"
@@ -23,4 +24,15 @@ def find_rejoin_rejection(state: RunState, node: NodeRecord, request: JoinReques
             f"this directory is node {node.node_id}, which has host_id={node.host_id!r}; "
             f"for host_id={request.host_id!r}, {NEW_DIRECTORY_ADVICE}"
         )
+    return ""
+
+
+def find_directory_rejection(state: RunState, invite: InviteRecord, request: JoinRequest) -> str:
+    """Return why the key of request would get no session with a valid invite, or "". It admits nothing."""
+    verify_join_request(request)
+    if node := state.nodes.get(state.node_ids.get(request.public_key, -1)):
+        return find_rejoin_rejection(state, node, request) or state.get_rejection(node.node_id)
+    is_full = state.accounts.get_account(invite.account).unflagged_count >= invite.max_node_count
+    if is_full and not invite.is_trusted:  # A trusted invite may name another account.
+        return f"account {invite.account!r} has reached its limit of {invite.max_node_count} machines"
     return ""

@@ -13,6 +13,7 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries, replica
+from swarmpipe.runlog.archive_server import serve_archive
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.replica import LogReplica, load_state
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -63,6 +64,7 @@ class Lab:
         archive = archive or Archive(self._directory / f"archive-{next(self._disk_numbers)}.sqlite")
         log = EtcdLog(self._cluster.client_urls, prefix or str(self._directory))
         self._stack.push_async_callback(log.close)
+        serve_archive(archive, endpoint)
         self.logs[index] = ReplicatedLog(log, LogReplica(archive, CoordinatorClient(endpoint, peers)), endpoint, peers)
         return self.logs[index]
 
@@ -108,8 +110,8 @@ def test_commit_whose_reply_is_lost_is_credited_once(lab, monkeypatch, next_inde
         await lab.assert_agreement(0)
         append = leader.log.append
 
-        async def lose_reply(index, entry):
-            assert await append(index, entry)
+        async def lose_reply(*arguments):
+            assert await append(*arguments)
             raise UnavailableError("the reply was lost")
 
         with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="lost"):

@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.log_position import DivergedLogError
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.sqlite_log import SqliteLog
@@ -42,7 +43,7 @@ def test_gaps_and_conflicts_are_refused(tmp_path):
         archive.append_entries(0, [b"a"])
         with pytest.raises(ValueError, match="start=2"):
             archive.append_entries(2, [b"c"])
-        with pytest.raises(ValueError, match="Entry 0 differs"):
+        with pytest.raises(DivergedLogError, match="Entry 0 differs"):
             archive.append_entries(0, [b"x", b"b"])
         assert archive.read_entries(0, 10) == [b"a"]
 
@@ -104,9 +105,9 @@ def test_newer_foreign_and_corrupt_files_are_refused(tmp_path, open_file):
     if coroutine := open_file(tmp_path / "newer").close():
         asyncio.run(coroutine)
     (tmp_path / "truncated").write_bytes((tmp_path / "newer").read_bytes()[:5000])
-    execute_script(tmp_path / "newer", "PRAGMA user_version = 2")
+    execute_script(tmp_path / "newer", "PRAGMA user_version = 3")
     execute_script(tmp_path / "foreign", "CREATE TABLE other (value)")
-    for name, expected in [("newer", "format version 2"), ("foreign", "not a swarmpipe"), ("truncated", "corrupt")]:
+    for name, expected in [("newer", "format version 3"), ("foreign", "not a swarmpipe"), ("truncated", "corrupt")]:
         with pytest.raises(UserError, match=expected):
             open_file(tmp_path / name)
 

@@ -170,9 +170,11 @@ def test_finish_waits_for_a_referee_that_is_down_with_a_stored_flag(tmp_path, mo
         world, (referee,), (node_id,) = case.world, case.world.referees, case.list_cheater_ids()
         with monkeypatch.context() as patch:
             end_training_with_open_checks(case, patch)
-        for machine in (referee, *world.coordinators):
-            world.kill_machine(machine, is_silent=False)
-        world.start_machine(*world.coordinators)
+        (coordinator,) = world.coordinators
+        world.kill_machine(coordinator, is_silent=False)
+        world.start_machine(coordinator)
+        case.wait_until(lambda: coordinator.event_counts["caught_up"] == 2, lambda: "the referee's confirmation")
+        world.kill_machine(referee, is_silent=False)
         flag = Flag(node_id, "its update differs from the replay", b"evidence", case.state.entry_count)
         get_evidence_path(referee.directory, node_id).with_suffix(".flag").write_bytes(encode(flag))
         case.wait_until(lambda: len(case.state.settled_stages) == 2, lambda: "the audits of peers")

@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.election import (
     STALL_INTERVAL_COUNT,
@@ -23,25 +25,26 @@ from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture, create_mix
-from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID
+from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, Contact
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list, update_relay
+from swarmpipe.runlog.archive_server import read_log_page, serve_archive
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AnnouncePresence, CurrentEntries, LogAdvanced, ReadCurrentLog, StageStatus
+from swarmpipe.runlog.messages import AnnouncePresence, LogAdvanced, Page, ReadCurrentLog, StageStatus
 from swarmpipe.runlog.referees import list_referees
-from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
+from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
-from swarmpipe.runtime.tasks import TaskSet
+from swarmpipe.runtime.tasks import TaskSet, complete_despite_cancellation
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_log import EtcdLog, EtcdTls
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.storage.log import OrderedLog
 from swarmpipe.storage.sqlite_log import SqliteLog
-from swarmpipe.transport.endpoint import Connection, Endpoint
+from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
 from swarmpipe.verification.evidence_service import EvidenceService
 
@@ -146,9 +149,11 @@ class Coordinator:
             self.endpoint = Endpoint(self.lab.credentials, link=self._link, max_connections=MAX_CONNECTIONS)
             stack.push_async_callback(self.endpoint.close)
             peers = [contact for index, contact in enumerate(description.coordinators) if index != self.index]
-            self.replica = LogReplica(archive, CoordinatorClient(self.endpoint, peers))
+            self._peers, self._sources = peers, CoordinatorClient(self.endpoint, [*peers, *description.referees])
+            self.replica = await LogReplica.open(archive, self._sources, self._set_log_error, log)
             self.log = ReplicatedLog(log, self.replica, self.endpoint, peers)
             follow_access_list(self.replica, self.endpoint)
+            serve_archive(archive, self.endpoint)
             await self.endpoint.listen(settings.listen_host, description.coordinators[self.index].port)
             await self._join_log(dataset)
             await self._serve(dataset)
@@ -162,6 +167,7 @@ class Coordinator:
             )
         while True:
             try:
+                self._update_referees()
                 await self.log.check_consistency()
                 await self.log.catch_up()
                 if self.replica.state is None:
@@ -171,6 +177,7 @@ class Coordinator:
                     created = entries.RunCreated(entries.LOG_FORMAT_VERSION, config, batch_count, dataset.digest, mix)
                     await self.log.create_run(created, self.lab.description.referees, self.lab.has_log_marker())
                 self.lab.write_log_marker()
+                await self.log.confirm_log(self._update_referees())
                 break
             except (UnavailableError, OSError) as error:
                 self._set_log_error(str(error))
@@ -181,6 +188,13 @@ class Coordinator:
         if self.state.dataset_digest != dataset.digest:
             raise UserError("the dataset differs from the one that this run was created with")
         self.events.emit("caught_up", step=self.state.step)
+
+    def _update_referees(self) -> list[Contact]:
+        """Return the referees that the log names so far, and make them sources of the archive."""
+        description, state = self.lab.description, self.replica.state
+        referees = list_referees(description, state) if state else description.referees
+        self._sources.contacts = [*self._peers, *referees]
+        return referees
 
     async def _serve(self, dataset: Dataset) -> None:
         statuses, state = self.stage_statuses, self.state
@@ -193,13 +207,19 @@ class Coordinator:
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
         self.links = LinkTable(self.lab.get_own_contact(), count_silent_polls(state))
         self._reachability = ReachabilityMonitor(state, statuses)
-        self.endpoint.register(ReadCurrentLog, self._handle_host_read, COORDINATORS)
+        self.endpoint.register(
+            ReadCurrentLog,
+            self._handle_follower_read,
+            ["coordinator", "referee"],
+            lambda request: Priority.BULK if request.announced_bytes else Priority.CONTROL,
+        )
         self.endpoint.register(AnnouncePresence, self._handle_presence, COORDINATORS)
         tasks = TaskSet()
         EvidenceService(self.settings.directory, self.endpoint, tasks)
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
         tasks.spawn_service(supervisors.referees.monitor.run())
+        tasks.spawn_service(self.replica.run_repairs(self.log.log))
         tasks.spawn_service(self._poll_liveness(tasks))
         tasks.spawn_service(self._announce_presence(supervisors))
         tasks.spawn_service(self.endpoint.watch_handlers(supervisors.handle_rejection))
@@ -209,16 +229,23 @@ class Coordinator:
             tasks.spawn(start_service(self))
         await tasks.run()
 
-    async def _handle_host_read(self, connection: Connection, message: ReadCurrentLog) -> CurrentEntries:
-        if rejection := self.links.find_rejection(connection.peer.node_id, connection.peer.generation):
-            return CurrentEntries([], rejection)
-        if message.is_linearizable:
-            await self.log.catch_up()
-        elif (log_age_s := time.monotonic() - self.log_read_time) > MAX_CURRENT_LOG_AGE_S:
-            raise UnavailableError(f"coordinator {self.index} has not read the log for {log_age_s:.0f} s")
-        if message.start >= self.replica.entry_count:
-            return CurrentEntries([])
-        return CurrentEntries(await asyncio.to_thread(self.replica.archive.read_entries, message.start, READ_LIMIT))
+    async def _handle_follower_read(self, connection: Connection, message: ReadCurrentLog) -> Page:
+        """A coordinator that cannot read the log still serves its archive, but confirms no end."""
+        peer, start, archive = connection.peer, message.position.entry_count, self.replica.archive
+        if rejection := self.links.find_rejection(peer.node_id, peer.generation):
+            return Page([], rejection=rejection)
+        await self.log.require_position(message.position, f"{peer.role} {peer.node_id} at {connection.remote_host}")
+        is_current = (log_age_s := time.monotonic() - self.log_read_time) <= MAX_CURRENT_LOG_AGE_S
+        if is_current or start == self.replica.entry_count:
+            if message.is_linearizable:
+                await complete_despite_cancellation(self.log.catch_up())
+            elif not is_current:
+                raise UnavailableError(f"coordinator {self.index} has not read the log for {log_age_s:.0f} s")
+            is_current = True
+        if start == (entry_count := self.replica.entry_count):
+            return Page([], is_last=is_current)
+        page = await archive.run_in_thread(read_log_page, archive, start, message.announced_bytes)
+        return replace(page, is_last=is_current and start + len(page.items) >= entry_count)
 
     def _handle_presence(self, connection: Connection, message: AnnouncePresence) -> None:
         self.links.record_presence(message, connection.peer.generation, time.monotonic())
@@ -238,6 +265,8 @@ class Coordinator:
                 self.events.emit("settings_changed", skipped_batch_count=self.state.batches.skipped_count)
         elif isinstance(entry, entries.HeldoutMeasured) and entry.pause_reason:
             self.events.emit("diverged", step=entry.step, reason=entry.pause_reason)
+        elif isinstance(entry, entries.RefereeAdded):
+            self._update_referees()
         elif isinstance(entry, entries.NodesFlagged):
             for flag in entry.flags:
                 self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)

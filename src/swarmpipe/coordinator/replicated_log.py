@@ -1,25 +1,24 @@
-"""A coordinator's access to the ordered log: following it, appending to it, and serving its archive."""
+"""A coordinator's access to the ordered log: following it, proving that it is complete, and appending to it."""
 
 import asyncio
 import contextlib
 from collections.abc import Callable, Iterator, Sequence
 
-from swarmpipe.protocol.contact import Contact, Role
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
+from swarmpipe.runlog.archive_server import LAB_ROLES, take_page
 from swarmpipe.runlog.entries import Entry, Proposal, RunCreated
-from swarmpipe.runlog.messages import Blobs, CountEntries, GetBlobs, LogAdvanced, PutBlobs, ReadLog
+from swarmpipe.runlog.messages import CountEntries, GetLogPosition, LogAdvanced, PutBlobs
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import complete_despite_cancellation
-from swarmpipe.storage.log import CompactedError, OrderedLog
+from swarmpipe.storage.log import LOST_LOG_HINT, CompactedError, OrderedLog
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 
-MAX_MESSAGE_BYTES = 8 << 20
 PUT_TIMEOUT_S = 5.0
 COUNT_TIMEOUT_S = 3.0
 RETAINED_ENTRY_COUNT = 1000
-LAB_ROLES: tuple[Role, ...] = ("coordinator", "referee", "admin")
-LOST_LOG_HINT = "check the etcd endpoints and the data directories, or use `swarmpipe admin restore`"
 
 
 class ReplicatedLog:
@@ -29,24 +28,63 @@ class ReplicatedLog:
         self.log = log
         self.replica = replica
         self.append_error = ""  # of the latest append
+        self._is_confirmed = False  # whether another disk has shown that the log is no earlier copy
         self._endpoint = endpoint
         self._peers = peers
         self._majority = (len(peers) + 1) // 2 + 1
         self._append_lock = asyncio.Lock()
         self._compacted_index = 0
         self._put_tasks: set[asyncio.Task[bool]] = set()
-        endpoint.register(ReadLog, self._handle_read, LAB_ROLES, Priority.BULK)
         endpoint.register(CountEntries, self._handle_count, LAB_ROLES)
-        endpoint.register(GetBlobs, self._handle_get, LAB_ROLES, Priority.BULK)
         endpoint.register(PutBlobs, self._handle_put, ["coordinator"])
-        endpoint.register(LogAdvanced, self._handle_hint, ["coordinator"])
 
     async def check_consistency(self) -> None:
-        """Refuse a log that is shorter than the archive: continuing would give one step number two contents."""
+        """Compare the archive's last entry with the log, because those of releases before 0.5.0 have no digest."""
         count = self.replica.entry_count
         with contextlib.suppress(CompactedError):
             if count and await self.log.read(count - 1, 1) != self.replica.archive.read_entries(count - 1, 1):
                 raise UserError(f"the log lacks entry {count - 1} of this coordinator's archive; {LOST_LOG_HINT}")
+        self._endpoint.register(LogAdvanced, self._handle_hint, ["coordinator"])
+
+    async def confirm_log(self, referees: Sequence[Contact]) -> None:
+        """Return once the log includes each archive that answers, and a referee or a serving coordinator has answered.
+
+        The log and the archive share a disk, so only a process with another disk can show that both are old images.
+        """
+
+        async def compare_archive(contact: Contact) -> bool:
+            try:
+                position = await self._endpoint.call(contact, GetLogPosition(), LogPosition, COUNT_TIMEOUT_S)
+            except UnavailableError:
+                return False
+            await self.require_position(position, f"{contact.host}:{contact.port}")
+            if contact not in referees:
+                try:
+                    await self._endpoint.call(contact, CountEntries(needs_quorum=True), int, COUNT_TIMEOUT_S)
+                except UnavailableError:
+                    return False
+            return True
+
+        if not self._is_confirmed and not any(await asyncio.gather(*map(compare_archive, [*self._peers, *referees]))):
+            addresses = " or ".join(f"{contact.host}:{contact.port}" for contact in referees)
+            raise UnavailableError(
+                f"waiting for the referee at {addresses} to confirm that this disk has the whole log; start it, "
+                "or replace it with `swarmpipe admin add-referee`"
+            )
+        self._is_confirmed = True
+
+    async def require_position(self, position: LogPosition, holder: str) -> None:
+        """Raise DivergedLogError unless the log includes the history of another process's archive."""
+        if position.entry_count > self.replica.entry_count:
+            await complete_despite_cancellation(self.catch_up())
+        archive = self.replica.archive
+        if position != self.replica.position and not await archive.run_in_thread(archive.contains_position, position):
+            raise DivergedLogError(
+                f"{holder} has archived {position.entry_count} entries, and the log of {self.replica.entry_count} "
+                "entries lacks some of them, so a step could get two contents. If the coordinators' disks are old "
+                "copies, start the current ones, or use `swarmpipe admin restore` with that archive's directory as "
+                "--log. If that archive is damaged or from before a restore, move it away"
+            )
 
     async def create_run(self, created: RunCreated, referees: Sequence[Contact], has_log_marker: bool) -> None:
         """Append the first entry to the empty log, unless the run already has a log that is lost or elsewhere.
@@ -76,19 +114,18 @@ class ReplicatedLog:
                 f"the log is empty; a new run starts once {self._majority} coordinators with empty archives are up, "
                 f"and {empty_count} are; if the run has started before, {LOST_LOG_HINT}"
             )
+        self._is_confirmed = True
         await self.append(lambda: None if self.replica.state else (created, []))
 
     async def catch_up(self) -> None:
-        """Apply every entry that was committed before this call."""
+        """Apply every entry that was committed before this call. Raises DivergedLogError if the log lost one."""
         while True:
-            start = self.replica.entry_count
+            start, digest = self.replica.position
             try:
-                encoded_entries = await self.log.read(start, READ_LIMIT)
+                encoded_entries = await self.log.read(start, READ_LIMIT, digest)
             except CompactedError as error:
                 with _translate_disk_errors():
-                    await self.replica.pull_entries()
-                if self.replica.entry_count == start:
-                    raise UnavailableError(f"no reachable coordinator has archived entry {start}") from error
+                    await self.replica.pull_entries(error.first_index)
                 continue
             with _translate_disk_errors():
                 await self.replica.extend(start, encoded_entries)
@@ -105,10 +142,11 @@ class ReplicatedLog:
                 return None
             index, (entry, blobs) = self.replica.entry_count, proposal
             data = encode(entry)
+            digest = self.replica.position.add_entry(data).digest
             try:
                 if blobs:
                     await self._replicate_blobs(blobs)
-                is_appended = await self.log.append(index, data)
+                is_appended = await self.log.append(index, data, digest)
             except UnavailableError as error:
                 self.append_error = str(error)
                 raise
@@ -153,7 +191,7 @@ class ReplicatedLog:
             try:
                 remaining = blobs
                 while remaining:
-                    batch = _take_prefix(remaining)
+                    batch = take_page(remaining)
                     await self._endpoint.call(peer, PutBlobs(batch), type(None), PUT_TIMEOUT_S, Priority.AVERAGING)
                     remaining = remaining[len(batch) :]
             except UnavailableError:
@@ -177,15 +215,10 @@ class ReplicatedLog:
 
     async def _handle_count(self, connection: Connection, message: CountEntries) -> int:
         if message.needs_quorum:
+            if not self._is_confirmed:
+                raise UnavailableError("no referee has confirmed yet that this coordinator has the whole log")
             await complete_despite_cancellation(self.catch_up())
         return self.replica.entry_count
-
-    async def _handle_read(self, connection: Connection, message: ReadLog) -> Blobs:
-        return Blobs(await asyncio.to_thread(self.replica.archive.read_entries, message.start, READ_LIMIT))
-
-    async def _handle_get(self, connection: Connection, message: GetBlobs) -> Blobs:
-        blobs = await asyncio.to_thread(list, filter(None, map(self.replica.archive.get_blob, message.digests)))
-        return Blobs(_take_prefix(blobs))
 
     async def _handle_put(self, connection: Connection, message: PutBlobs) -> None:
         await self._store_blobs(message.blobs)
@@ -196,7 +229,7 @@ class ReplicatedLog:
 
     async def _store_blobs(self, blobs: list[bytes]) -> None:
         with _translate_disk_errors():
-            await asyncio.to_thread(self.replica.archive.put_blobs, blobs)
+            await self.replica.archive.run_in_thread(self.replica.archive.put_blobs, blobs)
 
 
 @contextlib.contextmanager
@@ -205,13 +238,3 @@ def _translate_disk_errors() -> Iterator[None]:
         yield
     except OSError as error:
         raise UnavailableError(f"cannot write to the archive: {error}") from error
-
-
-def _take_prefix(blobs: list[bytes]) -> list[bytes]:
-    """Return as many leading blobs as fit one message, and at least one."""
-    byte_count = 0
-    for index, blob in enumerate(blobs):
-        byte_count += len(blob)
-        if index and byte_count > MAX_MESSAGE_BYTES:
-            return blobs[:index]
-    return blobs

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import math
 import time
 from collections.abc import Sequence
 
@@ -21,16 +20,15 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture
 from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.client import ATTEMPT_TIMEOUT_S, CoordinatorClient
+from swarmpipe.runlog.follower import LogFollower
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AnnouncePresence, CurrentEntries, LogAdvanced, ReadCurrentLog
-from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
-from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runlog.messages import AnnouncePresence
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import lock_directory
-from swarmpipe.transport.endpoint import Connection, Endpoint
+from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.link import Link
 
 
@@ -41,15 +39,19 @@ class SupervisorHost:
         self.settings = settings
         self.lab = LabDirectory.open(settings.directory, "supervisor")
         self.supervisors: SupervisorService | None = None
-        self.log_error = ""  # of the latest read that failed
         self._link = link
-        self._log_read_time = -math.inf
         self._changes = Notifier()
-        self._log_hints = {contact.node_id: asyncio.Event() for contact in self.lab.description.coordinators}
+        self._follower = LogFollower(
+            self.lab.description.coordinators, self._changes, ANNOUNCE_INTERVAL_S, QUORUM_TIMEOUT_S
+        )
 
     @property
     def is_log_current(self) -> bool:
-        return time.monotonic() < self._log_read_time + QUORUM_TIMEOUT_S
+        return self._follower.is_current
+
+    @property
+    def log_error(self) -> str:
+        return self._follower.error
 
     async def run(self) -> None:
         settings, description = self.settings, self.lab.description
@@ -65,12 +67,10 @@ class SupervisorHost:
             archive = stack.enter_context(contextlib.closing(Archive(settings.directory / ARCHIVE_FILE_NAME)))
             self._endpoint = Endpoint(self.lab.credentials, link=self._link, max_connections=MAX_CONNECTIONS)
             stack.push_async_callback(self._endpoint.close)
-            self._replica = LogReplica(archive, CoordinatorClient(self._endpoint, description.coordinators))
-            self._endpoint.register(LogAdvanced, self._handle_hint, COORDINATORS)
+            self._replica = await self._follower.open_replica(archive, self._endpoint)
             await self._endpoint.listen(settings.listen_host, contact.port)
             tasks = TaskSet()
-            for coordinator in description.coordinators:
-                tasks.spawn_service(self._follow_coordinator(coordinator))
+            tasks.spawn_service(self._follower.run())
             tasks.spawn_service(self._serve(contact, dataset, tasks))
             await tasks.run()
 
@@ -80,7 +80,6 @@ class SupervisorHost:
         assert state is not None
         if state.dataset_digest != dataset.digest:
             raise UserError("the dataset differs from the one that this run was created with")
-        self._endpoint.retire_keys(state.key_generations)
         self._events.emit("caught_up", step=state.step)
         mixture = Mixture(dataset, state.config, state.data_phases, self.settings.directory / "shards")
         self.supervisors = supervisors = SupervisorService(
@@ -102,35 +101,6 @@ class SupervisorHost:
                 supervisors.announce_presence(links)
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
 
-    async def _follow_coordinator(self, coordinator: Contact) -> None:
-        """Each coordinator has its own task, so that a frozen one delays no entry."""
-        hint = self._log_hints[coordinator.node_id]
-        while True:
-            hint.clear()
-            start, request_time = self._replica.entry_count, time.monotonic()
-            request = ReadCurrentLog(start, is_linearizable=not self.is_log_current)
-            try:
-                reply = await self._endpoint.call(coordinator, request, CurrentEntries, ATTEMPT_TIMEOUT_S)
-                if reply.rejection:
-                    raise UserError(reply.rejection)
-                await self._replica.extend(start, reply.entries)
-            except (UnavailableError, OSError) as error:
-                self.log_error = str(error)
-            else:
-                if len(reply.entries) == READ_LIMIT:
-                    continue
-                self._log_read_time = max(self._log_read_time, request_time)
-                self._changes.notify()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(ANNOUNCE_INTERVAL_S):
-                    await hint.wait()
-
-    def _handle_hint(self, connection: Connection, message: LogAdvanced) -> None:
-        if hint := self._log_hints.get(connection.peer.node_id):
-            hint.set()
-
     def _record_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved):
             self._events.emit("step_saved", step=entry.step)
-        elif isinstance(entry, entries.KeysRetired):
-            self._endpoint.retire_keys({entry.node_id: entry.generation})

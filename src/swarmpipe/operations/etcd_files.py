@@ -2,6 +2,7 @@
 
 import ipaddress
 import json
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -20,6 +21,9 @@ from swarmpipe.storage.etcd_client import EtcdTls
 from swarmpipe.storage.files import write_durably
 
 ETCD_DIRECTORY_NAME = "etcd"
+# etcd parses initial-cluster only if it has no write-ahead log. This value is no URL, so etcd then exits and prints it.
+# initial-cluster-state alone is not enough: with "existing", the member would rejoin under its old id.
+_STARTED_CLUSTER = "lost=THIS-MEMBER-HAS-LOST-etcd/data--RUN-swarmpipe-admin-replace-coordinator"
 _AUTHORITY_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "swarmpipe etcd CA")])
 
 
@@ -109,6 +113,21 @@ def write_etcd_files(
     }
     lines = [f"{setting}: {json.dumps(value)}\n" for setting, value in settings.items()]
     write_durably(directory / "etcd.yaml", ["".join(lines).encode()])
+
+
+def forbid_bootstrap(coordinator_directory: Path) -> bool:
+    """Once the member has data, make it refuse to start without. Return whether it has data.
+
+    A member that has forgotten its votes and entries could form a quorum with one that lags.
+    """
+    directory = coordinator_directory / ETCD_DIRECTORY_NAME
+    if not any(directory.glob("data/member/wal/*.wal")):
+        return False
+    text = (directory / "etcd.yaml").read_text()
+    if _STARTED_CLUSTER not in text:
+        text = re.sub(r"(?m)^initial-cluster:.*$", f"initial-cluster: {json.dumps(_STARTED_CLUSTER)}", text)
+        write_durably(directory / "etcd.yaml", [text.encode()])
+    return True
 
 
 def get_listen_host(host: str) -> str:

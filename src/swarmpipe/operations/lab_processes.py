@@ -11,7 +11,7 @@ from typing import Any
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open_log
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.dashboard.server import serve_dashboard
-from swarmpipe.operations.etcd_files import get_client_tls, get_client_url, get_listen_host
+from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
 from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME, refill_log
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
@@ -63,6 +63,8 @@ async def run_coordinator(
         if public_address:
             await stack.enter_async_context(serve_dashboard(service.status, *public_address, is_public=True))
             log_line(f"public dashboard at http://{format_address(*public_address)}/")
+        if uses_etcd:
+            stack.callback(asyncio.create_task(_watch_etcd_start(directory)).cancel)
         if (directory / RESTORED_MARKER_NAME).exists():
             await _refill_restored_log(settings, lab)
         log_task = asyncio.create_task(_log_state(service))
@@ -98,6 +100,16 @@ def _report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any])
     """uvloop reports a TLS record that arrives for a cancelled etcd request as a fatal error, with a traceback."""
     if context["message"] != "Fatal error on SSL protocol" or "handler is closed" not in str(context.get("exception")):
         loop.default_exception_handler(context)
+
+
+async def _watch_etcd_start(directory: Path) -> None:
+    while True:
+        try:
+            if forbid_bootstrap(directory):
+                return
+        except OSError as error:
+            log_line(f"cannot update etcd/etcd.yaml: {error}")
+        await asyncio.sleep(STATE_POLL_INTERVAL_S)
 
 
 async def _refill_restored_log(settings: CoordinatorSettings, lab: LabDirectory) -> None:

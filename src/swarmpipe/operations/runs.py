@@ -1,7 +1,7 @@
 """Resolves the RUN argument of a command: a directory that holds a run's state, or a live run."""
 
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,6 +10,8 @@ import msgspec
 from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json
+from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
+from swarmpipe.runlog.archive_client import ArchiveClient
 from swarmpipe.runlog.lab_directories import (
     ARCHIVE_FILE_NAME,
     DESCRIPTION_FILE_NAME,
@@ -20,7 +22,7 @@ from swarmpipe.runlog.lab_directories import (
 from swarmpipe.runlog.messages import CountEntries
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
-from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.archive import Archive, DamagedArchiveError
 from swarmpipe.transport.certificates import Credentials
 
 LOG_CACHE_FILE_NAME = "log-cache.sqlite"
@@ -46,7 +48,7 @@ class RunLocation:
             raise UserError(f"{path} is damaged: {error}") from error
 
     def open_archive(self) -> Archive:
-        """Return the log of the live run, or the longest one on disk if no coordinator answers."""
+        """Return the log of the live run, or the longest one on disk if no coordinator answers. It never grows."""
         if self.live is not None:
             try:
                 return self.live.execute(self._copy_live_log)
@@ -62,7 +64,15 @@ class RunLocation:
     def open_stored_archive(self) -> Archive:
         if not self.archive_paths:
             raise UserError(f"{self.name} holds no coordinator's log")
-        return Archive(max(self.archive_paths, key=_count_entries), read_only=True)
+        positions = {path: _read_position(path) for path in self.archive_paths}
+        archive = Archive.open_pinned(max(positions, key=lambda path: positions[path].entry_count))
+        for path, position in positions.items():
+            if not archive.contains_position(position):
+                archive.close()
+                raise DivergedLogError(
+                    f"{archive.path} and {path} hold different histories; give the directory of the valid one as RUN"
+                )
+        return archive
 
     def _is_follower_directory(self) -> bool:
         """Return whether this directory is a referee's, a supervisor host's, or one of several coordinators'."""
@@ -73,18 +83,37 @@ class RunLocation:
 
     async def _copy_live_log(self, client: AdminClient) -> Archive:
         await client.query(CountEntries(), int)
-        try:
-            entry_count = await client.fetch_entry_count()
-        except UnavailableError as error:
-            raise UserError(
-                f"no coordinator that answers has a quorum, so its log may be out of date: {error}. "
-                "To read such a copy anyway, give a coordinator's directory as RUN"
-            ) from error
-        replica = LogReplica(Archive(self.require_live().admin.path / LOG_CACHE_FILE_NAME), client)
-        while replica.entry_count < entry_count:  # a reply may come from a coordinator that lags
-            if not await replica.pull_entries():
-                raise UserError(f"no coordinator that has entry {replica.entry_count} answers any more; try again")
-        return replica.archive
+        path = self.require_live().admin.path / LOG_CACHE_FILE_NAME
+        with closing(Archive(path)) as cache:
+            try:
+                await _update_cache(cache, client)
+            except DivergedLogError as error:
+                raise DivergedLogError(
+                    f"{error}. If the lab was restored since, move {path} away with its -wal file. Otherwise the "
+                    "coordinators have lost entries; use `swarmpipe admin restore` with the longest log as --log"
+                ) from error
+            except UnavailableError as error:
+                raise UserError(f"cannot copy the log: {error}; try again") from error
+        return Archive.open_pinned(path)
+
+
+async def _update_cache(cache: Archive, client: AdminClient) -> None:
+    """Return once cache is a verified copy of the log, with every entry that was committed before this call."""
+    while True:
+        with suppress(DamagedArchiveError):
+            replica = LogReplica(cache, client)
+            break
+        await ArchiveClient(cache, client).repair_damage()
+    try:
+        entry_count = await client.fetch_entry_count()
+    except UnavailableError as error:
+        raise UserError(
+            f"no coordinator that answers has a quorum, so its log may be out of date: {error}. "
+            "To read such a copy anyway, give a coordinator's directory as RUN"
+        ) from error
+    if replica.entry_count > entry_count:
+        raise DivergedLogError(f"{cache.path} has {replica.entry_count} entries, but the live log has {entry_count}")
+    await replica.pull_entries(entry_count)
 
 
 def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocation:
@@ -127,6 +156,6 @@ def _locate_address(address: str, admin_directory: Path) -> LiveRun:
     return LiveRun(admin, [Contact(contact.node_id, host, port) for contact in contacts])
 
 
-def _count_entries(archive_path: Path) -> int:
+def _read_position(archive_path: Path) -> LogPosition:
     with closing(Archive(archive_path, read_only=True)) as archive:
-        return archive.count_entries()
+        return archive.read_position()

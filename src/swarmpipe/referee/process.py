@@ -37,14 +37,13 @@ from swarmpipe.referee.scoring import Scorer
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.storage import StageStorage
 from swarmpipe.referee.verdicts import VerdictService
-from swarmpipe.runlog.access import follow_access_list
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.divergence import is_loss_elevated
 from swarmpipe.runlog.entries import Entry, StageRecord
+from swarmpipe.runlog.follower import LogFollower
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AddReferee, CountEntries, GetDiskSpace, LogAdvanced, OperateReply, ReportLoss
+from swarmpipe.runlog.messages import AddReferee, GetDiskSpace, OperateReply, ReportLoss
 from swarmpipe.runlog.referees import RefereeMonitor
-from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
@@ -84,7 +83,6 @@ class Referee:
         self._task_supervisors: dict[tuple[bytes, bytes], int] = {}  # by the id and content of each running task
         self._path_scores: dict[int, float] = {}
         self._node_id = self.lab.credentials.peer.node_id
-        self._log_read_time = -math.inf
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -100,15 +98,13 @@ class Referee:
             self.events.node_id = self._node_id
             self.endpoint = Endpoint(self.lab.credentials, link=self.link, max_connections=MAX_CONNECTIONS)
             self._client = CoordinatorClient(self.endpoint, description.coordinators)
-            self._replica = LogReplica(archive, self._client)
             self._metrics = MetricsWriter(settings.directory) if settings.writes_tensorboard else None
-            self._replica.listeners.append(self._handle_entry)
-            follow_access_list(self._replica, self.endpoint)
-            self._tasks, self._changes, self._log_hints = TaskSet(), Notifier(), asyncio.Event()
+            self._tasks, self._changes = TaskSet(), Notifier()
+            self._follower = LogFollower(description.coordinators, self._changes, POLL_INTERVAL_S, MAX_LOG_AGE_S)
             # Verdicts have a thread of their own, so that neither scoring nor evaluation delays them.
             threads = [AccountedThread(self._cpu_seconds) for _ in range(3)]
             try:
-                self._tasks.spawn_service(self._serve(*threads))
+                self._tasks.spawn_service(self._serve(archive, *threads))
                 self._tasks.spawn_service(self.endpoint.watch_handlers())
                 await self._tasks.run()
             finally:
@@ -117,13 +113,15 @@ class Referee:
                     thread.stop()
                 await self.endpoint.close()
 
-    async def _serve(self, verdicts: AccountedThread, scoring: AccountedThread, evaluation: AccountedThread) -> None:
+    async def _serve(
+        self, archive: Archive, verdicts: AccountedThread, scoring: AccountedThread, evaluation: AccountedThread
+    ) -> None:
         settings, endpoint = self.settings, self.endpoint
-        endpoint.register(CountEntries, lambda *_: self._replica.entry_count, COORDINATORS)
+        self._replica = await self._follower.open_replica(archive, endpoint)
+        self._replica.listeners.append(self._handle_entry)
         await endpoint.listen(settings.listen_host, self.lab.get_own_contact().port)
         self.events.emit("started")
-        endpoint.register(LogAdvanced, lambda connection, message: self._log_hints.set(), COORDINATORS)
-        self._tasks.spawn_service(self._follow_log())
+        self._tasks.spawn_service(self._follower.run())
         await self._changes.wait_until(lambda: self._replica.state)
         assert self._replica.state is not None
         self._state = state = self._replica.state
@@ -133,7 +131,6 @@ class Referee:
         self._monitor = monitor = RefereeMonitor(endpoint, self.lab.description, state, self._handle_referee_change)
         config = state.get_config(0)
         retained_steps = settings.retained_steps or config.referee_retained_steps
-        archive = self._replica.archive
         self._stages = [
             StageCopy(self._client, archive, settings.directory, create_layout(config, index), retained_steps)
             for index in range(config.model.stage_count)
@@ -201,7 +198,7 @@ class Referee:
                 del self._task_supervisors[key]
 
         if self._state.entry_count < assignment.entry_count:
-            self._log_hints.set()
+            self._follower.request_read()
         if not is_running:
             self._tasks.spawn(verify_and_report())
 
@@ -215,7 +212,7 @@ class Referee:
             self.events.emit("path_losses", samples=samples)
 
     def _create_status(self, connection: Connection, message: GetRefereeStatus) -> RefereeStatus:
-        if time.monotonic() > self._log_read_time + MAX_LOG_AGE_S:
+        if not self._follower.is_current:
             raise UnavailableError("this referee cannot follow the log")
         steps = {index: stage.step for index, stage in enumerate(self._stages) if stage.step >= 0}
         return RefereeStatus(steps, self._service.task_counts.total(), self._stages[0].retained_steps)
@@ -235,16 +232,6 @@ class Referee:
     def _send_to_supervisor(self, stage_index: int, message: Message) -> None:
         if contact := self._state.find_supervisor(stage_index, self.lab.description.coordinators):
             self.endpoint.send(contact, message)
-
-    async def _follow_log(self) -> None:
-        while True:
-            self._log_hints.clear()
-            with contextlib.suppress(UnavailableError, OSError):
-                await self._replica.pull_entries()
-                self._log_read_time = time.monotonic()
-            self._changes.notify()
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._log_hints.wait(), POLL_INTERVAL_S)
 
     async def _wait_for_step(self, min_step: int) -> int:
         """Return the latest step that every stage holds, once it reaches min_step and this referee is the lead."""

@@ -4,8 +4,10 @@ The index is a cache in the archive, written with each snapshot of the state. It
 each entry that affects credit, and a frame of all nodes whenever enough of those have accumulated.
 """
 
+import contextlib
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from typing import TypeVar
 
 import msgspec
 
@@ -13,7 +15,9 @@ from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.credit.balance import Totals
 from swarmpipe.runlog.state import RunState
-from swarmpipe.storage.archive import Archive, IndexRow
+from swarmpipe.storage.archive import Archive, DamagedArchiveError, IndexRow
+
+Result = TypeVar("Result")
 
 # A frame of all nodes follows this many bytes of changes, which a statement decodes for each end of its period.
 MIN_CHANGE_BYTES, CHANGE_BYTES_PER_NODE = 2 << 20, 32
@@ -42,22 +46,30 @@ def create_frame(state: RunState, entry: entries.Entry) -> Frame | None:
 
 
 class LedgerIndex:
-    """Reads the archive's frames of the entries before stored_count, and recent_frames for the later ones."""
+    """Reads the archive's frames of the entries before stored_count, and recent_frames for the later ones.
 
-    def __init__(self, archive: Archive, stored_count: int = 0) -> None:
+    If a stored row is damaged, replay_frames computes the frames of a number of entries from the log instead.
+    """
+
+    def __init__(
+        self, archive: Archive, stored_count: int = 0, replay_frames: Callable[[int], list[Frame]] | None = None
+    ) -> None:
         self.archive = archive
         self.stored_count = stored_count
         self.recent_frames: list[Frame] = []
+        self._replay_frames = replay_frames
 
     def list_saves(self) -> list[Save]:
-        rows = self.archive.read_index_rows("saves", 0, self.stored_count)
+        rows = self._read_rows(lambda: self.archive.read_index_rows("saves", 0, self.stored_count))
         saves = {
             save.step: save for data in rows for save in decode(data, list[Save])
         }  # Two writers' rows can overlap.
         return list(saves.values()) + _list_saves(self.recent_frames)
 
     def iterate_frames(self, start: int, stop: int) -> Iterator[Frame]:
-        for data in self.archive.read_index_rows("changes", start, min(stop, self.stored_count)):
+        for data in self._read_rows(
+            lambda: self.archive.read_index_rows("changes", start, min(stop, self.stored_count))
+        ):
             yield decode(data, Frame)
         yield from (frame for frame in self.recent_frames if start <= frame.entry_index < stop)
 
@@ -75,10 +87,22 @@ class LedgerIndex:
         for frame in self.recent_frames:
             yield "changes", frame.entry_index, encode(frame)
         if self.archive.measure_index_rows("pages") >= max(MIN_CHANGE_BYTES, CHANGE_BYTES_PER_NODE * node_count):
-            yield "pages", entry_count - 1, encode(self._create_pages(entry_count))
+            with contextlib.suppress(DamagedArchiveError):  # Readers replay the log instead.
+                yield "pages", entry_count - 1, encode(self._create_pages(entry_count))
+
+    def _read_rows(self, read: Callable[[], Result]) -> Result:
+        try:
+            return read()
+        except DamagedArchiveError:
+            if self._replay_frames is None:
+                raise
+        self.recent_frames[:0] = self._replay_frames(self.stored_count)
+        self.stored_count = 0
+        return read()
 
     def _create_pages(self, entry_count: int) -> dict[int, bytes]:
-        start, data = self.archive.find_index_row("pages", min(entry_count, self.stored_count)) or (-1, b"")
+        row = self._read_rows(lambda: self.archive.find_index_row("pages", min(entry_count, self.stored_count)))
+        start, data = row or (-1, b"")
         pages = decode(data, dict[int, bytes]) if data else {}
         changes = {}
         for frame in self.iterate_frames(start + 1, entry_count):

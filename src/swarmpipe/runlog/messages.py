@@ -3,6 +3,7 @@
 from typing import Literal
 
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.runlog.entries import AuditsRecorded, DatasetLoss, Flag, OperatorEntry, StageRecord
 
@@ -13,22 +14,33 @@ class CountEntries(Message, frozen=True):
     needs_quorum: bool = False  # a coordinator first reads the log, so the number includes every committed entry
 
 
-class ReadLog(Message, frozen=True):
-    """Any coordinator answers from its archive. Reply: Blobs, the encoded entries from start."""
+class GetLogPosition(Message, frozen=True):
+    """To a coordinator or a referee. Reply: the LogPosition at the end of its archive."""
 
-    start: int
+
+class ReadLog(Message, frozen=True):
+    """Any archive with min_count entries answers. Reply: a Page of the entries after position."""
+
+    position: LogPosition
+    min_count: int
+    announced_bytes: int = 0  # of the Page that answered this request without items
 
 
 class ReadCurrentLog(Message, frozen=True):
-    """From a supervisor host. Only a coordinator that has just read the log answers. Reply: CurrentEntries."""
+    """From a referee or a supervisor host to a coordinator that serves. Reply: a Page of the entries after position."""
 
-    start: int
+    position: LogPosition
     is_linearizable: bool  # the coordinator first reads the log again
+    announced_bytes: int = 0
 
 
-class CurrentEntries(Message, frozen=True):
-    entries: list[bytes]
-    rejection: str = ""  # why the host must exit
+class Page(Message, frozen=True):
+    """Encoded entries or stage records."""
+
+    items: list[bytes]
+    announced_bytes: int = 0  # Instead of large items, their size. The requester asks again, with a timeout that fits.
+    is_last: bool = False  # of ReadCurrentLog: the coordinator has just read the log, and no entry follows
+    rejection: str = ""  # why the requester must exit
 
 
 class AnnouncePresence(Message, frozen=True):
@@ -45,13 +57,10 @@ class GetDiskSpace(Message, frozen=True):
 
 
 class GetBlobs(Message, frozen=True):
-    """Reply: Blobs, those of the digests that the archive holds, up to a size limit."""
+    """Reply: a Page of those of the digests that the archive holds."""
 
     digests: list[bytes]
-
-
-class Blobs(Message, frozen=True):
-    blobs: list[bytes]
+    announced_bytes: int = 0
 
 
 class PutBlobs(Message, frozen=True):

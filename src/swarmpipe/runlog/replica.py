@@ -3,27 +3,27 @@
 import asyncio
 import bisect
 import contextlib
+import functools
 import itertools
 from collections.abc import Callable, Iterator, Sequence
 
-from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.versions import check_wire_version
+from swarmpipe.runlog.archive_client import ArchiveClient
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.credit.balance import Totals
 from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, RunFinished, StageRecord, StepSaved
 from swarmpipe.runlog.ledger_index import Frame, LedgerIndex, create_frame
-from swarmpipe.runlog.messages import Blobs, GetBlobs, ReadLog
 from swarmpipe.runlog.migration import decode_entry, decode_record
 from swarmpipe.runlog.snapshot import SnapshotCodec
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
-from swarmpipe.storage.archive import Archive, TableRow
+from swarmpipe.storage.archive import Archive, DamagedArchiveError, TableRow
+from swarmpipe.storage.log import OrderedLog
 
 READ_LIMIT = 256
 SEARCH_READ_LIMIT = 8
-BLOB_HEDGE_DELAY_S = 0.3
+REPAIR_INTERVAL_S = 1.0
 YIELD_S = 0.001  # Other tasks run for this long between the parts of a step, which take 0.1 s each at 4,000 workers.
 SETTLEMENT_NODE_COUNT = 500  # in each part of RunFinished
 SNAPSHOT_ENTRIES = 1000
@@ -37,9 +37,7 @@ def read_records(archive: Archive, entry: Entry) -> list[StageRecord]:
 
 
 def _read_record(archive: Archive, digest: bytes) -> StageRecord:
-    if (data := archive.get_blob(digest)) is None:
-        raise UserError(f"the archive lacks stage record {digest.hex()[:16]}; restore it from another coordinator")
-    return decode_record(data)
+    return decode_record(archive.require_blob(digest))
 
 
 def iterate_entries(archive: Archive, start: int = 0) -> Iterator[tuple[Entry, list[StageRecord]]]:
@@ -89,13 +87,21 @@ def apply_entry(state: RunState | None, entry: Entry, records: Sequence[StageRec
     return state
 
 
+def _replay_frames(archive: Archive, entry_count: int) -> list[Frame]:
+    state, frames = None, list[Frame]()
+    for entry, records in itertools.islice(iterate_entries(archive), entry_count):
+        state = apply_entry(state, entry, records)
+        frames += filter(None, [create_frame(state, entry)])
+    return frames
+
+
 class Replay:
     """The state and the ledger's index after an archive's last entry. The snapshot that it starts from is a cache."""
 
     def __init__(self, archive: Archive) -> None:
         self._codec = SnapshotCodec()
         self.state = self._codec.decode_state(snapshot) if (snapshot := archive.load_snapshot()) else None
-        self.index = LedgerIndex(archive, self.state.entry_count if self.state else 0)
+        self.index = self._create_index(archive)
         self._settled_totals: dict[int, Totals] = {}  # from settle_in_parts, for the frame of RunFinished
         self._update_count = 0  # since the snapshot
         self._unsaved_rows: dict[tuple[int, object], TableRow] = {}
@@ -150,7 +156,7 @@ class Replay:
     async def save_snapshot_in_thread(self) -> None:
         """No entry may be applied meanwhile. After a failure or a cancellation, the next snapshot has these changes."""
         await asyncio.sleep(YIELD_S)
-        await asyncio.to_thread(self._prepare_snapshot())
+        await self.index.archive.run_in_thread(self._prepare_snapshot())
         self._confirm_snapshot()
 
     def _prepare_snapshot(self) -> Callable[[], None]:
@@ -171,9 +177,12 @@ class Replay:
         return write_snapshot
 
     def _confirm_snapshot(self) -> None:
-        assert self.state is not None
-        self.index = LedgerIndex(self.index.archive, self.state.entry_count)
+        self.index = self._create_index(self.index.archive)
         self._unsaved_rows, self._update_count = {}, 0
+
+    def _create_index(self, archive: Archive) -> LedgerIndex:
+        stored_count = self.state.entry_count if self.state else 0
+        return LedgerIndex(archive, stored_count, functools.partial(_replay_frames, archive))
 
 
 def load_state(archive: Archive) -> RunState | None:
@@ -188,18 +197,41 @@ class LogReplica:
         self.archive = archive
         self._replay = Replay(archive)
         self.state = self._replay.state
+        self.position = archive.read_position(self.entry_count)
         check_wire_version(self.state.config.membership.min_wire_version if self.state else 0)
         self.listeners: list[Listener] = []
-        self._client = client
-        self._blob_source: Contact | None = None  # the coordinator that answered last
+        self._sources = ArchiveClient(archive, client)
         self._lock = asyncio.Lock()
+
+    @classmethod
+    async def open(
+        cls,
+        archive: Archive,
+        client: CoordinatorClient,
+        report_error: Callable[[str], None],
+        log: OrderedLog | None = None,
+    ) -> "LogReplica":
+        """Verify every entry, and replay the archive. Wait until log or client's contacts have repaired any damage."""
+        await archive.run_in_thread(archive.find_damaged_index)
+        while True:
+            try:
+                await ArchiveClient(archive, client).repair_damage(log)
+            except (UnavailableError, OSError) as error:
+                report_error(str(error))
+                await asyncio.sleep(REPAIR_INTERVAL_S)
+                continue
+            with contextlib.suppress(DamagedArchiveError):
+                return cls(archive, client)
 
     @property
     def entry_count(self) -> int:
         return self.state.entry_count if self.state else 0
 
     async def extend(self, start: int, encoded_entries: Sequence[bytes]) -> None:
-        """Add committed entries from index start, skipping those already applied."""
+        """Add committed entries from index start, skipping those already applied.
+
+        Their source must have verified that they follow this copy's position at start.
+        """
         async with self._lock:
             encoded_entries = encoded_entries[self.entry_count - start :]
             if not encoded_entries:
@@ -207,14 +239,14 @@ class LogReplica:
             new_entries = [decode_entry(data) for data in encoded_entries]
             for entry in new_entries:
                 if isinstance(entry, StepSaved):
-                    await self._fetch_blobs(entry.record_digests)
-            await asyncio.to_thread(self.archive.append_entries, self.entry_count, encoded_entries)
-            for entry in new_entries:
+                    await self._sources.fetch_blobs(entry.record_digests)
+            await self.archive.run_in_thread(self.archive.append_entries, self.entry_count, encoded_entries)
+            for data, entry in zip(encoded_entries, new_entries, strict=True):
                 is_step = isinstance(entry, StepSaved)
-                records = await asyncio.to_thread(read_records, self.archive, entry) if is_step else []
+                records = await self.archive.run_in_thread(read_records, self.archive, entry) if is_step else []
                 if isinstance(entry, RunFinished):
                     await self._replay.settle_in_parts(entry)
-                self.state = self._replay.begin_entry(entry, records)
+                self.state, self.position = self._replay.begin_entry(entry, records), self.position.add_entry(data)
                 try:
                     check_wire_version(self.state.config.membership.min_wire_version)
                     for listener in self.listeners:
@@ -226,51 +258,17 @@ class LogReplica:
                 if self._replay.is_snapshot_due:
                     await self._replay.save_snapshot_in_thread()
 
-    async def pull_entries(self) -> int:
-        """Copy what any reachable coordinator has archived beyond this copy. Return the number of new entries."""
-        initial_count = self.entry_count
+    async def pull_entries(self, min_count: int) -> None:
+        """Copy entries from other archives until this one has min_count. Raises DivergedLogError if they differ."""
         while True:
-            start = self.entry_count
-            encoded_entries = await self._request_blobs(ReadLog(start))
-            await self.extend(start, encoded_entries)
-            if len(encoded_entries) < READ_LIMIT:
-                return self.entry_count - initial_count
+            position = self.position
+            await self.extend(position.entry_count, await self._sources.fetch_entries(position, min_count))
+            if self.entry_count >= min_count:
+                return
 
-    async def _fetch_blobs(self, digests: Sequence[bytes]) -> None:
-        missing = {digest for digest in digests if self.archive.get_blob(digest) is None}
-        while missing:
-            blobs = await self._request_blobs(GetBlobs(sorted(missing)))
-            if not blobs:
-                raise UnavailableError(f"no reachable coordinator holds {len(missing)} stage records")
-            await asyncio.to_thread(self.archive.put_blobs, blobs)
-            missing -= {hash_bytes(blob) for blob in blobs}
-
-    async def _request_blobs(self, message: ReadLog | GetBlobs) -> list[bytes]:
-        """Return the first reply that is not empty. Records are large, so requests for them are hedged."""
-
-        async def request(contact: Contact) -> list[bytes] | None:
-            try:
-                blobs = (await self._client.endpoint.call(contact, message, Blobs, 3.0)).blobs
-            except UnavailableError:
-                return None
-            if blobs:
-                self._blob_source = contact
-            return blobs
-
-        tasks: list[asyncio.Task[list[bytes] | None]] = []
-        try:
-            for contact in sorted(self._client.contacts, key=lambda contact: contact != self._blob_source):
-                tasks.append(asyncio.create_task(request(contact)))
-                if isinstance(message, GetBlobs) and contact == self._blob_source:
-                    await asyncio.wait(tasks, timeout=BLOB_HEDGE_DELAY_S)
-                    if tasks[0].done() and tasks[0].result():
-                        break
-            for task in asyncio.as_completed(tasks):
-                if blobs := await task:
-                    return blobs
-        finally:
-            for task in tasks:
-                task.cancel()
-        if all(task.result() is None for task in tasks):
-            raise UnavailableError(f"no coordinator answered {type(message).__name__}")
-        return []
+    async def run_repairs(self, log: OrderedLog | None = None) -> None:
+        """Fetch again whatever a read of the archive finds damaged."""
+        while True:
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+            with contextlib.suppress(UnavailableError, OSError):
+                await self._sources.repair_damage(log)

@@ -1,27 +1,62 @@
 """A coordinator's local copy of the whole log and of the blobs that it names."""
 
+import asyncio
+import math
 import sqlite3
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.database import Database, Schema
+
+Result = TypeVar("Result")
+
+THREAD_COUNT = 4
+VERIFY_ENTRY_COUNT = 256  # in each transaction of find_damaged_index
+_DIGESTS_VERSION = 2  # the first version that has the table of digests
+_REMEDY = (
+    "read another node's copy of the log, or stop this file's process and move the file away with its -wal file, "
+    "so that it is copied again"
+)
+# A damaged header can give a value any type.
+_ENTRIES_QUERY = (
+    "SELECT entry_index, CAST(COALESCE(data, '') AS BLOB) FROM entries "
+    "WHERE entry_index >= ? AND entry_index < ? ORDER BY entry_index"
+)
+
+
+def _add_digests(connection: sqlite3.Connection) -> None:
+    """Hash the entries of a version 1 file. Its snapshot and index have no checksums, so a replay replaces them."""
+    if not connection.execute("SELECT 1 FROM digests").fetchone():
+        position = LogPosition()
+        for _, data in connection.execute(_ENTRIES_QUERY, (0, _count_rows(connection, "entries"))):
+            _write_digest(connection, position := position.add_entry(data))
+        connection.execute("DELETE FROM snapshot")
+        connection.execute("DROP TABLE IF EXISTS index_rows")
+
 
 _SCHEMA = Schema(
     name="archive",
     application_id=int.from_bytes(b"SWPA"),
-    version=1,
+    version=2,
     statements=[
         "CREATE TABLE IF NOT EXISTS entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL)",
+        "CREATE TABLE IF NOT EXISTS digests (entry_index INTEGER PRIMARY KEY, digest BLOB NOT NULL)",
         "CREATE TABLE IF NOT EXISTS blobs (digest BLOB PRIMARY KEY, data BLOB NOT NULL)",
         "CREATE TABLE IF NOT EXISTS snapshot (id INTEGER PRIMARY KEY, entry_count INTEGER, digest BLOB, data BLOB)",
     ],
+    migrate=_add_digests,
+    remedy=_REMEDY,
 )
 # The first snapshot creates these tables. Like the snapshot, they are derived from the log.
 _SNAPSHOT_STATEMENTS = (
-    "CREATE TABLE IF NOT EXISTS index_rows (kind TEXT, entry_index INT, data BLOB, PRIMARY KEY (kind, entry_index))",
+    "CREATE TABLE IF NOT EXISTS index_rows "
+    "(kind TEXT, entry_index INT, digest BLOB, data BLOB, PRIMARY KEY (kind, entry_index))",
     "CREATE TABLE IF NOT EXISTS table_rows (table_index INTEGER, key, data BLOB, PRIMARY KEY (table_index, key))",
 )
 
@@ -35,33 +70,101 @@ class Snapshot(NamedTuple):
     tables: dict[int, dict[Any, bytes]]  # The rows of each table, in the order of their insertion.
 
 
+class DamagedArchiveError(UnavailableError, UserError):
+    """A row does not match its hash. A command ends, while a process refuses one request and fetches the row again."""
+
+    def __init__(self, path: Path, description: str) -> None:
+        super().__init__(f"{path} lacks an intact copy of {description}; {_REMEDY}")
+
+
 class Archive:
-    """Usable from any thread. Each write is atomic, and durable on return; a full disk raises OSError."""
+    """Usable from any thread. Each write is atomic, and durable on return; a full disk raises OSError.
+
+    Each read verifies its rows. has_damaged_entry and missing_digests record the failures, for a later repair.
+    """
 
     def __init__(self, path: Path, *, read_only: bool = False) -> None:
+        self.path = path
         self.is_read_only = read_only
+        self.has_damaged_entry = False
+        self.missing_digests: set[bytes] = set()
         self._database = Database(path, _SCHEMA, read_only=read_only)
+        self._has_digests = self._database.version >= _DIGESTS_VERSION
+        self._executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="archive")
+
+    @classmethod
+    def open_pinned(cls, path: Path) -> "Archive":
+        """Open path for reading. The result does not change while another process appends to the file."""
+        archive = cls(path, read_only=True)
+        archive._database.pin_content()
+        return archive
+
+    async def run_in_thread(self, function: Callable[..., Result], *arguments: object) -> Result:
+        """Call a function that uses this archive. Blocked reads of a dataset can fill the default executor."""
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
 
     def count_entries(self) -> int:
         with self._database.begin_read() as connection:
-            return _count_entries(connection)
+            return self._count_entries(connection)
+
+    def read_position(self, entry_count: int | None = None) -> LogPosition:
+        """Return the position after entry_count entries, or after the last one if there are fewer."""
+        with self._database.begin_read() as connection:
+            return self._read_position(connection, entry_count)
+
+    def contains_position(self, position: LogPosition) -> bool:
+        """Return whether this archive starts with the history of position."""
+        return self.read_position(position.entry_count) == position
 
     def append_entries(self, start: int, entries: Sequence[bytes]) -> None:
         """Store entries from index start. They may overlap stored entries, but must not differ or leave a gap."""
         with self._database.begin_write() as connection:
-            entry_count = _count_entries(connection)
-            if not 0 <= start <= entry_count:
-                raise ValueError(f"Cannot append at start={start} to an archive with entry_count={entry_count}")
-            stored_entries = _read_entries(connection, start, len(entries))
+            position = self._read_position(connection, None)
+            if not 0 <= start <= position.entry_count:
+                raise ValueError(f"Cannot append at {start=} to an archive with entry_count={position.entry_count}")
+            stored_entries = list(self._iterate_entries(connection, start, start + len(entries)))
             for index, (stored_entry, entry) in enumerate(zip(stored_entries, entries, strict=False), start):
                 if stored_entry != entry:
-                    raise ValueError(f"Entry {index} differs from the archived entry")
-            new_rows = enumerate(entries[len(stored_entries) :], entry_count)
-            connection.executemany("INSERT INTO entries VALUES (?, ?)", new_rows)
+                    raise DivergedLogError(f"Entry {index} differs from the entry in {self.path}")
+            for entry in entries[len(stored_entries) :]:
+                connection.execute("INSERT INTO entries VALUES (?, ?)", (position.entry_count, entry))
+                _write_digest(connection, position := position.add_entry(entry))
 
-    def read_entries(self, start: int, limit: int) -> list[bytes]:
+    def read_entries(self, start: int, limit: int, max_bytes: float = math.inf) -> list[bytes]:
+        """Return at most limit entries from start. The entry that exceeds max_bytes in total is the last."""
+        entries = []
         with self._database.begin_read() as connection:
-            return _read_entries(connection, start, limit)
+            for entry in self._iterate_entries(connection, start, start + limit):
+                entries.append(entry)
+                if (max_bytes := max_bytes - len(entry)) < 0:
+                    break
+        return entries
+
+    def find_damaged_index(self) -> int | None:
+        """Verify every entry, and return the index of the first that does not match its digest."""
+        index = 0
+        try:
+            for start in range(0, self.count_entries(), VERIFY_ENTRY_COUNT):
+                with self._database.begin_read() as connection:
+                    for _ in self._iterate_entries(connection, start, start + VERIFY_ENTRY_COUNT):
+                        index += 1
+        except DamagedArchiveError:
+            return index
+        self.has_damaged_entry = False
+        return None
+
+    def repair_entries(self, start: int, entries: Sequence[bytes]) -> int:
+        """Rewrite entries from start, while each matches the stored entry or the stored digest. Return their count."""
+        with self._database.begin_write() as connection:
+            position = self._read_position(connection, start)
+            for index, entry in enumerate(entries, start):
+                position = position.add_entry(entry)
+                stored_rows = connection.execute(_ENTRIES_QUERY, (index, index + 1)).fetchall()
+                if stored_rows != [(index, entry)] and _read_digest(connection, index + 1) != position.digest:
+                    return index - start
+                connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (index, entry))
+                _write_digest(connection, position)
+        return len(entries)
 
     def put_blobs(self, blobs: Sequence[bytes]) -> None:
         """Store each blob under hash_bytes(blob), replacing a corrupt copy."""
@@ -72,12 +175,24 @@ class Archive:
                 "ON CONFLICT (digest) DO UPDATE SET data = excluded.data WHERE data != excluded.data",
                 rows,
             )
+        self.missing_digests -= {digest for digest, _ in rows}
 
     def get_blob(self, digest: bytes) -> bytes | None:
         """Return the blob, or None if it is missing or corrupt."""
         with self._database.begin_read() as connection:
-            row = connection.execute("SELECT data FROM blobs WHERE digest = ?", (digest,)).fetchone()
-        return row[0] if row is not None and hash_bytes(row[0]) == digest else None
+            query = "SELECT CAST(COALESCE(data, '') AS BLOB) FROM blobs WHERE digest = ?"
+            row = connection.execute(query, (digest,)).fetchone()
+        if row is not None and hash_bytes(row[0]) != digest:
+            self.missing_digests.add(digest)
+            return None
+        return None if row is None else row[0]
+
+    def require_blob(self, digest: bytes) -> bytes:
+        """Return a blob that an archived entry names."""
+        if (blob := self.get_blob(digest)) is None:
+            self.missing_digests.add(digest)
+            raise DamagedArchiveError(self.path, f"stage record {digest.hex()[:16]}")
+        return blob
 
     def save_snapshot(
         self,
@@ -98,7 +213,10 @@ class Archive:
                 connection.execute(statement)
             if not is_incremental:
                 connection.execute("DELETE FROM table_rows")
-            connection.executemany("INSERT OR REPLACE INTO index_rows VALUES (?, ?, ?)", index_rows)
+            connection.executemany(
+                "INSERT OR REPLACE INTO index_rows VALUES (?, ?, ?, ?)",
+                ((*index_row[:2], _hash_index_row(*index_row), index_row[2]) for index_row in index_rows),
+            )
             deleted_keys = (row[:2] for row in table_rows if not row[2])
             connection.executemany("DELETE FROM table_rows WHERE table_index = ? AND key = ?", deleted_keys)
             connection.executemany(
@@ -110,11 +228,11 @@ class Archive:
     def read_index_rows(self, kind: str, start: int, stop: int) -> list[bytes]:
         """Return the data of this kind for the entries from start to stop, in order."""
         condition = "entry_index >= ? AND entry_index < ? ORDER BY entry_index"
-        return [data for _, data in self._query_index(condition, (kind, start, stop))]
+        return [data for _, data in self._query_index(condition, kind, start, stop)]
 
     def find_index_row(self, kind: str, stop: int) -> tuple[int, bytes] | None:
         """Return (entry_index, data) of the last row of this kind before stop."""
-        return next(iter(self._query_index("entry_index < ? ORDER BY entry_index DESC LIMIT 1", (kind, stop))), None)
+        return next(iter(self._query_index("entry_index < ? ORDER BY entry_index DESC LIMIT 1", kind, stop)), None)
 
     def measure_index_rows(self, after_kind: str) -> int:
         """Return the bytes of the index rows that follow the last row of after_kind."""
@@ -127,7 +245,9 @@ class Archive:
             return int(connection.execute(query, (after_kind,)).fetchone()[0]) if has_rows else 0
 
     def load_snapshot(self) -> Snapshot | None:
-        """Return None if the snapshot is missing or its data is corrupt."""
+        """Return None if the snapshot is missing or its data is corrupt, or if its index has no checksums."""
+        if not self._has_digests:
+            return None
         tables: defaultdict[int, dict[Any, bytes]] = defaultdict(dict)
         with self._database.begin_read() as connection:
             row = connection.execute("SELECT entry_count, digest, data FROM snapshot").fetchone()
@@ -138,24 +258,68 @@ class Archive:
         return Snapshot(row[0], row[2], tables)
 
     def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
         self._database.close()
 
-    def _query_index(self, condition: str, parameters: Sequence[object]) -> list[tuple[int, bytes]]:
+    def _count_entries(self, connection: sqlite3.Connection) -> int:
+        return max(_count_rows(connection, "entries"), _count_rows(connection, "digests") if self._has_digests else 0)
+
+    def _read_position(self, connection: sqlite3.Connection, entry_count: int | None) -> LogPosition:
+        stored_count = self._count_entries(connection)
+        stop = stored_count if entry_count is None else min(entry_count, stored_count)
+        start = max(0, stop - 1) if self._has_digests else 0
+        position = LogPosition(start, _read_digest(connection, start))
+        for entry in self._iterate_entries(connection, start, stop):
+            position = position.add_entry(entry)
+        return position
+
+    def _iterate_entries(self, connection: sqlite3.Connection, start: int, stop: int) -> Iterator[bytes]:
+        if start >= (stop := min(stop, self._count_entries(connection))):
+            return
+        position = LogPosition(start, _read_digest(connection, start) if self._has_digests else b"")
+        for index, entry in connection.execute(_ENTRIES_QUERY, (start, stop)):
+            digest = position.add_entry(entry).digest
+            if index != position.entry_count or (self._has_digests and digest != _read_digest(connection, index + 1)):
+                break
+            position = LogPosition(index + 1, digest)
+            yield entry
+        if position.entry_count < stop:
+            self.has_damaged_entry = True
+            raise DamagedArchiveError(self.path, f"log entry {position.entry_count}")
+
+    def _query_index(self, condition: str, kind: str, *bounds: int) -> list[tuple[int, bytes]]:
         with self._database.begin_read() as connection:
-            if not _has_table(connection, "index_rows"):
+            if not self._has_digests or not _has_table(connection, "index_rows"):
                 return []
-            query = f"SELECT entry_index, data FROM index_rows WHERE kind = ? AND {condition}"
-            return connection.execute(query, parameters).fetchall()
+            columns = "entry_index, digest, CAST(COALESCE(data, '') AS BLOB)"
+            query = f"SELECT {columns} FROM index_rows WHERE kind = ? AND {condition}"
+            rows = connection.execute(query, (kind, *bounds)).fetchall()
+        for index, digest, data in rows:
+            if digest != _hash_index_row(kind, index, data):
+                raise DamagedArchiveError(self.path, f"the ledger's index at entry {index}")
+        return [(index, data) for index, _, data in rows]
 
 
 def _has_table(connection: sqlite3.Connection, name: str) -> bool:
     return bool(connection.execute("SELECT 1 FROM sqlite_master WHERE name = ?", (name,)).fetchone())
 
 
-def _count_entries(connection: sqlite3.Connection) -> int:
-    return int(connection.execute("SELECT COALESCE(MAX(entry_index) + 1, 0) FROM entries").fetchone()[0])
+def _count_rows(connection: sqlite3.Connection, table_name: str) -> int:
+    return int(connection.execute(f"SELECT COALESCE(MAX(entry_index) + 1, 0) FROM {table_name}").fetchone()[0])
 
 
-def _read_entries(connection: sqlite3.Connection, start: int, limit: int) -> list[bytes]:
-    query = "SELECT data FROM entries WHERE entry_index >= ? AND entry_index < ? ORDER BY entry_index"
-    return [data for (data,) in connection.execute(query, (start, start + limit))]
+def _read_digest(connection: sqlite3.Connection, entry_count: int) -> bytes:
+    """Return the stored digest of the position after entry_count entries, or b"" if it is missing."""
+    if entry_count == 0:
+        return LogPosition().digest
+    query = "SELECT CAST(COALESCE(digest, '') AS BLOB) FROM digests WHERE entry_index = ?"
+    row = connection.execute(query, (entry_count - 1,)).fetchone()
+    return b"" if row is None else bytes(row[0])
+
+
+def _write_digest(connection: sqlite3.Connection, position: LogPosition) -> None:
+    connection.execute("INSERT OR REPLACE INTO digests VALUES (? - 1, ?)", position)
+
+
+def _hash_index_row(kind: str, entry_index: int, data: bytes) -> bytes:
+    return hash_bytes(f"{kind} {entry_index} ".encode() + hash_bytes(data))

@@ -4,7 +4,7 @@ import errno
 import os
 import sqlite3
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -19,7 +19,9 @@ class Schema(NamedTuple):
     name: str
     application_id: int
     version: int
-    statements: Sequence[str]
+    statements: Sequence[str]  # also executed on a file of an earlier version
+    migrate: Callable[[sqlite3.Connection], None] | None = None  # follows statements, in the same transaction
+    remedy: str = ""  # for a corrupt file
 
 
 class Database:
@@ -27,6 +29,8 @@ class Database:
 
     def __init__(self, path: Path, schema: Schema, *, read_only: bool = False) -> None:
         self._path = path
+        self._remedy = schema.remedy
+        self._is_pinned = False
         self._lock = threading.Lock()
         try:
             if not read_only:
@@ -42,7 +46,12 @@ class Database:
                     check_same_thread=False,
                 )
             try:
-                if not self._check_schema(schema, allow_empty=not read_only):
+                with self._translate_errors():
+                    self._connection.execute(
+                        "PRAGMA fullfsync = ON"
+                    )  # On macOS, fsync leaves data in the disk's cache.
+                self.version = self._check_schema(schema, allow_empty=not read_only)
+                if self.version < schema.version and not read_only:
                     self._create_schema(schema)
             except BaseException:
                 self.close()
@@ -50,11 +59,22 @@ class Database:
         except OSError as error:
             raise UserError(f"Cannot open the {schema.name}: {error}") from error
 
+    def pin_content(self) -> None:
+        """Make every later read return the present content, whatever other processes write. Requires read_only."""
+        with self._lock, self._translate_errors():
+            self._connection.execute("BEGIN")
+            self._connection.execute("SELECT COUNT(*) FROM sqlite_master").fetchall()
+            self._is_pinned = True
+
     @contextmanager
     def begin_read(self) -> Iterator[sqlite3.Connection]:
-        with self._lock, self._translate_errors(), self._connection:
-            self._connection.execute("BEGIN")
-            yield self._connection
+        with self._lock, self._translate_errors():
+            if self._is_pinned:
+                yield self._connection
+            else:
+                with self._connection:
+                    self._connection.execute("BEGIN")
+                    yield self._connection
 
     @contextmanager
     def begin_write(self, *, durable: bool = True) -> Iterator[sqlite3.Connection]:
@@ -68,18 +88,18 @@ class Database:
         with self._lock:
             self._connection.close()
 
-    def _check_schema(self, schema: Schema, *, allow_empty: bool) -> bool:
-        """Return whether the file is initialized."""
+    def _check_schema(self, schema: Schema, *, allow_empty: bool) -> int:
+        """Return the file's version, or 0 if it is not initialized."""
         with self.begin_read() as connection:
             (application_id,) = connection.execute("PRAGMA application_id").fetchone()
             (version,) = connection.execute("PRAGMA user_version").fetchone()
             (table_count,) = connection.execute("SELECT COUNT(*) FROM sqlite_master").fetchone()
         if allow_empty and table_count == 0:
-            return False
+            return 0
         if application_id != schema.application_id:
             raise UserError(f"{self._path} is not a swarmpipe {schema.name}")
         check_format_version(self._path, version, schema.version)
-        return True
+        return int(version)
 
     def _create_schema(self, schema: Schema) -> None:
         with self._translate_errors():
@@ -87,9 +107,12 @@ class Database:
         with self.begin_write() as connection:
             for statement in schema.statements:
                 connection.execute(statement)
+            if schema.migrate:
+                schema.migrate(connection)
             connection.execute(f"PRAGMA application_id = {schema.application_id}")
             connection.execute(f"PRAGMA user_version = {schema.version}")
         sync_directory(self._path.parent)
+        self.version = schema.version
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -101,4 +124,4 @@ class Database:
         except sqlite3.DatabaseError as error:
             if type(error) is not sqlite3.DatabaseError:  # The subclasses report programming errors.
                 raise
-            raise UserError(f"{self._path} is corrupt: {error}") from error
+            raise UserError(f"{self._path} is corrupt: {error}{self._remedy and '; ' + self._remedy}") from error

@@ -3,10 +3,10 @@
 Keys under the prefix, with decimal values:
 
     format          FORMAT_VERSION
-    end             written once by each append, so etcd's version of this key is the number of entries ever appended
-    first           the lowest index that is not compacted
-    entries/INDEX   one entry
+    end             the number of entries ever appended; absent at 0
+    entries/INDEX   one entry, unless it is compacted
     sizes/INDEX     its length, because etcd can limit a range only by key count
+    digests/INDEX   the binary digest of the LogPosition after it; the last compacted entry keeps it
     heartbeats/I    coordinator I's archived_count; its mod_revision changes with each heartbeat
 """
 
@@ -16,11 +16,12 @@ import time
 from base64 import b64decode
 from collections.abc import Iterator, Sequence
 
+from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.etcd_client import EtcdClient, EtcdTls, Json, RevisionCompactedError
 from swarmpipe.storage.files import check_format_version
 from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
-from swarmpipe.storage.log import CompactedError, check_entry_size
+from swarmpipe.storage.log import CompactedError, check_entry_size, verify_page
 
 __all__ = ["EtcdLog", "EtcdTls"]
 
@@ -44,51 +45,54 @@ class EtcdLog:
         self._prefix = prefix.rstrip("/")
         self._format_key = self._get_key("format")
         self._end_key = self._get_key("end")
-        self._first_key = self._get_key("first")
         self._is_format_checked = False
         self._liveness = LivenessTracker()
         self._compacted_revision = 0
         self._history_compaction: asyncio.Task[None] | None = None
 
-    async def append(self, index: int, entry: bytes) -> bool:
+    async def append(self, index: int, entry: bytes, digest: bytes = b"") -> bool:
         check_entry_size(entry)
         key = self._get_indexed_key("entries", index)
         # Comparing the absence of key instead would accept compacted indices and gaps.
         reply = await self._run_transaction(
-            compare=[_compare_version(self._end_key, index)],
+            compare=[self._compare_end(index)],
             success=[
                 _put_value(key, entry),
                 _put_value(self._get_indexed_key("sizes", index), b"%d" % len(entry)),
-                _put_value(self._end_key, b"%d" % (index + 1)),
+                *self._put_end(LogPosition(index + 1, digest)),
             ],
             failure=[_get_range(key)],
             timeout_s=_compute_timeout(len(entry)),
         )
         return bool(reply.get("succeeded")) or _decode_values(reply, 0) == [entry]
 
-    async def read(self, start: int, limit: int = 256) -> list[bytes]:
-        sizes = [int(size) for size in await self._read_range("sizes", start, limit, REQUEST_TIMEOUT_S)]
+    async def read(self, start: int, limit: int = 256, digest: bytes = b"") -> list[bytes]:
+        ranges = [
+            self._get_indexed_range("sizes", start, limit),
+            self._get_indexed_range("digests", start - 1, limit + 1),
+        ]
+        reply = await self._run_transaction(success=[_get_range(self._end_key), *ranges])
+        end_index, sizes = _decode_integer(reply, 0), [int(size) for size in _decode_values(reply, 1)]
         entries: list[bytes] = []
         for page in _split_pages(sizes):
-            entries += await self._read_range("entries", start + len(entries), len(page), _compute_timeout(sum(page)))
+            page_range = self._get_indexed_range("entries", start + len(entries), len(page))
+            page_reply = await self._run_transaction(success=[page_range], timeout_s=_compute_timeout(sum(page)))
+            entries += _decode_values(page_reply, 0)
+        if len(entries) < min(limit, end_index - start):
+            raise CompactedError(start, await self._find_first_index(end_index))
+        if digest:
+            digests = {_decode_index(pair): _decode_value(pair) for pair in _get_pairs(reply, 2)}
+            verify_page(LogPosition(start, digest), entries, digests, end_index)
         return entries
 
+    async def skip_entries(self, position: LogPosition) -> None:
+        while (end_index := await self._read_end()) < position.entry_count:
+            operations = [*self._delete_entries(position.entry_count), *self._put_end(position)]
+            await self._run_transaction(compare=[self._compare_end(end_index)], success=operations)
+
     async def compact(self, index: int) -> None:
-        reply = await self._run_transaction(success=[_get_range(self._end_key)])
-        index = min(index, _decode_integer(reply, 0))
-        deletions = [
-            {
-                "request_delete_range": {
-                    "key": self._get_indexed_key(name, 0),
-                    "range_end": self._get_indexed_key(name, index),
-                }
-            }
-            for name in ("entries", "sizes")
-        ]
-        await self._run_transaction(
-            compare=[{"key": self._first_key, "target": "VALUE", "result": "LESS", "value": _encode_index(index)}],
-            success=[_put_value(self._first_key, _encode_index(index)), *deletions],
-        )
+        """The transaction has no put, which etcd refuses when its quota is exceeded."""
+        await self._run_transaction(success=self._delete_entries(min(index, await self._read_end())))
 
     async def announce(self, coordinator_index: int, archived_count: int) -> dict[int, int]:
         operations = [
@@ -101,9 +105,7 @@ class EtcdLog:
             self._liveness.record_outage()
             raise
         heartbeats = {
-            int(b64decode(pair["key"]).rpartition(b"/")[2]): Heartbeat(
-                int(pair["mod_revision"]), int(_decode_value(pair))
-            )
+            _decode_index(pair): Heartbeat(int(pair["mod_revision"]), int(_decode_value(pair)))
             for pair in _get_pairs(reply, 1)
         }
         self._schedule_history_compaction(int(reply["header"]["revision"]))
@@ -115,13 +117,32 @@ class EtcdLog:
             await asyncio.wait([self._history_compaction])
         await self._client.close()
 
-    async def _read_range(self, name: str, start: int, count: int, timeout_s: float) -> list[bytes]:
-        key_range = _get_range(self._get_indexed_key(name, start), self._get_indexed_key(name, start + count))
-        reply = await self._run_transaction(success=[_get_range(self._first_key), key_range], timeout_s=timeout_s)
-        first_index = _decode_integer(reply, 0)
-        if start < first_index:
-            raise CompactedError(start, first_index)
-        return _decode_values(reply, 1)
+    async def _read_end(self) -> int:
+        return _decode_integer(await self._run_transaction(success=[_get_range(self._end_key)]), 0)
+
+    async def _find_first_index(self, end_index: int) -> int:
+        """Return the lowest index that is not compacted."""
+        reply = await self._run_transaction(success=[self._get_indexed_range("sizes", 0, end_index)])
+        return min(map(_decode_index, _get_pairs(reply, 0)), default=end_index)
+
+    def _compare_end(self, index: int) -> Json:
+        if index == 0:
+            return _compare_version(self._end_key, 0)
+        return {"key": self._end_key, "target": "VALUE", "result": "EQUAL", "value": b"%d" % index}
+
+    def _put_end(self, position: LogPosition) -> list[Json]:
+        operations = [_put_value(self._end_key, b"%d" % position.entry_count)]
+        if position.digest:
+            operations.append(_put_value(self._get_indexed_key("digests", position.entry_count - 1), position.digest))
+        return operations
+
+    def _delete_entries(self, stop: int) -> list[Json]:
+        counts = {"entries": stop, "sizes": stop, "digests": stop - 1}
+        return [
+            {"request_delete_range": self._get_indexed_range(name, 0, count)["request_range"]}
+            for name, count in counts.items()
+            if count > 0
+        ]
 
     async def _run_transaction(self, *, timeout_s: float = REQUEST_TIMEOUT_S, **transaction: list[Json]) -> Json:
         if not self._is_format_checked:
@@ -130,17 +151,12 @@ class EtcdLog:
 
     async def _check_format(self, timeout_s: float) -> None:
         """Initialize an unused prefix, and refuse one that a newer release wrote."""
-        transaction = {
-            "compare": [_compare_version(self._format_key, 0)],
-            "success": [
-                _put_value(self._format_key, b"%d" % FORMAT_VERSION),
-                _put_value(self._first_key, _encode_index(0)),
-            ],
-            "failure": [_get_range(self._format_key)],
-        }
-        reply = await self._client.call("kv/txn", transaction, timeout_s)
-        if not reply.get("succeeded"):
-            check_format_version(f"The etcd log under {self._prefix!r}", _decode_integer(reply, 0), FORMAT_VERSION)
+        reply = await self._client.call("kv/txn", {"success": [_get_range(self._format_key)]}, timeout_s)
+        if not (version := _decode_integer(reply, 0)):  # With a put, etcd would refuse even the read above its quota.
+            initialization = [_put_value(self._format_key, b"%d" % FORMAT_VERSION)]
+            transaction = {"compare": [_compare_version(self._format_key, 0)], "success": initialization}
+            await self._client.call("kv/txn", transaction, timeout_s)
+        check_format_version(f"The etcd log under {self._prefix!r}", version, FORMAT_VERSION)
         self._is_format_checked = True
 
     def _schedule_history_compaction(self, current_revision: int) -> None:
@@ -160,6 +176,9 @@ class EtcdLog:
 
     def _get_indexed_key(self, name: str, index: int) -> bytes:
         return self._get_key(f"{name}/") + _encode_index(index)
+
+    def _get_indexed_range(self, name: str, start: int, count: int) -> Json:
+        return _get_range(self._get_indexed_key(name, start), self._get_indexed_key(name, start + count))
 
 
 def _compute_timeout(byte_count: int) -> float:
@@ -198,6 +217,10 @@ def _get_range(key: bytes, range_end: bytes = b"") -> Json:
 def _get_pairs(reply: Json, operation_index: int) -> list[Json]:
     """Return the key-value pairs of a range operation. The gateway omits empty, zero and false fields."""
     return list(reply["responses"][operation_index]["response_range"].get("kvs", ()))
+
+
+def _decode_index(pair: Json) -> int:
+    return int(b64decode(pair["key"]).rpartition(b"/")[2])
 
 
 def _decode_value(pair: Json) -> bytes:

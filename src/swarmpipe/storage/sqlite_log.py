@@ -7,24 +7,27 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.database import Database, Schema
 from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
-from swarmpipe.storage.log import CompactedError, check_entry_size
+from swarmpipe.storage.log import LOST_LOG_HINT, CompactedError, check_entry_size, verify_page
 
 Result = TypeVar("Result")
 
 _SCHEMA = Schema(
     name="log",
     application_id=int.from_bytes(b"SWPL"),
-    version=1,
+    version=2,
     statements=[
         "CREATE TABLE IF NOT EXISTS entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL)",
+        "CREATE TABLE IF NOT EXISTS digests (entry_index INTEGER PRIMARY KEY, digest BLOB NOT NULL)",
         "CREATE TABLE IF NOT EXISTS bounds (id INTEGER PRIMARY KEY, first_index INTEGER, end_index INTEGER)",
         "INSERT OR IGNORE INTO bounds VALUES (0, 0, 0)",
         "CREATE TABLE IF NOT EXISTS heartbeats "
         "(coordinator_index INTEGER PRIMARY KEY, revision INTEGER, archived_count INTEGER)",
     ],
+    remedy=LOST_LOG_HINT,
 )
 
 
@@ -36,12 +39,15 @@ class SqliteLog:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite-log")
         self._liveness = LivenessTracker()
 
-    async def append(self, index: int, entry: bytes) -> bool:
+    async def append(self, index: int, entry: bytes, digest: bytes = b"") -> bool:
         check_entry_size(entry)
-        return await self._run_transaction(lambda: self._append_entry(index, entry))
+        return await self._run_transaction(lambda: self._append_entry(index, entry, digest))
 
-    async def read(self, start: int, limit: int = 256) -> list[bytes]:
-        return await self._run_transaction(lambda: self._read_entries(start, limit))
+    async def read(self, start: int, limit: int = 256, digest: bytes = b"") -> list[bytes]:
+        return await self._run_transaction(lambda: self._read_entries(start, limit, digest))
+
+    async def skip_entries(self, position: LogPosition) -> None:
+        await self._run_transaction(lambda: self._move_end(position))
 
     async def compact(self, index: int) -> None:
         await self._run_transaction(lambda: self._delete_entries(index))
@@ -61,26 +67,42 @@ class SqliteLog:
             self._liveness.record_outage()
             raise UnavailableError(f"The SQLite log is unavailable: {error}") from error
 
-    def _append_entry(self, index: int, entry: bytes) -> bool:
+    def _append_entry(self, index: int, entry: bytes, digest: bytes) -> bool:
         with self._database.begin_write() as connection:
             if connection.execute("UPDATE bounds SET end_index = end_index + 1 WHERE end_index = ?", (index,)).rowcount:
                 connection.execute("INSERT INTO entries VALUES (?, ?)", (index, entry))
+                if digest:
+                    connection.execute("INSERT INTO digests VALUES (?, ?)", (index, digest))
                 return True
             row = connection.execute("SELECT data FROM entries WHERE entry_index = ?", (index,)).fetchone()
             return row is not None and row[0] == entry
 
-    def _read_entries(self, start: int, limit: int) -> list[bytes]:
+    def _read_entries(self, start: int, limit: int, digest: bytes) -> list[bytes]:
         with self._database.begin_read() as connection:
-            (first_index,) = connection.execute("SELECT first_index FROM bounds").fetchone()
+            first_index, end_index = connection.execute("SELECT first_index, end_index FROM bounds").fetchone()
             if start < first_index:
                 raise CompactedError(start, first_index)
             query = "SELECT data FROM entries WHERE entry_index >= ? AND entry_index < ? ORDER BY entry_index"
-            return [data for (data,) in connection.execute(query, (start, start + limit))]
+            entries = [data for (data,) in connection.execute(query, (start, start + limit))]
+            query = "SELECT entry_index, digest FROM digests WHERE entry_index >= ? AND entry_index < ?"
+            digests = dict(connection.execute(query, (start - 1, start + limit)))
+        if digest:
+            verify_page(LogPosition(start, digest), entries, digests, end_index)
+        return entries
+
+    def _move_end(self, position: LogPosition) -> None:
+        with self._database.begin_write() as connection:
+            query = (
+                "UPDATE bounds SET first_index = :entry_count, end_index = :entry_count WHERE end_index < :entry_count"
+            )
+            if connection.execute(query, position._asdict()).rowcount:
+                connection.execute("INSERT INTO digests VALUES (? - 1, ?)", position)
 
     def _delete_entries(self, index: int) -> None:
         with self._database.begin_write() as connection:
             connection.execute("UPDATE bounds SET first_index = MAX(first_index, MIN(?, end_index))", (index,))
             connection.execute("DELETE FROM entries WHERE entry_index < ?", (index,))
+            connection.execute("DELETE FROM digests WHERE entry_index < (SELECT first_index - 1 FROM bounds)")
 
     def _exchange_heartbeats(self, coordinator_index: int, archived_count: int) -> dict[int, Heartbeat]:
         with self._database.begin_write(durable=False) as connection:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
 from swarmpipe.storage.log import CompactedError, check_entry_size
@@ -53,7 +54,10 @@ class ModelLog:
 
 
 class ModelLogClient:
-    """Implements storage.log.OrderedLog. A request can take effect without a reply, or long after its timeout."""
+    """Implements storage.log.OrderedLog. A request can take effect without a reply, or long after its timeout.
+
+    The model never loses or damages an entry, so it stores no digests.
+    """
 
     def __init__(self, log: ModelLog, coordinator_index: int) -> None:
         self._log = log
@@ -62,15 +66,18 @@ class ModelLogClient:
         self._process = self._scheduler.current
         self._liveness = LivenessTracker()
 
-    async def append(self, index: int, entry: bytes) -> bool:
+    async def append(self, index: int, entry: bytes, digest: bytes = b"") -> bool:
         check_entry_size(entry)
         return bool(await self._request(self._log.append_entry, self._index, index, entry))
 
-    async def read(self, start: int, limit: int = 256) -> list[bytes]:
+    async def read(self, start: int, limit: int = 256, digest: bytes = b"") -> list[bytes]:
         result: list[bytes] | CompactedError = await self._request(self._log.read_entries, start, limit)
         if isinstance(result, CompactedError):
             raise result
         return result
+
+    async def skip_entries(self, position: LogPosition) -> None:
+        raise AssertionError("the simulator does not restore backups")
 
     async def compact(self, index: int) -> None:
         await self._request(self._log.compact_entries, index)

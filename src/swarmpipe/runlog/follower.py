@@ -1,0 +1,85 @@
+"""Keeps the log of a referee or a supervisor host current, by reading it from the coordinators."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Sequence
+
+from swarmpipe.protocol.contact import COORDINATORS, Contact
+from swarmpipe.runlog.access import follow_access_list
+from swarmpipe.runlog.archive_client import fetch_page
+from swarmpipe.runlog.archive_server import serve_archive
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.messages import LogAdvanced, ReadCurrentLog
+from swarmpipe.runlog.replica import LogReplica
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.tasks import Notifier, TaskSet
+from swarmpipe.storage.archive import Archive
+from swarmpipe.transport.endpoint import Endpoint
+
+
+class LogFollower:
+    """Each request shows this copy's position, so a coordinator whose log lacks it stops instead of answering."""
+
+    def __init__(self, coordinators: Sequence[Contact], changes: Notifier, interval_s: float, max_age_s: float) -> None:
+        self.error = ""  # of the latest read that failed
+        self._coordinators = coordinators
+        self._changes = changes
+        self._interval_s = interval_s
+        self._max_age_s = max_age_s
+        self._read_time = -math.inf
+        self._hints = {contact.node_id: asyncio.Event() for contact in coordinators}
+
+    @property
+    def is_current(self) -> bool:
+        """Whether a coordinator with a quorum has confirmed within max_age_s that this copy has every entry."""
+        return time.monotonic() < self._read_time + self._max_age_s
+
+    async def open_replica(self, archive: Archive, endpoint: Endpoint) -> LogReplica:
+        """Return the replica of archive once that is intact, and serve it to the lab."""
+        self._endpoint = endpoint
+        self._replica = await LogReplica.open(archive, CoordinatorClient(endpoint, self._coordinators), self._set_error)
+        follow_access_list(self._replica, endpoint)
+        serve_archive(archive, endpoint)
+        endpoint.register(LogAdvanced, lambda c, _: self.request_read(c.peer.node_id), COORDINATORS)
+        return self._replica
+
+    def request_read(self, coordinator_id: int | None = None) -> None:
+        """Read from this coordinator, or from all, without waiting for interval_s."""
+        for node_id, hint in self._hints.items():
+            if coordinator_id in (node_id, None):
+                hint.set()
+
+    async def run(self) -> None:
+        tasks = TaskSet()
+        for coordinator in self._coordinators:
+            tasks.spawn_service(self._follow_coordinator(coordinator))
+        tasks.spawn_service(self._replica.run_repairs())
+        await tasks.run()
+
+    async def _follow_coordinator(self, coordinator: Contact) -> None:
+        """Each coordinator has its own task, so that a frozen one delays no entry."""
+        hint = self._hints[coordinator.node_id]
+        while True:
+            hint.clear()
+            position, request_time = self._replica.position, time.monotonic()
+            try:
+                page = await fetch_page(self._endpoint, coordinator, ReadCurrentLog(position, not self.is_current))
+                if page.rejection:
+                    raise UserError(page.rejection)
+                await self._replica.extend(position.entry_count, page.items)
+            except (UnavailableError, OSError) as error:
+                self._set_error(str(error))
+            else:
+                if page.is_last:
+                    self._read_time = max(self._read_time, request_time)
+                elif page.items:
+                    hint.set()
+            self._changes.notify()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._interval_s):
+                    await hint.wait()
+
+    def _set_error(self, reason: str) -> None:
+        self.error = reason

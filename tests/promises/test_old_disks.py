@@ -1,0 +1,75 @@
+"""A process with an old or empty disk catches up or refuses. It never answers first."""
+
+import shutil
+
+import pytest
+
+from swarmpipe.data.writer import write_dataset
+from swarmpipe.runlog.replica import load_state
+from swarmpipe.storage.archive import Archive
+from tests.cli.commands import get_error, run_command
+from tests.cli.deployment import Deployment
+
+pytestmark = pytest.mark.swarm
+
+
+@pytest.fixture
+def dataset(tmp_path):
+    documents = (bytes([index]) * 4096 for index in range(100))
+    write_dataset(tmp_path / "dataset", documents, vocabulary_size=256, tokenizer_json=None, heldout_fraction=0.3)
+    return tmp_path / "dataset"
+
+
+def count_invites(directory):
+    archive = Archive(directory / "archive.sqlite", read_only=True)
+    return len(state.invites) if (state := load_state(archive)) else 0
+
+
+def test_coordinator_with_an_old_disk_waits_for_the_referee_and_then_refuses(tmp_path, dataset):
+    with Deployment(tmp_path, dataset) as run:
+        run.start_lab("coordinator-0", "referee")
+        run.create_invite("ada")
+        run.stop_process("coordinator-0")
+        shutil.copytree(run.lab / "coordinator-0", tmp_path / "image")
+        run.start_lab("coordinator-0")
+        run.create_invite("bob")
+        run_command("ledger", "export", run.lab / "admin")
+        run.wait_until(lambda: count_invites(run.lab / "referee") == 2)
+        for name in ("coordinator-0", "referee"):
+            run.stop_process(name)
+
+        run.start_command("image", "coordinator", tmp_path / "image")
+        run.wait_until(lambda: "waiting for the referee" in run.read_log("image"))
+        assert run.get_status() is None
+        run.start_lab("referee")
+        assert run.wait_for_exit("image") == 1
+        assert "lacks some of them" in run.read_log("image")
+
+        # An empty referee cannot object, but the operator's cache does, and so does the referee that returns.
+        run.stop_process("referee")
+        shutil.copytree(run.lab / "referee", tmp_path / "empty", ignore=shutil.ignore_patterns("archive.sqlite*"))
+        run.start_command("empty", "referee", tmp_path / "empty")
+        run.start_command("image", "coordinator", tmp_path / "image")
+        run.create_invite("eve")
+        assert "If the lab was restored since, move" in get_error("ledger", "export", run.lab / "admin")
+        run.stop_process("empty")
+        run.start_lab("referee")
+        assert run.wait_for_exit("image") == 1
+        run.check_logs()
+
+
+def test_etcd_member_without_its_data_does_not_start(tmp_path, dataset):
+    with Deployment(tmp_path, dataset, coordinator_count=3) as run:
+        run.start_lab("coordinator-0", "coordinator-1", "coordinator-2", "referee")
+        run.create_invite("ada")
+        run.wait_until(lambda: "replace-coordinator" in (run.lab / "coordinator-1/etcd/etcd.yaml").read_text())
+        for name in ("coordinator-1", "etcd-coordinator-1"):
+            run.stop_process(name)
+        shutil.rmtree(run.lab / "coordinator-1/etcd/data")
+        run.start_lab("coordinator-1")
+        assert run.wait_for_exit("etcd-coordinator-1") != 0
+        assert "RUN-swarmpipe-admin-replace-coordinator" in run.read_log("etcd-coordinator-1")
+        for name in ("coordinator-2", "etcd-coordinator-2"):
+            run.stop_process(name)
+        run.start_lab("coordinator-2")  # The quorum needs this member, which has its data.
+        run.create_invite("bob")

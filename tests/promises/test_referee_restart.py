@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -39,7 +40,7 @@ def test_steps_before_the_coordinators_history_are_rebuilt_after_a_restart(tmp_p
 
     with contextlib.closing(Archive(tmp_path / "archive.sqlite")) as archive:
         archive_steps(archive, history)
-        stage = StageCopy(SimpleNamespace(endpoint=None, call=get_sources), archive, tmp_path, LAYOUT, 64)
+        stage = StageCopy(SimpleNamespace(endpoint=mock.Mock(), call=get_sources), archive, tmp_path, LAYOUT, 64)
         asyncio.run(stage.catch_up([]))
         for step in (8, 10):
             assert np.array_equal(stage.read_weights(step), weights[step])

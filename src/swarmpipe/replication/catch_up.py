@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import weakref
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -10,7 +11,7 @@ from swarmpipe.model.layout import get_published_tile_size
 from swarmpipe.protocol.blobs import Blob, get_digest
 from swarmpipe.protocol.session_messages import Sources, StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints
-from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source, create_sources
+from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source, create_sources, get_max_reply_size
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.replication.snapshot_download import SnapshotDownload
 from swarmpipe.runtime.errors import UnavailableError
@@ -32,6 +33,7 @@ class StageFollower:
     def __init__(
         self, endpoint: Endpoint, saved: SavedWeights, checkpoints: Checkpoints, needs_earlier_steps: bool = False
     ) -> None:
+        endpoint.raise_frame_limit(get_max_reply_size(saved.layout.config))
         self.endpoint = endpoint
         self.saved = saved
         self.checkpoints = checkpoints
@@ -83,7 +85,8 @@ class StageFollower:
             if self.saved.step < history[0].step - bool(history[0].update_root):
                 await self._load_snapshot(history)
             if self._is_snapshot_smaller(history):
-                await self._fetch_snapshot([summary for summary in history if summary.step > self.saved.step])
+                with contextlib.suppress(UnavailableError):  # Only recent steps are served whole.
+                    await self._fetch_snapshot([summary for summary in history if summary.step > self.saved.step])
             try:
                 await self._apply_updates(history)
             except UnavailableError:
@@ -177,7 +180,27 @@ class StageFollower:
             is_seeded = bool(candidates) and self._is_seeded(candidates[0])
             candidates.insert(len(candidates) if is_seeded or self._needs_earlier_steps else 0, latest)
         interrupted = [s for s in history if self._get_partial_path(s).exists()]
-        for summary in interrupted + [summary for summary in candidates if summary not in interrupted]:
+        candidates = interrupted + [summary for summary in candidates if summary not in interrupted]
+        try:
+            return await self._fetch_first_snapshot(candidates, history)
+        except UnavailableError:
+            # A source that joined between two snapshot steps has the snapshot of that step, and no earlier one.
+            others = [summary for summary in reversed(history) if summary not in candidates]
+            others = others[: self.saved.layout.config.membership.snapshot_steps]
+            results = await asyncio.gather(*map(self._is_snapshot_offered, others))
+            if not (offered := list(itertools.compress(others, results))):
+                raise
+            return await self._fetch_first_snapshot(offered, history)
+
+    async def _is_snapshot_offered(self, summary: StepSummary) -> bool:
+        sizes = [4 * tile.size for tile in self.saved.layout.tiles]
+        download = Download(self.endpoint, self._sources[:MAX_SOURCE_COUNT], summary.weights_root, sizes)
+        with contextlib.suppress(UnavailableError):
+            await download.fetch_digests(MAX_SOURCE_COUNT)
+        return bool(download.digests)
+
+    async def _fetch_first_snapshot(self, candidates: Sequence[StepSummary], history: Sequence[StepSummary]) -> None:
+        for summary in candidates:
             self._prefetch_updates([later for later in history if later.step > summary.step])
             try:
                 if self._is_seeded(summary):

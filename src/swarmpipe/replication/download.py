@@ -10,6 +10,8 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
 from swarmpipe.compression.byte_planes import pack_floats, unpack_floats
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, get_digest, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
@@ -26,6 +28,13 @@ BASE_TIMEOUT_S = 60.0  # the transport closes the connection to a dead peer much
 DIGESTS_TIMEOUT_S = 5.0
 MIN_DURATION_S = 0.5
 POLL_INTERVAL_S = 0.05
+
+
+def get_max_reply_size(config: RunConfig) -> int:
+    """Return the bytes of the longest reply with a tile of any stage. Packing can lengthen a tile slightly."""
+    stage_count = config.model.stage_count
+    layouts = (create_layout(config, index) for index in {0, stage_count // 2, stage_count - 1})
+    return MAX_REPLY_BYTES + max(4 * tile.size for layout in layouts for tile in layout.tiles)
 
 
 def select_chunks(blob: Blob | None, request: FetchChunks) -> Chunks:

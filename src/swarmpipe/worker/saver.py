@@ -59,6 +59,7 @@ class Saver:
         self.restorer = Restorer(context, self.checkpoints)
         self.error = ""  # why this replica cannot reach the saved step
         self._candidate: Candidate | None = None
+        self._proven_roots: dict[tuple[int, bytes], bool] = {}  # by the step and the root of each unsaved update
         self._finished_result: RoundResult | None = None  # the latest that was stored, or that the disk refused
         self._store_task: asyncio.Task[None] | None = None
         self.handlers: Handlers = {
@@ -88,9 +89,10 @@ class Saver:
             context.changes.notify()
 
     async def handle_challenge(self, connection: Connection, challenge: StorageChallenge) -> None:
-        if (result := self._candidate and self._candidate.result) and result.round_id == challenge.round_id:
+        if self._candidate and (result := self._candidate.result).round_id == challenge.round_id:
             if result.revision != challenge.revision:
                 return
+            self._proven_roots[result.step, self._candidate.update.root] = True
             proof = await self.context.compute.run_beside("saving", self.create_proof, self._candidate, challenge)
             self.context.session.send(proof)
         elif self.restorer.round_id == challenge.round_id:
@@ -110,6 +112,16 @@ class Saver:
     async def _verify_files(self) -> None:
         if not await self.follower.verify_files():
             self.context.events.emit("checkpoint_repaired", step=self.follower.durable_step)
+
+    def _delete_superseded_updates(self, step: int, root: bytes) -> None:
+        """Delete what failed rounds of step have stored. No record can name this replica for an unproven update."""
+        unsaved_roots = {key: value for key, value in self._proven_roots.items() if key[0] > self.context.saved_step}
+        self._proven_roots = {key: is_proven for key, is_proven in unsaved_roots.items() if is_proven}
+        self._proven_roots.setdefault((step, root), False)
+        if self._candidate and (self._candidate.result.step, self._candidate.update.root) not in self._proven_roots:
+            self._candidate = None
+        for key in unsaved_roots.keys() - self._proven_roots.keys():
+            self.checkpoints.delete_update(*key)
 
     def _find_tile_roots(self, summary: StepSummary) -> bytes:
         if (candidate := self._candidate) is None:
@@ -145,6 +157,7 @@ class Saver:
             if result.step:
                 await context.changes.wait_until(lambda: self.follower.durable_step >= result.step - 1)
                 await self._verify_files()  # The update alone does not rebuild the step.
+                self._delete_superseded_updates(result.step, update.root)
                 await context.compute.run_beside("saving", self.persist_update, result, update)
             elif context.saved_step < 0 and self.saved.step < 0:
                 await context.compute.run_beside("saving", self.checkpoints.create_initial_step, self.saved)

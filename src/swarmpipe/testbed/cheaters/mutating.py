@@ -13,6 +13,7 @@ import msgspec
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.protocol.peer_messages import FetchChunks, FetchPublished
 from swarmpipe.protocol.peer_messages import Message as WireMessage
 from swarmpipe.protocol.signing import Signed, Signer, Statement
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
@@ -74,8 +75,15 @@ class MutateMessages(Interceptor):
         reply = None if self._mutator.sample_rule(f"{name}:ignore") else handler(connection, message)
         return self._mutate_reply(name, reply)
 
+    async def serve_peer(self, connection: Connection, request: FetchChunks | FetchPublished) -> Any:
+        """The reply to an ignored request is None, which a budget cannot be charged for."""
+        return await self._await_reply(self.handlers[type(request)][0](connection, request))
+
+    async def _await_reply(self, reply: Awaitable[object] | object) -> object:
+        return await reply if inspect.isawaitable(reply) else reply
+
     async def _mutate_reply(self, request_name: str, reply: Awaitable[object] | object) -> object:
-        reply = await reply if inspect.isawaitable(reply) else reply
+        reply = await self._await_reply(reply)
         if delay_s := self._sample_delay(f"{request_name}.reply"):
             await asyncio.sleep(delay_s)
         return self._mutate_message(reply) if isinstance(reply, Message) else reply

@@ -19,6 +19,10 @@ from tests.worker.test_session import CONFIG, VIEW, start_coordinator, start_ses
 @pytest.mark.parametrize("order", ["current", "deposed before the arrival", "deposed after the arrival"])
 @pytest.mark.parametrize("entry_type", [entries.AuditsRecorded, entries.StepSaved])
 def test_leader_logs_only_what_the_current_supervisor_has_sent(entry_type, order):
+    asyncio.run(check_proposal(entry_type, order))
+
+
+async def check_proposal(entry_type, order):
     state, endpoint, lab = create_state(), mock.Mock(), mock.MagicMock()
     state.apply_entry(entries.RolesAssigned(0, [1, 1]))
     lab.credentials.peer.node_id = FIRST_COORDINATOR_ID
@@ -36,6 +40,7 @@ def test_leader_logs_only_what_the_current_supervisor_has_sent(entry_type, order
         depose_supervisor()
     for message in messages:
         handlers[type(message)](mock.Mock(peer=mock.Mock(node_id=FIRST_COORDINATOR_ID + 1)), message)
+    await asyncio.sleep(0)  # The lab has no referee, so each record is released in the next iteration of the loop.
     if order == "deposed after the arrival":
         depose_supervisor()
     proposal = service.leader.propose_entry(0.0, 0.0)

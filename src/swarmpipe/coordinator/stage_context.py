@@ -48,6 +48,7 @@ class Member:
     step: int = -1  # the saved step that it holds
     is_accepting: bool = False
     is_drained: bool = False  # it is about to move, and reports no unsaved work
+    is_leaving: bool = False  # It has asked for a handover, so its copy is not counted on.
     is_confirmed: bool = False  # it has sent a heartbeat since it registered
     is_cut_off: bool = False  # It exchanged no tiles in one round, and has stored no round's result since.
     is_silent: bool = False  # its heartbeat is overdue: no traffic and no new round, but the session continues

@@ -85,6 +85,15 @@ class StoreStatus(Message, frozen=True):
     outcome: StoreOutcome  # "stored": the receiver has a durable and verified copy
 
 
+class RelayToReferee(Message, frozen=True):
+    """To a coordinator, from a process that may not reach referee. Reply: the bytes of the referee's reply."""
+
+    referee: Contact
+    type_name: str
+    body: bytes
+    timeout_s: float
+
+
 class Evaluation(Message, frozen=True):
     """Held-out sequences through the weights of step."""
 

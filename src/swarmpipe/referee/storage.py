@@ -18,7 +18,7 @@ from swarmpipe.replication.checkpoints import HashedFiles
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.retention import MAX_OLD_EVIDENCE_BYTES, list_contestable_flags, list_return_steps
 from swarmpipe.runlog.messages import ListSteps
-from swarmpipe.runlog.referees import VERIFICATION_TIMEOUT_S, RefereeMonitor
+from swarmpipe.runlog.referees import REPLY_INTERVAL_S, VERIFICATION_TIMEOUT_S, RefereeMonitor
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
@@ -98,14 +98,18 @@ class StageStorage:
             if self._is_followed(stage) and message.stage_index in (None, index)
         }
         arguments = message.first_step, message.last_step, message.hashed_files
-        held_steps = await asyncio.to_thread(
-            lambda: {i: sorted(stage.list_held_steps(*arguments)) for i, stage in stages.items()}
-        )
-        if message.hashed_files != "none":
-            step, lacking_indices = message.last_step, (i for i, steps in held_steps.items() if not steps)
-            self._damaged_steps.update((index, step) for index in lacking_indices if step <= stages[index].step)
-            self._changes.notify()
-        return held_steps
+
+        def list_steps() -> dict[int, list[int]]:
+            return {index: sorted(stage.list_held_steps(*arguments)) for index, stage in stages.items()}
+
+        held_steps, step = await asyncio.to_thread(list_steps), message.last_step
+        damaged_steps = {(i, step) for i, steps in held_steps.items() if not steps and step <= stages[i].step}
+        if message.hashed_files == "none" or not damaged_steps:
+            return held_steps
+        self._damaged_steps |= damaged_steps
+        self._changes.notify()
+        await self._changes.wait_until(lambda: self._damaged_steps.isdisjoint(damaged_steps), REPLY_INTERVAL_S)
+        return await asyncio.to_thread(list_steps)
 
     async def _follow_stage(self, stage: StageCopy) -> None:
         state, stage_index = self._state, stage.layout.stage_index
@@ -167,6 +171,7 @@ class StageStorage:
                 with contextlib.suppress(UnavailableError, OSError):
                     await self._stages[index].repair_step(step, self._monitor.list_holders(index))
             self._damaged_steps.discard(item)
+            self._changes.notify()
 
     async def _fetch_held_steps(
         self, contact: Contact, stage: StageCopy, steps: range, hashed_files: HashedFiles = "none"

@@ -106,6 +106,7 @@ async def is_step_held(endpoint: Endpoint, referees: Sequence[Contact], request:
     """Return whether one of referees holds the step and the stage that request names."""
 
     async def ask(contact: Contact) -> bool:
+        await endpoint.connect(contact, min(timeout_s, SILENCE_TIMEOUT_S))
         return any((await endpoint.call(contact, request, dict[int, list[int]], timeout_s)).values())
 
     return await is_confirmed_by_any(referees, ask)

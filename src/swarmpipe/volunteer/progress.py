@@ -29,6 +29,8 @@ def describe_activity(progress: "WorkerProgress") -> str:
         "paused": "paused",
         "draining": "draining: saving its work and answering its audits",
     }[progress.condition]
+    if progress.copy_warning:
+        text = f"handing over its weights: {progress.copy_warning}"
     return f"{text} ({escape_text(progress.detail)})" if progress.detail else text
 
 

@@ -52,7 +52,7 @@ class VolunteerRunner:
         self._may_have_audits = Credentials.is_stored(settings.directory)
 
     async def run(self) -> None:
-        """Return after a drain request. Cancellation leaves the run at once, which forfeits only unsaved hops."""
+        """Return after a drain request. Cancellation forfeits unsaved hops, and waits only for a handover."""
         with self.files.acquire_lock():
             self.files.drain_request.unlink(missing_ok=True)
             failure = ""
@@ -72,7 +72,7 @@ class VolunteerRunner:
                 failure = f": {escape_text(str(error))}"
                 raise
             finally:
-                self._display.close(self._record_progress(self._describe_exit() + failure))
+                self._display.close(self._record_progress(self._describe_exit() + failure + self._describe_copy()))
 
     def request_drain(self) -> None:
         self._is_shutting_down = True
@@ -102,7 +102,7 @@ class VolunteerRunner:
         worker.set_paused(is_paused := self.files.pause_request.exists())
         worker_task = asyncio.create_task(worker.run())
         accounting_task = asyncio.create_task(self._account_periodically(worker))
-        departure = None
+        departure, is_interrupted = None, False
         try:
             while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
                 self._count_traffic(worker)
@@ -129,11 +129,17 @@ class VolunteerRunner:
                 if self.progress.condition == "paused":
                     activity += "; `swarmpipe volunteer resume` continues" if is_paused else " by the operator"
                 self._publish_progress(f"{activity}; {suspension.reason}" if suspension else activity)
+        except asyncio.CancelledError:
+            is_interrupted = True
+            raise
         finally:
             accounting_task.cancel()
             self._join_bytes = 0
-            worker.leave(drain=False)
+            worker.leave(drain=False, hand_over=is_interrupted)
             try:
+                while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
+                    if (progress := worker.get_progress()).copy_warning:
+                        self._publish_progress(f"{describe_activity(progress)}; a second Ctrl-C exits at once")
                 await worker_task
             finally:
                 self.progress, self._is_run_finished = worker.get_progress(), worker.is_run_finished
@@ -181,6 +187,11 @@ class VolunteerRunner:
         if self.progress is not None and self.progress.open_audit_count:
             return "stopped with audits open; join again before their deadline, or the pending credit is void"
         return "stopped"
+
+    def _describe_copy(self) -> str:
+        if self.progress is None or not self.progress.copy_warning:
+            return ""
+        return f"; {self.progress.copy_warning}: keep {self.settings.directory}, and join again soon"
 
     def _record_progress(self, activity: str) -> list[str]:
         lines = describe_progress(

@@ -35,6 +35,7 @@ from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.contact_discovery import ContactDiscovery
 from swarmpipe.worker.context import ReplicaContext
+from swarmpipe.worker.handover import UNCONFIRMED_WARNING, Handover
 from swarmpipe.worker.identity import open_identity, wait_for_restore
 from swarmpipe.worker.memory import get_heap_budget_bytes
 from swarmpipe.worker.replica import Replica
@@ -45,6 +46,7 @@ USAGE_INTERVAL_S = 5.0
 DRAIN_STEP_COUNT = 6
 MIN_DRAIN_TIMEOUT_S = 60.0  # an audit that its first auditor abandons takes longer than six short steps
 HANDOVER_STEP_COUNT = 3
+MIN_HANDOVER_TIMEOUT_S = 2.0  # A referee lists a step only once its own log has that step.
 SIDE_THREAD_COUNT = 3
 REPLY_PRIORITIES: dict[type, Priority | Callable[[Any], Priority]] = {
     FetchChunks: lambda request: Priority.BULK if request.is_bulk else Priority.URGENT_FETCH,  # screens delay saves
@@ -62,6 +64,7 @@ class WorkerProgress:
     download_fraction: float = 0.0
     hop_count: int = 0
     open_audit_count: int = 0
+    copy_warning: str = ""  # why the run needs this worker's copy of the latest step, once it is leaving
 
 
 class Worker:
@@ -79,6 +82,8 @@ class Worker:
         self.final_credit: Credit | None = None
         self._is_paused = False
         self._is_draining = False
+        self._hands_over = False
+        self._handover = Handover()
         self._leave_request = asyncio.Event()
         self._replica_task: asyncio.Task[None] | None = None
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
@@ -103,9 +108,12 @@ class Worker:
                     task.cancel()
                 await asyncio.gather(*tasks, return_exceptions=True)
 
-    def leave(self, drain: bool) -> None:
-        """Stop. Draining first waits until this node's work is saved and its audits are closed."""
-        self._is_draining = drain
+    def leave(self, drain: bool, hand_over: bool = False) -> None:
+        """Stop. Draining first waits until this node's work is saved and its audits are closed.
+
+        With drain or hand_over, it also waits while the latest step has too few other copies.
+        """
+        self._is_draining, self._hands_over = drain, drain or hand_over
         self._leave_request.set()
         self._refresh_enabled()
 
@@ -137,6 +145,7 @@ class Worker:
             download_fraction=replica.saver.follower.download_fraction,
             hop_count=self._count_passes()[1],
             open_audit_count=replica.auditor.open_audit_count,
+            copy_warning=self._handover.warning,
         )
 
     async def get_credit(self) -> Credit:
@@ -260,6 +269,7 @@ class Worker:
         with contextlib.suppress(UnavailableError):
             self.final_credit = await self.get_credit()
         self.is_run_finished = True
+        await self._hand_over(lambda: self._handover.answer_time + MIN_DRAIN_TIMEOUT_S)  # after `admin finish --force`
         self.events.emit("run_finished", step=context.saved_step)
         self.leave(drain=False)
 
@@ -302,16 +312,28 @@ class Worker:
         if (replica := self.replica) is None:
             return
         timeout_s = max(MIN_DRAIN_TIMEOUT_S, DRAIN_STEP_COUNT * replica.context.view.step_interval_s)
+        deadline = time.monotonic() + timeout_s
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await self._drain_replica(replica)
+        if not self.is_run_finished:
+            deadline = max(deadline, time.monotonic() + MIN_HANDOVER_TIMEOUT_S)
+            await self._hand_over(lambda: deadline if self._hands_over else 0.0)
         if self._is_draining:
             with contextlib.suppress(UnavailableError):
                 self.final_credit = await self.get_credit()
         if self.session.supervisor:
             with contextlib.suppress(UnavailableError):
                 await self.session.call(Leave(), type(None), timeout_s=1.0)
-        self.events.emit("left")
+        self.events.emit("left", warning=self._handover.warning)
+
+    async def _hand_over(self, get_deadline: Callable[[], float]) -> None:
+        """Only a drain waits for a new session."""
+        if self.replica and self.replica.saver.follower.durable_step > 0:
+            if self.session.supervisor or self._is_draining:
+                await self._handover.wait_for_copies(self.session, get_deadline)
+            else:
+                self._handover.warning = UNCONFIRMED_WARNING
 
     async def _drain_replica(self, replica: Replica) -> None:
         """Wait for saved work and closed audits. An aggregator also waits for a step that takes over its state."""

@@ -13,6 +13,8 @@ import msgspec
 from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
+from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
+from swarmpipe.coordinator.referee_routes import serve_relays
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
 from swarmpipe.protocol.identity_messages import verify_join_request
@@ -25,6 +27,7 @@ from swarmpipe.runlog.messages import (
     AddReferee,
     BatchLease,
     ConfirmVerdicts,
+    DelaySaves,
     FlagNode,
     LeaseBatches,
     ListSteps,
@@ -79,6 +82,7 @@ class LeaderService:
         self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.pipeline.max_staleness)
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
+        self.copies = RefereeCopies(lab.description, state, endpoint, statuses, events, self._accept_record)
         endpoint.register(
             StagePrepared, lambda c, message: self.handle_prepared(c.peer.node_id, message), ["coordinator"]
         )
@@ -86,13 +90,19 @@ class LeaderService:
         endpoint.register(RecordAudits, lambda c, message: self.handle_audits(c.peer.node_id, message), ["coordinator"])
         self._register_forwarded(JoinRequest, self._handle_join, "anonymous", JoinReply)
         self._register_forwarded(FlagNode, self._handle_flag_request, "referee", type(None))
+        self._register_forwarded(DelaySaves, self._handle_save_delay, "referee", type(None))
         self._register_forwarded(ConfirmVerdicts, self._handle_confirmation, "referee", type(None))
         self._register_forwarded(AddReferee, self._handle_new_referee, "referee", OperateReply)
         self._register_forwarded(ReportLoss, self._handle_loss, "referee", type(None))
         self._register_forwarded(Operate, self._handle_operation, "admin", OperateReply)
+        serve_relays(endpoint)
         self._refresh_role()
 
     async def run(self) -> None:
+        self.copies.tasks.spawn_service(self._append_proposals())
+        await self.copies.tasks.run()
+
+    async def _append_proposals(self) -> None:
         while True:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(POLL_INTERVAL_S):
@@ -109,12 +119,17 @@ class LeaderService:
             self.leader.handle_entry(entry, time.monotonic())
         self._refresh_role()
         if isinstance(entry, entries.RolesAssigned):
+            self.copies.discard_records()
             self._await_referees()
         self._changes.notify()
 
     def handle_prepared(self, sender_id: int, message: StagePrepared) -> None:
         if self.leader and self._state.is_supervisor(sender_id, message.stage_index):
-            self.leader.handle_prepared(message, time.monotonic())
+            self.copies.handle_prepared(message)
+
+    def _accept_record(self, message: StagePrepared, arrival_time: float) -> None:
+        if self.leader:
+            self.leader.handle_prepared(message, arrival_time)
             self._wakeup.set()
 
     def handle_audits(self, sender_id: int, message: RecordAudits) -> None:
@@ -167,6 +182,10 @@ class LeaderService:
     async def _handle_confirmation(self, message: ConfirmVerdicts) -> None:
         self._get_leader().awaited_ids.discard(message.referee_id)
 
+    async def _handle_save_delay(self, message: DelaySaves) -> None:
+        self._get_leader()
+        self.copies.delay_saves(message.node_id)
+
     def _get_leader(self) -> Leader:
         if self.leader is None:
             raise UnavailableError(f"coordinator {self._index} is not the leader")
@@ -178,7 +197,8 @@ class LeaderService:
         return await complete_despite_cancellation(self._log.append(lambda: propose(self._get_leader())))
 
     def _propose_next(self, leader: Leader) -> Proposal | None:
-        if proposal := leader.propose_entry(time.monotonic(), self._get_unix_time()):
+        proposal = leader.propose_entry(time.monotonic(), self._get_unix_time())
+        if proposal and self.copies.permits_entry(proposal[0], leader.pending_flags):
             if isinstance(proposal[0], entries.StepSaved):
                 self._events.emit("step_proposed", step=proposal[0].step)
             if isinstance(proposal[0], entries.NodesFlagged):
@@ -277,7 +297,7 @@ class LeaderService:
         """Return why the referees cannot supply step, or "". A replica may have joined or restarted since then."""
         state = self._state
         try:
-            referees, request = list_referees(self._lab.description, state), ListSteps(step, step)
+            referees, request = list_referees(self._lab.description, state), ListSteps(step, step, None, "changed")
             if await list_retained_steps(self._endpoint, referees, len(state.stages), request, REFEREE_TIMEOUT_S):
                 return ""
         except UnavailableError as error:

@@ -15,7 +15,9 @@ from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.referee_router import RefereeRouter
+from swarmpipe.coordinator.referee_routes import RefereeRoutes
 from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.supervisor.handover import HandoverService
 from swarmpipe.coordinator.supervisor.incarnations import IncarnationRegistry
 from swarmpipe.coordinator.supervisor.leases import LeasePool
 from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
@@ -25,6 +27,7 @@ from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.audit_messages import AuditReport, ReceiptsConsumed
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
+from swarmpipe.protocol.handover_messages import HandoverStatus, RequestHandover
 from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens, redact_accounts
@@ -86,11 +89,13 @@ class SupervisorService:
             state, endpoint, lab.description.coordinators, lambda index: index in self.supervisors
         )
         self.referees = RefereeRouter(endpoint, lab.description, state, self._retry_referee_tasks)
+        self._handovers = HandoverService(RefereeRoutes(endpoint, lab.description.coordinators), self.referees.monitor)
         endpoint.on_close = self._handle_close
         if leader_service is None:
             endpoint.set_access_list(AccessListBuilder().create_list(state))
         endpoint.register(messages.Register, self._handle_register, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
+        endpoint.register(RequestHandover, self._handle_handover, WORKERS)
         endpoint.register(messages.GetCredit, lambda c, _: state.ledger.get_credit(c.peer.node_id), WORKERS)
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
@@ -282,6 +287,10 @@ class SupervisorService:
     def _handle_member_message(self, connection: Connection, message: Any) -> Any:
         node = self._get_node(connection)
         return self._get_supervisor(node.stage_index).handle(node.node_id, message)
+
+    async def _handle_handover(self, connection: Connection, message: RequestHandover) -> HandoverStatus:
+        node = self._get_node(connection)
+        return await self._handovers.handle_request(self._get_supervisor(node.stage_index).stage, node.node_id)
 
     def _handle_audit_message(self, connection: Connection, message: Any) -> None:
         sender_id = connection.peer.node_id

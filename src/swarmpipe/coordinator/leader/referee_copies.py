@@ -1,0 +1,206 @@
+"""Makes the leader wait for the referees' copy: of each step before its commit, and of the last one before the end."""
+
+import asyncio
+import contextlib
+import math
+import random
+import time
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass
+
+from swarmpipe.coordinator.referee_routes import RefereeRoutes
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.referee_messages import StoreCandidate, StoreStatus
+from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.runlog.entries import Entry, RunFinished, StageRecord, StepSaved
+from swarmpipe.runlog.lab_directories import RunDescription
+from swarmpipe.runlog.messages import ListSteps, StagePrepared, StageStatus
+from swarmpipe.runlog.referees import (
+    POLL_INTERVAL_S,
+    SILENCE_TIMEOUT_S,
+    VERIFICATION_TIMEOUT_S,
+    is_confirmed_by_any,
+    list_owners,
+    list_referees,
+)
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.events import EventLog
+from swarmpipe.runtime.tasks import TaskSet
+from swarmpipe.transport.endpoint import Endpoint
+
+MAX_SOURCE_COUNT = 32
+CONFIRMATION_LIFETIME_S = 1.0
+RECHECK_TIMEOUT_S = 30.0
+SAVE_DELAY_LIFETIME_S = 2.5  # A referee repeats DelaySaves every second.
+
+
+def get_copy_timeout_s(state: RunState) -> float:
+    """It exceeds heartbeat_timeout_s, so a record whose holders have vanished is withdrawn before it ends."""
+    return 2 * (state.config.membership.heartbeat_timeout_s + state.step_interval_s)
+
+
+@dataclass
+class HeldRecord:
+    record: StageRecord
+    arrival_time: float  # of its latest repetition
+    start_time: float = 0.0  # of task
+    task: asyncio.Task[None] | None = None
+
+
+class RefereeCopies:
+    """A referee is available for a stage unless it is silent, or has missed a step's timeout and not caught up."""
+
+    def __init__(
+        self,
+        description: RunDescription,
+        state: RunState,
+        endpoint: Endpoint,
+        statuses: Mapping[int, StageStatus],
+        events: EventLog,
+        release_record: Callable[[StagePrepared, float], None],
+    ) -> None:
+        """release_record receives each message that the leader may act on, with its time of arrival."""
+        self.tasks = TaskSet()
+        self._description = description
+        self._state = state
+        self._routes = RefereeRoutes(endpoint, description.coordinators)
+        self._statuses = statuses
+        self._events = events
+        self._release_record = release_record
+        self._records: dict[int, HeldRecord] = {}  # by stage index
+        self._silent_referees: set[Contact] = set()
+        self._delay_end_times: dict[int, float] = {}  # by the id of a node whose evidence is being stored
+        self._confirmation: asyncio.Task[None] | None = None
+        self._confirmation_time = -math.inf
+        self._unconfirmed_index = -1  # of the stage whose last step is being verified
+
+    def handle_prepared(self, message: StagePrepared) -> None:
+        """Release a record once a referee has stored its step, or none is available. Each repetition is checked."""
+        index, record, now = message.stage_index, message.record, time.monotonic()
+        if (held := self._records.get(index)) and (record is None or not _is_same_step(record, held.record)):
+            del self._records[index]
+            if held.task:
+                held.task.cancel()
+            self._release_record(StagePrepared(index, None), now)
+        if record is None or record.step == 0 or record.step <= self._state.step:  # The lab can create step 0.
+            return self._release_record(message, now)
+        held = self._records.setdefault(index, HeldRecord(record, now))
+        held.record, held.arrival_time = record, now
+        if held.task is None:
+            held.start_time, held.task = now, self.tasks.spawn(self._wait_for_copy(held))
+        return None
+
+    def discard_records(self) -> None:
+        """Call this when the supervisors change. The current ones repeat their records."""
+        for index in list(self._records):
+            self.handle_prepared(StagePrepared(index, None))
+
+    def delay_saves(self, node_id: int) -> None:
+        self._delay_end_times[node_id] = time.monotonic() + SAVE_DELAY_LIFETIME_S
+
+    def permits_entry(self, entry: Entry, pending_flag_ids: Collection[int]) -> bool:
+        """A step waits for the flags whose evidence is being stored, and the end of the run for the last step."""
+        if isinstance(entry, StepSaved):
+            self._delay_end_times = {
+                node_id: end_time
+                for node_id, end_time in self._delay_end_times.items()
+                if time.monotonic() < end_time and node_id not in pending_flag_ids and node_id not in self._state.flags
+            }
+            return not self._delay_end_times
+        return not isinstance(entry, RunFinished) or self._state.is_finish_forced or self._confirm_last_step()
+
+    def _confirm_last_step(self) -> bool:
+        """Return whether the referees have just hashed their copies of the latest step. Otherwise, ask them to."""
+        if self._state.step < 0 or time.monotonic() < self._confirmation_time + CONFIRMATION_LIFETIME_S:
+            return True
+        if self._confirmation is None or self._confirmation.done():
+            self._confirmation = self.tasks.spawn(self._verify_last_step())
+        return False
+
+    def list_wait_reasons(self) -> list[str]:
+        state, min_time = self._state, time.monotonic() - SILENCE_TIMEOUT_S
+        reasons = [
+            f"stage {index}: a referee must store step {held.record.step} before it counts as saved"
+            for index, held in sorted(self._records.items())
+            if held.task and held.start_time < min_time
+        ]
+        if self._unconfirmed_index >= 0 and state.phase == "settling":
+            reasons.append(f"no referee has verified its copy of step {state.step} of stage {self._unconfirmed_index}")
+        return reasons
+
+    async def _wait_for_copy(self, held: HeldRecord) -> None:
+        state, index = self._state, held.record.stage_index
+        owners = list_owners(list_referees(self._description, state), len(state.stages), index)
+        available = [contact for contact in owners if contact not in self._silent_referees]
+        if available and not await is_confirmed_by_any(available, lambda item: self._request_copy(item, held.record)):
+            self._events.emit("referee_copy_missed", stage_index=index, step=held.record.step)
+        held.task = None
+        self._release_record(StagePrepared(index, held.record), held.arrival_time)
+
+    async def _request_copy(self, contact: Contact, record: StageRecord) -> bool:
+        summary = StepSummary(record.step, self._state.next_learning_rate, record.update_root, record.weights_root)
+        timeout_s, answer_time = get_copy_timeout_s(self._state), time.monotonic()
+        deadline = answer_time + timeout_s + SILENCE_TIMEOUT_S  # in case the referee keeps restarting
+        while time.monotonic() < deadline:
+            sources = self._list_sources(record)
+            request = StoreCandidate(record.stage_index, record.round_id, summary, sources, timeout_s)
+            try:
+                outcome = (await self._routes.call(contact, request, StoreStatus, SILENCE_TIMEOUT_S)).outcome
+            except UnavailableError:
+                if time.monotonic() >= answer_time + SILENCE_TIMEOUT_S:
+                    self._record_silence(contact)
+                    break
+                await asyncio.sleep(POLL_INTERVAL_S)
+            else:
+                if outcome != "pending":
+                    return outcome == "stored"
+                answer_time = time.monotonic()
+        return False
+
+    def _list_sources(self, record: StageRecord) -> list[Contact]:
+        """Return the proven holders, and a sample of the other replicas, most of which have stored the step too."""
+        status, holder_ids = self._statuses.get(record.stage_index), {holder.node_id for holder in record.holders}
+        replicas = random.sample(status.replicas, len(status.replicas)) if status else []
+        replicas.sort(key=lambda replica: (replica.contact.node_id not in holder_ids, replica.condition != "working"))
+        return [replica.contact for replica in replicas[:MAX_SOURCE_COUNT]]
+
+    def _record_silence(self, contact: Contact) -> None:
+        async def wait_for_answer() -> None:
+            while contact in list_referees(self._description, self._state):
+                with contextlib.suppress(UnavailableError):
+                    await self._routes.find_route(contact)
+                    break
+                await asyncio.sleep(POLL_INTERVAL_S)
+            self._silent_referees.discard(contact)
+
+        if contact not in self._silent_referees:
+            self._silent_referees.add(contact)
+            self.tasks.spawn(wait_for_answer())
+
+    async def _verify_last_step(self) -> None:
+        """Hashing every stage can take minutes, so a second pass checks that no file has changed since."""
+        state = self._state
+        referees = list_referees(self._description, state)
+
+        async def wait_for_hash(contact: Contact) -> bool:
+            request = ListSteps(state.step, state.step, self._unconfirmed_index, "all")
+            while referees == list_referees(self._description, state):
+                with contextlib.suppress(UnavailableError):
+                    if await self._routes.is_step_held(contact, request, VERIFICATION_TIMEOUT_S):
+                        return True
+                await asyncio.sleep(POLL_INTERVAL_S)
+            return False
+
+        for index in range(len(state.stages)):
+            self._unconfirmed_index = index
+            if not await is_confirmed_by_any(referees, wait_for_hash):
+                return
+        requests = [ListSteps(state.step, state.step, index, "changed") for index in range(len(state.stages))]
+        checks = (self._routes.is_held_by_any(referees, request, RECHECK_TIMEOUT_S) for request in requests)
+        if all(await asyncio.gather(*checks)):
+            self._confirmation_time, self._unconfirmed_index = time.monotonic(), -1
+
+
+def _is_same_step(first: StageRecord, second: StageRecord) -> bool:
+    return (first.round_id, first.update_root) == (second.round_id, second.update_root)

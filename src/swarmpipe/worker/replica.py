@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+import weakref
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -64,6 +65,7 @@ class Replica:
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
         self._replica_budget = FetchBudget(context.layout.parameter_count)
         self._outside_budget = FetchBudget(context.layout.parameter_count, MAX_OUTSIDE_BUDGETS)
+        self._fetch_locks = weakref.WeakValueDictionary[int, asyncio.Lock]()  # by peer id
         self._cleanup_step = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
@@ -130,13 +132,15 @@ class Replica:
         context, peer_id = self.context, connection.peer.node_id
         replicas = self.averager.round.machine.plan.replicas if self.averager.round else []
         budget = self._replica_budget if any(item.node_id == peer_id for item in replicas) else self._outside_budget
-        while wait_s := budget.get_wait_s(
-            peer_id, time.monotonic(), context.get_upload_rate(), context.view.replica_count
-        ):
-            await asyncio.sleep(wait_s)
-        result = self.handlers[type(request)][0](connection, request)
-        reply: Chunks = result if isinstance(result, Chunks) else await result
-        budget.charge_peer(peer_id, sum(map(len, reply.chunks)) + len(reply.digests))
+        # The charge follows the read, so concurrent requests of one peer would all find its budget unused.
+        async with self._fetch_locks.setdefault(peer_id, asyncio.Lock()):
+            while wait_s := budget.get_wait_s(
+                peer_id, time.monotonic(), context.get_upload_rate(), context.view.replica_count
+            ):
+                await asyncio.sleep(wait_s)
+            result = self.handlers[type(request)][0](connection, request)
+            reply: Chunks = result if isinstance(result, Chunks) else await result
+            budget.charge_peer(peer_id, sum(map(len, reply.chunks)) + len(reply.digests))
         return reply
 
     async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:

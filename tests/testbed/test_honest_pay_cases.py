@@ -6,7 +6,7 @@ import pytest
 
 from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.runlog.entries import InviteRevoked, PauseChanged, SettingsChanged
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.testbed.simulation.nodes import create_invites, prepare_directory
 from tests.testbed.honest_cases import create_honest_case, start_honest_case
 
@@ -47,6 +47,20 @@ def test_revoked_node_may_answer_its_open_checks_and_must_do_so(tmp_path, behavi
     assert [(type(error), "was revoked" in str(error)) for error in errors] == [(UserError, True)] * (
         behavior != "leaves"
     )
+
+
+@pytest.mark.parametrize(("behavior", "min_delay_s"), [("has lost it", 0.0), ("refuses", DEADLINE_S)])
+def test_connected_node_that_serves_no_evidence_loses_its_escrow(tmp_path, behavior, min_delay_s):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        machine = wait_for_open_check(case)
+        node_id, start_time = case.get_node(machine).node_id, case.world.scheduler.now
+        machine.worker.replica.evidence.get = lambda root: None
+        if behavior == "refuses":
+            machine.worker.replica.read_stored_chunks = mock.Mock(side_effect=UnavailableError("the disk is busy"))
+        case.wait_until(case.list_losses, lambda: "a forfeiture", min_delay_s + DEADLINE_S / 2)
+    balance = case.state.ledger.get_balance(node_id)
+    assert case.list_losses() == [node_id] and list(balance.void_lots) == ["expired"]
+    assert case.world.scheduler.now > start_time + min_delay_s and not case.get_credit(machine).pending
 
 
 def test_passes_during_a_pause_survive_a_restart_of_the_lab(tmp_path):

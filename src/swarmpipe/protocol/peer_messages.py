@@ -133,6 +133,7 @@ class FetchChunks(Message, frozen=True):
     needs_digests: bool
     is_bulk: bool = False
     is_packed: bool = False  # The reply's chunks are compressed as in compression/byte_planes.py.
+    is_evidence: bool = False  # A node that lacks the blob then says so with an empty reply, instead of a refusal.
 
 
 class Chunks(Message, frozen=True):

@@ -39,6 +39,8 @@ def get_max_reply_size(config: RunConfig) -> int:
 
 def select_chunks(blob: Blob | None, request: FetchChunks) -> Chunks:
     """Return the reply to request: at least one chunk of its range, and no more once MAX_REPLY_BYTES is reached."""
+    if blob is None and request.is_evidence:
+        return Chunks([])
     if blob is None:
         raise UnavailableError(f"blob {request.root.hex()[:16]} is not held here")
     chunks: list[bytes] = []

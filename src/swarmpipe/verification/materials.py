@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
+from msgspec.structs import replace
+
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
@@ -58,7 +60,7 @@ def create_requester(endpoint: Endpoint, contact: Contact, timeout_s: float) -> 
 
     Only contact's own Chunks can withhold data. A refusal raises UnavailableError, like a timeout.
     """
-    return lambda request: endpoint.call(contact, request, Chunks, timeout_s)
+    return lambda request: endpoint.call(contact, replace(request, is_evidence=True), Chunks, timeout_s)
 
 
 class ChunkFetcher:

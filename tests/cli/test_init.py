@@ -1,4 +1,5 @@
 import re
+import shutil
 import stat
 
 import pytest
@@ -23,6 +24,12 @@ def set_value(path, line):
     key = line.split()[0]
     text, match_count = re.subn(rf"^(# )?{key} = .*$", line, path.read_text(), flags=re.MULTILINE)
     path.write_text(text if match_count else text + line)
+
+
+def test_dataset_without_usable_heldout_data_is_refused(tmp_path, dataset):
+    shutil.copytree(dataset, tmp_path / "public", ignore=shutil.ignore_patterns("heldout"))
+    error = get_error("init", tmp_path / "run.toml", "--dataset", tmp_path / "public", "--model", "tiny")
+    assert "needs a copy of the dataset that includes heldout/" in error
 
 
 def test_template_describes_every_key():

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, get_args
 
 import msgspec
 
@@ -13,6 +13,7 @@ from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.manifest import HeldoutSplit
 from swarmpipe.data.mixture import create_mix
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.pretrained import PretrainedModel, resolve_initial_weights
@@ -122,6 +123,8 @@ def check_dataset(run_file: RunFile) -> None:
     if config.model.initial_weights:
         PretrainedModel(config.model.initial_weights).check_tokenizer(dataset.tokenizer_json)
     dataset.count_batches(config)
+    for split in get_args(HeldoutSplit):
+        dataset.read_heldout(config, split, 1)
     create_mix(dataset, run_file.weights, config)
 
 

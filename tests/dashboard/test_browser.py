@@ -155,7 +155,7 @@ def test_appealed_flag_says_what_to_do_and_survives_a_refresh(small_run):
             await expect(page.locator("#progress")).to_have_text("No end is set for this run.")
             flag = page.locator("#flags .flag", has_text="Node 101")
             await flag.locator(".alert", has_text="appealed").click()
-            for text in ("17 Jan 2026, 08:00 UTC", "Last passed audit: step 12", "my `memory` was faulty"):
+            for text in ("17 Jan 2026, 08:00 UTC", "roll back to step 0 or an earlier one", "my `memory` was faulty"):
                 await expect(flag).to_contain_text(text)
             await expect(flag.locator("code").last).to_have_text("swarmpipe admin answer RUN 101 TEXT")
             await expect(page.locator("#appeals")).to_contain_text("admin compensate RUN --node 102")
@@ -172,6 +172,17 @@ def test_appealed_flag_says_what_to_do_and_survives_a_refresh(small_run):
     log.append_entry(entries.NodesFlagged([entries.Flag(101, "mismatch", bytes(32))], START_TIME + 2 * 86400))
     for node_id in (101, 102):
         log.append_entry(entries.AppealFiled(Appeal(node_id, "my `memory` was faulty", START_TIME, 13, "")))
+    asyncio.run(use_page())
+
+
+def test_paused_run_shows_no_end_time(small_run):
+    async def use_page():
+        async with open_page(small_run) as page:
+            await expect(page.locator("#progress")).to_contain_text("the run ends in")
+            small_run.log.append_entry(entries.PauseChanged(True))
+            await expect(page.locator("#progress")).to_contain_text("The time of the end is unknown")
+
+    small_run.log.append_entry(entries.SettingsChanged({"total_steps": 128}))
     asyncio.run(use_page())
 
 

@@ -28,7 +28,6 @@ export function createFlag(flag, isOpen) {
       `Reason: ${flag.reason}`,
       `Evidence: ${flag.evidence_id}`,
       `Saved steps with its updates: ${ranges.join("; ") || "none"}`,
-      `Last passed audit: ${flag.last_pass_step === null ? "none" : `step ${formatCount(flag.last_pass_step)}`}`,
       ...flag.actions,
     ]),
     flag.appeal ? createAppeal(flag.appeal) : "");

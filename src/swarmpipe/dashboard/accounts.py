@@ -57,7 +57,12 @@ def create_flag_row(state: RunState, node_id: int) -> FlagRow:
         *([] if appeal and appeal.actions else _list_review_actions(node_id)),
     ]
     if balance.saved_steps:
-        actions.append("If the held-out loss has suffered, roll back to one of `swarmpipe admin steps RUN`.")
+        # A passed audit vouches for one update only. Others can save its activations K steps before its own update.
+        first_step = min(first for first, _ in balance.saved_steps.values())
+        clean_step = max(0, first_step - 1 - state.config.pipeline.max_staleness)
+        actions.append(
+            f"To undo its updates, roll back to step {clean_step} or an earlier one of `swarmpipe admin steps RUN`."
+        )
     return FlagRow(
         node_id=node_id,
         account=state.nodes[node_id].account,

@@ -35,12 +35,14 @@ REPORT_DELAY_S = 3.0  # until a replica's step has arrived, by its heartbeat and
 
 def create_status(state: RunState, observations: Observations) -> RunStatus:
     statuses, points = observations.stage_statuses, state.progress.steps
-    goodputs, short_indices = list_goodputs(points), list_short_stages(observations)
+    goodputs, short_indices = list_goodputs(state), list_short_stages(observations)
     is_stopped = bool(state.stop_reason or short_indices) or (
         observations.is_live and is_save_overdue(state, observations)
     )
     goodput = (0.0 if is_stopped else goodputs[-1][1]) if goodputs else None
-    stages = [_create_stage_row(state, index, statuses.get(index), goodput) for index in range(len(state.stages))]
+    since_save_s = max(0.0, observations.unix_time - points[-1].unix_time) if points else None
+    max_lag = math.ceil(max(0.0, REPORT_DELAY_S - (since_save_s or 0.0)) / state.step_interval_s)
+    stages = [_create_stage_row(state, i, statuses.get(i), goodput, max_lag) for i in range(len(state.stages))]
     alerts = list_alerts(state, observations, stages, [value for _, value in goodputs])
     for index in {*short_indices, *(index for alert in alerts for index in alert.stage_indices)}:
         stages[index].is_blocking = not state.has_training_ended
@@ -50,7 +52,11 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         state.config.optimizer.total_steps,
         max(0, state.next_step - 1 - state.skipped_step_count),
     )
-    end_time = observations.unix_time + max(0, total_steps - saved_count) * estimate_step_s(state)
+    end_time = None
+    if total_steps and points and state.has_training_ended:
+        end_time = points[-1].unix_time
+    elif total_steps and is_saving:
+        end_time = observations.unix_time + max(0, total_steps - saved_count) * estimate_step_s(state)
     audit_steps = [check.opened.step for check in state.ledger.iterate_open_checks()]
     appeal_ids = heapq.nsmallest(
         MAX_TABLE_ROWS, state.open_appeal_ids, lambda node_id: state.appeals[node_id].unix_time
@@ -71,10 +77,8 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         unix_time=observations.unix_time,
         total_steps=total_steps or None,
         progress=min(1.0, saved_count / total_steps) if total_steps else None,
-        estimated_end_unix_time=(points[-1].unix_time if state.has_training_ended and points else end_time)
-        if total_steps
-        else None,
-        seconds_since_save=max(0.0, observations.unix_time - points[-1].unix_time) if points else None,
+        estimated_end_unix_time=end_time,
+        seconds_since_save=since_save_s,
         step_interval_s=state.step_interval_s,
         learning_rate=state.next_learning_rate,
         token_count=state.token_count,
@@ -125,7 +129,10 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
             for name, account in leaders.items()
         ],
         heldout_losses=sorted((point.step, point.loss) for point in state.progress.losses),
-        training_losses=[(point.step, point.training_loss) for point in points if point.training_loss],
+        # A rollback's step has the last loss of the abandoned weights.
+        training_losses=[
+            (p.step, p.training_loss) for p in points if p.training_loss and p.step not in state.rollbacks
+        ],
         rollbacks=list(state.rollbacks.items()),
         step_times=[(point.step, point.unix_time) for point in points],
         stalls=list_stalls(state) + [(point.unix_time, observations.unix_time) for point in points[-1:] if is_stopped],
@@ -155,12 +162,14 @@ def _list_datasets(state: RunState) -> list[DatasetRow]:
     ]
 
 
-def _create_stage_row(state: RunState, stage_index: int, status: StageStatus | None, goodput: float | None) -> StageRow:
+def _create_stage_row(
+    state: RunState, stage_index: int, status: StageStatus | None, goodput: float | None, max_lag: int
+) -> StageRow:
+    """max_lag is the number of saved steps whose reports may still be on their way."""
     replicas = [replica for replica in status.replicas if replica.contact.node_id in state.nodes] if status else []
     capacities = [replica.capacity for replica in replicas if replica.condition == "working"]
     capacity = sum(capacities) * state.config.microbatch_tokens
     stage, traffic = state.stages[stage_index], status.traffic if status else StageTraffic()
-    max_lag = math.ceil(REPORT_DELAY_S / state.step_interval_s)
     return StageRow(
         stage_index=stage_index,
         replicas=[

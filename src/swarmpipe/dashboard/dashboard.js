@@ -38,8 +38,10 @@ function renderProgress(status) {
   if (status.total_steps === null) return renderChildren("progress", hasEnded ? "Training has ended." : "No end is set for this run.");
   const endTime = status.estimated_end_unix_time;
   const end = hasEnded
-    ? `Training ended on ${formatTime(endTime)}.`
-    : `At the recent rate, the run ends in ${formatDuration(endTime - status.unix_time)}, on ${formatTime(endTime)}.`;
+    ? `Training ended${endTime === null ? "" : ` on ${formatTime(endTime)}`}.`
+    : endTime === null
+      ? "The time of the end is unknown while no steps are saved."
+      : `At the recent rate, the run ends in ${formatDuration(endTime - status.unix_time)}, on ${formatTime(endTime)}.`;
   renderChildren("progress",
     createElement("strong", "", `${(100 * status.progress).toFixed(1)}% of ${formatCount(status.total_steps)} steps. `),
     createBar(end, [["working", status.progress]]));

@@ -18,27 +18,35 @@ def is_save_overdue(state: RunState, observations: Observations) -> bool:
     if state.last_saved is None or (state.stop_reason and not state.rollback):
         return False
     is_starting = state.rollback or state.step < state.min_version + STARTUP_STEPS
-    gap_s = min(observations.running_s, observations.unix_time - state.last_saved.unix_time)
+    gap_s = min(observations.running_s, observations.unpaused_s, observations.unix_time - state.last_saved.unix_time)
     return gap_s > max(MIN_OVERDUE_S, OVERDUE_INTERVALS * state.step_interval_s) * (
         STARTUP_FACTOR if is_starting else 1
     )
 
 
-def list_stalls(state: RunState) -> list[tuple[float, float]]:
+def _is_stall(state: RunState, earlier: StepPoint, later: StepPoint) -> bool:
     """Between points that are several steps apart, a stall only lowers the mean goodput."""
-    return [
-        (earlier.unix_time, later.unix_time)
-        for earlier, later in itertools.pairwise(state.progress.steps)
-        if later.step == earlier.step + 1
-        and later.unix_time > earlier.unix_time + max(MIN_OVERDUE_S, OVERDUE_INTERVALS * state.step_interval_s)
-    ]
+    max_gap_s = max(MIN_OVERDUE_S, OVERDUE_INTERVALS * state.step_interval_s)
+    return later.step == earlier.step + 1 and later.unix_time > earlier.unix_time + max_gap_s
 
 
-def list_goodputs(points: Sequence[StepPoint]) -> list[tuple[int, float]]:
-    """Return the goodput at each point, over at least GOODPUT_WINDOW_STEPS where the run has that many."""
-    goodputs, start = [], 0
-    for point in points[1:]:
-        while point.step - points[start + 1].step >= GOODPUT_WINDOW_STEPS:
+def list_stalls(state: RunState) -> list[tuple[float, float]]:
+    pairs = itertools.pairwise(state.progress.steps)
+    return [(earlier.unix_time, later.unix_time) for earlier, later in pairs if _is_stall(state, earlier, later)]
+
+
+def list_goodputs(state: RunState) -> list[tuple[int, float]]:
+    """Return the goodput at each point, over at least GOODPUT_WINDOW_STEPS where the run has that many.
+
+    The window restarts after a pause or a single stall. Consecutive stalls are the run's pace, and count.
+    """
+    points, goodputs, start, was_stalled = state.progress.steps, [], 0, False
+    for index, (previous, point) in enumerate(itertools.pairwise(points), 1):
+        is_stalled = _is_stall(state, previous, point)
+        if is_stalled != was_stalled:
+            start = index if is_stalled else index - 1
+        was_stalled = is_stalled
+        while start < index and point.step - points[start + 1].step >= GOODPUT_WINDOW_STEPS:
             start += 1
         if (duration_s := point.unix_time - points[start].unix_time) > 0:
             goodputs.append((point.step, (point.token_count - points[start].token_count) / duration_s))

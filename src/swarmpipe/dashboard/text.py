@@ -63,6 +63,8 @@ def render_status(status: RunStatus) -> str:
 
 
 def _describe_progress(status: RunStatus) -> str:
+    if status.estimated_end_unix_time is None and status.total_steps and not status.has_ended:
+        return f"{status.progress:.1%} of {status.total_steps:,} steps; the end is unknown while no steps are saved"
     if status.estimated_end_unix_time is None:
         return "ended" if status.has_ended else "no end is set; `total_steps` or `swarmpipe admin finish` ends the run"
     verb = "ended at" if status.has_ended else "ends about"

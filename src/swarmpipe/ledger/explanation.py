@@ -71,6 +71,8 @@ def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
         lines.append(f"open audits: {credit.open_audit_count}; the escrow stays pending until they pass")
     if credit.pending:
         final_step = balance.last_work_step + state.config.verification.holding_steps
+        if total_steps := state.config.optimizer.total_steps:
+            final_step = min(final_step, max(state.step, total_steps + state.skipped_step_count))
         lines.append(
             f"the latest {balance.stake:,} credits are in escrow while the node works; if it stops now and no audit is "
             f"open, they are final at {_describe_step(state, final_step)}"
@@ -81,7 +83,8 @@ def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
     if balance.compensation:
         lines.append(f"{balance.compensation:,} of the void credit are compensated by the operator's decision")
     lines += describe_refusals(credit.refused)
-    return lines + [f"{_describe_step(state, n.step)}: {n.credit:,} credits {n.kind}" for n in balance.notices]
+    notices = [notice for notice in balance.notices if notice.credit or notice.kind != "expired"]
+    return lines + [f"{_describe_step(state, n.step)}: {n.credit:,} credits {n.kind}" for n in notices]
 
 
 def _describe_step(state: RunState, step: int) -> str:
@@ -98,5 +101,5 @@ def describe_flag(state: RunState, node_id: int) -> list[str]:
     for stage_index, (first_step, last_step) in balance.saved_steps.items():
         lines.append(f"its updates are in stage {stage_index} of saved steps {first_step} to {last_step}")
     if balance.last_pass_step is not None:
-        lines.append(f"its last passed audit was recorded in step {balance.last_pass_step}")
+        lines.append(f"its last passed audit was recorded in step {balance.last_pass_step}, for one earlier update")
     return lines

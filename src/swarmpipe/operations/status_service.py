@@ -20,7 +20,7 @@ from swarmpipe.transport.endpoint import Connection
 
 POLL_INTERVAL_S = 2.0
 FAILURE_SCORE = 6  # three failed polls in a row
-REFEREE_START_S = 20.0  # added to the silence that is allowed before its first answer
+REFEREE_START_S = 20.0  # added to the silence that is allowed before its first answer, until step 0 is saved
 MAX_LOG_AGE_S = 4.0  # the coordinator reads the log several times a second
 STATUS_CACHE_S = 0.5  # bounds the share of the event loop that dashboard clients can take
 
@@ -31,7 +31,7 @@ class StatusService:
         self._cached_status: tuple[float, RunStatus] | None = None
         self._path_scores: dict[int, float] = {}
         self._is_serving = False
-        self._running_time = time.monotonic()
+        self._running_time = self._unpaused_time = time.monotonic()
         self._referee_times: dict[Contact, float] = {}  # of the latest answer
         self._task_counts: dict[Contact, int] = {}  # of the referees that answer
         self._disks: dict[str, DiskRow] = {}
@@ -43,8 +43,10 @@ class StatusService:
         coordinator.endpoint.register(GetDiskSpace, lambda *_: coordinator.lab.read_disk_space(), COORDINATORS)
         self._is_serving, self._running_time = True, time.monotonic()
         while True:
-            if coordinator.log_error or (coordinator.state.stop_reason and not coordinator.state.rollback):
+            if coordinator.log_error:
                 self._running_time = time.monotonic()
+            if coordinator.state.stop_reason and not coordinator.state.rollback:
+                self._unpaused_time = time.monotonic()
             contacts = coordinator.lab.description.coordinators
             referees = list_referees(coordinator.lab.description, coordinator.state)
             await asyncio.gather(
@@ -63,7 +65,8 @@ class StatusService:
         self._failure_scores[key] = min(max(0, score), FAILURE_SCORE + 2)
 
     async def _poll_referee(self, contact: Contact) -> None:
-        self._referee_times.setdefault(contact, time.monotonic() + REFEREE_START_S)
+        start_s = REFEREE_START_S if self._coordinator.state.step < 0 else 0.0
+        self._referee_times.setdefault(contact, time.monotonic() + start_s)
         try:
             status = await self._coordinator.endpoint.call(contact, GetRefereeStatus(), RefereeStatus, POLL_INTERVAL_S)
             self._referee_times[contact], self._task_counts[contact] = time.monotonic(), status.task_count
@@ -125,6 +128,7 @@ class StatusService:
             unreachable_supervisors=[contact for node_id, contact in supervisors.items() if node_id in unreachable_ids],
             clock_error_s=time.time() - unix_time,
             running_s=now - self._running_time,
+            unpaused_s=now - self._unpaused_time,
         )
         return create_status(coordinator.state, observations)
 

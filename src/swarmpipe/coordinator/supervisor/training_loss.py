@@ -16,6 +16,10 @@ class TrainingLoss:
         weight = min(MAX_REPLICA_WEIGHT, SMOOTHING_WEIGHT * len(self._reports))
         self._reports[node_id] = average + weight * (loss - average), step
 
+    def clear(self) -> None:
+        """Forget the losses of weights that a rollback has abandoned."""
+        self._reports = {}
+
     def compute_median(self, step: int, replica_count: int) -> float:
         """Return 0, which means unknown, unless over a third of the replicas have a recent report."""
         self._reports = {key: item for key, item in self._reports.items() if item[1] + REPORT_LIFETIME_STEPS > step}

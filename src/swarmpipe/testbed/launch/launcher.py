@@ -63,17 +63,17 @@ class Launcher:
             self._check_ports()
             (self._directory / layout.REPORT_FILE_NAME).unlink(missing_ok=True)
             stack.enter_context(self._display)
+            endpoint = Endpoint(self._admin.credentials)
+            stack.push_async_callback(endpoint.close)
+            if self._manifest.machine_index == 0:
+                source = RemoteStatusSource(endpoint, self._admin.description.coordinators, self._directory)
+                port = await stack.enter_async_context(serve_dashboard(source, LOOPBACK, 0))
+                stack.push_async_callback(source.announce_end)  # after the coordinators are killed
+                self._display.print_notice(f"dashboard at http://{LOOPBACK}:{port}/")
             etcd_stack = stack.enter_context(contextlib.ExitStack())  # closed after the coordinators are killed
             forkserver = await stack.enter_async_context(open_forkserver(self._directory))
             machine = Machine(self._directory, self._manifest, self._plan, forkserver, self._display.print_notice)
             etcd_stack.enter_context(machine.open_etcd_members())
-            endpoint = Endpoint(self._admin.credentials)
-            stack.push_async_callback(endpoint.close)
-            if self._manifest.machine_index == 0:
-                source = RemoteStatusSource(endpoint, self._admin.description.coordinators)
-                port = await stack.enter_async_context(serve_dashboard(source, LOOPBACK, 0))
-                stack.push_async_callback(source.announce_end)
-                self._display.print_notice(f"dashboard at http://{LOOPBACK}:{port}/")
             try:
                 async with asyncio.TaskGroup() as tasks:
                     follower = tasks.create_task(machine.follow_processes())

@@ -1,0 +1,80 @@
+"""The status stays true after a pause, a rollback, a loss of holders and the end of a local run."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from swarmpipe.dashboard.text import render_status
+from swarmpipe.ledger.explanation import list_balance_reasons
+from swarmpipe.runlog import entries
+from swarmpipe.testbed.launch import dashboard_source
+from tests.dashboard.synthetic_run import SyntheticRun
+
+
+def test_goodput_after_a_pause_excludes_the_pause(small_run):
+    small_run.save_steps(10)
+    expected = small_run.get_status().goodput_tokens_per_s
+    for interval_s in (10**5, 600, 600):
+        small_run.save_steps(1, interval_s)
+        status = small_run.get_status()
+        assert (status.goodput_tokens_per_s, status.alerts) == (pytest.approx(expected), [])
+
+
+def test_end_time_is_unknown_while_no_step_is_saved(small_run):
+    small_run.log.append_entry(entries.SettingsChanged({"total_steps": 128}))
+    assert small_run.get_status().estimated_end_unix_time
+    status = small_run.get_status(seconds_since_save=10**5)
+    assert status.estimated_end_unix_time is None and "the end is unknown" in render_status(status)
+
+
+def test_step_of_a_rollback_has_no_training_loss(small_run):
+    log = small_run.log
+    log.append_entry(entries.RollbackRequested(2, [b"", b""]))
+    log.save_step(unix_time=log.state.last_saved.unix_time + 600, training_loss=68.0)
+    assert 13 in log.state.rollbacks and small_run.get_status().training_losses[-1] == (12, 3.0)
+
+
+def test_hosts_with_the_previous_step_count_only_until_their_reports_are_due(small_run):
+    status = small_run.stage_statuses[1]
+    small_run.stage_statuses[1] = replace(status, replicas=[replace(replica, step=11) for replica in status.replicas])
+    assert [small_run.get_status(age_s).stages[1].live_host_count for age_s in (1, 60)] == [8, 0]
+
+
+def test_pending_credit_is_final_at_the_end_of_the_run_at_the_latest(tmp_path):
+    state = SyntheticRun(tmp_path, stage_count=2, replica_count=8, total_steps=70).log.state
+    assert "they are final at step 70 " in "".join(list_balance_reasons(state, 101))
+
+
+def test_flag_names_a_step_before_all_of_its_updates(small_run):
+    small_run.save_steps(8)
+    log = small_run.log
+    log.save_step(log.create_work(102, [5]), unix_time=log.state.last_saved.unix_time + 600)
+    log.flag_node(102)
+    assert "roll back to step 18 or an earlier one" in "".join(small_run.get_status().flags[0].actions)
+
+
+def test_resumption_does_not_hide_a_stopped_coordinator(small_run):
+    small_run.observed = {"live_indices": [0, 1], "unpaused_s": 1}
+    assert [alert.kind for alert in small_run.get_status(seconds_since_save=10**5).alerts] == ["coordinator"]
+
+
+def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch):
+    (directory := tmp_path / "lab" / "coordinator-0").mkdir(parents=True)
+    run = SyntheticRun(directory, stage_count=2, replica_count=8)
+    monkeypatch.setattr(dashboard_source, "AdminClient", lambda *_: Mock(query=lambda *_: run.fetch_status()))
+    monkeypatch.setattr(dashboard_source, "PAGE_POLL_S", 0.01)
+    monkeypatch.setattr(dashboard_source, "time", Mock(monotonic=lambda: 0.0, time=lambda: 2e9))
+
+    async def fetch_final_status():
+        source = dashboard_source.RemoteStatusSource(Mock(), [], tmp_path)
+        await source.fetch_status()
+        run.save_steps(1)
+        for entry in (entries.TrainingEnded(), entries.RunFinished()):
+            run.log.append_entry(entry)
+        await source.announce_end()
+        return await source.fetch_status()
+
+    status = asyncio.run(fetch_final_status())
+    assert (status.step, status.credit) == (13, run.get_status().credit) and status.credit["final"]

@@ -54,13 +54,14 @@ def test_connected_node_that_serves_no_evidence_loses_its_escrow(tmp_path, behav
     with start_honest_case(tmp_path, CHECKED_RUN) as case:
         machine = wait_for_open_check(case)
         node_id, start_time = case.get_node(machine).node_id, case.world.scheduler.now
+        pending = case.get_credit(machine).pending
         machine.worker.replica.evidence.get = lambda root: None
         if behavior == "refuses":
             machine.worker.replica.read_stored_chunks = mock.Mock(side_effect=UnavailableError("the disk is busy"))
         case.wait_until(case.list_losses, lambda: "a forfeiture", min_delay_s + DEADLINE_S / 2)
     balance = case.state.ledger.get_balance(node_id)
     assert case.list_losses() == [node_id] and list(balance.void_lots) == ["expired"]
-    assert case.world.scheduler.now > start_time + min_delay_s and not case.get_credit(machine).pending
+    assert case.world.scheduler.now > start_time + min_delay_s and case.get_credit(machine).void >= pending
 
 
 def test_passes_during_a_pause_survive_a_restart_of_the_lab(tmp_path):

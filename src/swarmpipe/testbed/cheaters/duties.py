@@ -95,5 +95,5 @@ class VanishWhenAudited(Dishonest, Replica):
 
     async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
         if self.plan.is_active() and self.auditor.open_audit_count:
-            raise UnavailableError("the evidence is lost")
+            return Chunks([])
         return await super().handle_fetch(connection, request)

@@ -1,5 +1,6 @@
 """Reads the weights of a saved step from a run's disks or from its live replicas, checked against the log."""
 
+import contextlib
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,6 +18,7 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.checked_blobs import DamagedFileError
 
 DOWNLOAD_ATTEMPT_COUNT = 3
 
@@ -47,8 +49,9 @@ class SavedStep:
     def copy_checkpoints(self, stage_index: int, target_directory: Path) -> None:
         """Store the stage durably under target_directory, as a replica would. Every copy is verified."""
         for node_directory in self.location.node_directories:
-            if self._copy_files(stage_index, node_directory, target_directory):
-                return
+            with contextlib.suppress(DamagedFileError):
+                if self._copy_files(stage_index, node_directory, target_directory):
+                    return
         self._download_weights(stage_index, target_directory)
 
     def _open_checkpoints(self, stage_index: int, node_directory: Path) -> Checkpoints:
@@ -59,7 +62,7 @@ class SavedStep:
         return self._open_checkpoints(stage_index, node_directory).restore(self.state.stages[stage_index].history)
 
     def _copy_files(self, stage_index: int, node_directory: Path, target_directory: Path) -> bool:
-        """Return whether node_directory held an intact copy."""
+        """Return whether node_directory held an intact copy. A referee rebuilds a step from its own segment only."""
         history = self.state.stages[stage_index].history
         source = self._open_checkpoints(stage_index, node_directory)
         target = self._open_checkpoints(stage_index, target_directory)
@@ -72,7 +75,9 @@ class SavedStep:
                 return False
             saved.advance(summary, update)
             target.put_update(summary.step, update)
-        return saved.root == history[-1].weights_root
+            if target.is_snapshot_step(summary.step):
+                target.put_snapshot(saved)
+        return saved.root == history[-1].weights_root and saved.step in target.list_held_steps(history, "changed")
 
     def _download_weights(self, stage_index: int, target_directory: Path) -> SavedWeights:
         subject = f"stage {stage_index} at step {self.state.step}"

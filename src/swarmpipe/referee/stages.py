@@ -116,9 +116,19 @@ class StageCopy:
             raise UnavailableError(f"the update of step {summary.step} cannot be read back")
 
     async def repair_step(self, step: int, referees: Sequence[Contact]) -> None:
-        """Fetch the missing or damaged files of step from the stage's replicas and from referees."""
+        """Replace the missing or damaged files of step: from earlier steps, the stage's replicas or referees."""
+        await asyncio.to_thread(self._rebuild_snapshot, step)
         if not await asyncio.to_thread(self.list_held_steps, step, step, "changed"):
             await self.copy_steps([step], (await self._fetch_sources(referees)).contacts)
+
+    def _rebuild_snapshot(self, step: int) -> None:
+        """Store the snapshot of step's segment if it is missing and the previous segment leads to it. Blocking."""
+        if (history := self._read_history(step)) and not self.list_held_steps(step, step, "changed"):
+            first = history[0]
+            if first.update_root and (
+                saved := self.checkpoints.rebuild_step([*self._read_history(first.step - 1), first])
+            ):
+                self.checkpoints.put_candidate(first.step, saved.get_snapshot())
 
     async def _fetch_sources(self, referees: Sequence[Contact]) -> Sources:
         stage_index = self.layout.stage_index

@@ -15,5 +15,12 @@ def test_follower_passes_an_appeal_to_the_leader():
     coordinator.lab.description.coordinators = ["follower", "leader"]
     coordinator.endpoint.call = mock.AsyncMock(return_value=reply)
     request, connection = FileAppeal(signer.sign(AppealStatement("text"))), mock.Mock(peer=mock.Mock(role="anonymous"))
-    assert asyncio.run(VolunteerService(coordinator)._handle_appeal(connection, request)) == reply
+    assert (
+        asyncio.run(
+            VolunteerService(coordinator, mock.AsyncMock(return_value=coordinator.state))._handle_appeal(
+                connection, request
+            )
+        )
+        == reply
+    )
     assert coordinator.endpoint.call.call_args.args[:2] == ("leader", request)

@@ -1,6 +1,7 @@
 """The `ledger` commands."""
 
 import argparse
+import functools
 import io
 import sys
 import time
@@ -27,6 +28,8 @@ if TYPE_CHECKING:
     Row = AccountRow | NodeRow | UnverifiedRow
 
 EXPLAINED_STEP_COUNT = 200
+
+COMPENSATION_NODE_COUNT = 50_000  # in one log entry, where each takes at most 14 bytes
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -200,6 +203,7 @@ def run_compensate(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.explanation import select_node_ids
     from swarmpipe.ledger.statements import require_state
     from swarmpipe.ledger.unverified import compute_compensation
+    from swarmpipe.operations.client import AdminClient
     from swarmpipe.runlog.entries import CreditCompensated
 
     location = get_run_location(arguments)
@@ -216,7 +220,10 @@ def run_compensate(arguments: argparse.Namespace) -> None:
             "no unverified credit of these nodes is without compensation; see `swarmpipe ledger unverified`. "
             "Expired credit needs --node, or --account and an appeal, and uncertain credit --include-uncertain"
         )
-    entry = CreditCompensated(totals, arguments.reason, time.time(), omits_uncertain)
-    live.execute(lambda client: client.commit_entry(entry))
+    items, unix_time = list(totals.items()), time.time()
+    for start in range(0, len(items), COMPENSATION_NODE_COUNT):  # After a failure, the same command pays the rest.
+        part = dict(items[start : start + COMPENSATION_NODE_COUNT])
+        entry = CreditCompensated(part, arguments.reason, unix_time, omits_uncertain)
+        live.execute(functools.partial(AdminClient.commit_entry, entry=entry))
     amount = sum(total - state.ledger.get_balance(node_id).compensation for node_id, total in totals.items())
     print(f"Recorded {amount:,} credits for {len(totals)} nodes. The ledger shows them in its column `compensation`.")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Iterator, Sequence
 
 from swarmpipe.protocol.contact import Contact
@@ -10,6 +11,7 @@ from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.runlog.archive_server import LAB_ROLES, take_page
 from swarmpipe.runlog.entries import Entry, Proposal, RunCreated
 from swarmpipe.runlog.messages import CountEntries, GetLogPosition, LogAdvanced, PutBlobs
+from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import complete_despite_cancellation
@@ -18,6 +20,7 @@ from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 
 PUT_TIMEOUT_S = 5.0
 COUNT_TIMEOUT_S = 3.0
+REFEREE_WAIT_S = 10.0  # After a power cut of the lab, a referee starts more slowly than the coordinators.
 RETAINED_ENTRY_COUNT = 1000
 
 
@@ -29,6 +32,7 @@ class ReplicatedLog:
         self.replica = replica
         self.append_error = ""  # of the latest append
         self._is_confirmed = False  # whether another disk has shown that the log is no earlier copy
+        self._start_time = time.monotonic()
         self._endpoint = endpoint
         self._peers = peers
         self._majority = (len(peers) + 1) // 2 + 1
@@ -47,30 +51,31 @@ class ReplicatedLog:
         self._endpoint.register(LogAdvanced, self._handle_hint, ["coordinator"])
 
     async def confirm_log(self, referees: Sequence[Contact]) -> None:
-        """Return once the log includes each archive that answers, and a referee or a serving coordinator has answered.
+        """Return once the log includes each archive that answers, and one of them is on another disk than the log.
 
-        The log and the archive share a disk, so only a process with another disk can show that both are old images.
+        That is a referee's or a serving coordinator's. After REFEREE_WAIT_S, a majority of the coordinators suffices.
         """
+        answering: list[Contact] = []
 
         async def compare_archive(contact: Contact) -> bool:
             try:
                 position = await self._endpoint.call(contact, GetLogPosition(), LogPosition, COUNT_TIMEOUT_S)
+                await self.require_position(position, f"{contact.host}:{contact.port}")
+                if contact not in referees:
+                    answering.append(contact)
+                    await self._endpoint.call(contact, CountEntries(needs_quorum=True), int, COUNT_TIMEOUT_S)
             except UnavailableError:
                 return False
-            await self.require_position(position, f"{contact.host}:{contact.port}")
-            if contact not in referees:
-                try:
-                    await self._endpoint.call(contact, CountEntries(needs_quorum=True), int, COUNT_TIMEOUT_S)
-                except UnavailableError:
-                    return False
             return True
 
         if not self._is_confirmed and not any(await asyncio.gather(*map(compare_archive, [*self._peers, *referees]))):
-            addresses = " or ".join(f"{contact.host}:{contact.port}" for contact in referees)
-            raise UnavailableError(
-                f"waiting for the referee at {addresses} to confirm that this disk has the whole log; start it, "
-                "or replace it with `swarmpipe admin add-referee`"
-            )
+            has_majority = answering and 1 + len(answering) >= self._majority
+            if not has_majority or time.monotonic() < self._start_time + REFEREE_WAIT_S:
+                addresses = " or ".join(f"{contact.host}:{contact.port}" for contact in referees)
+                raise UnavailableError(
+                    f"waiting for the referee at {addresses} to confirm that this disk has the whole log; start it, "
+                    "or replace it with `swarmpipe admin add-referee`"
+                )
         self._is_confirmed = True
 
     async def require_position(self, position: LogPosition, holder: str) -> None:
@@ -162,10 +167,10 @@ class ReplicatedLog:
                 self._endpoint.send(host, LogAdvanced())
             return entry
 
-    def contains_entry(self, entry: Entry, first_index: int) -> bool:
-        """Return whether an applied entry from first_index on equals entry."""
+    def list_entries(self, first_index: int) -> list[Entry]:
+        """Return the applied entries from first_index on."""
         count = self.replica.entry_count - first_index
-        return count > 0 and encode(entry) in self.replica.archive.read_entries(first_index, count)
+        return list(map(decode_entry, self.replica.archive.read_entries(first_index, count))) if count > 0 else []
 
     async def compact(self, archived_counts: Sequence[int]) -> None:
         """Drop the entries that a majority of coordinators has archived."""

@@ -6,7 +6,7 @@ import itertools
 from swarmpipe.config.changes import apply_changes
 from swarmpipe.coordinator.leader.join_rules import find_directory_rejection
 from swarmpipe.coordinator.process import Coordinator
-from swarmpipe.dashboard.status import FindAccounts, GetStatus, RunStatus
+from swarmpipe.dashboard.status import AccountMatches, FindAccounts, GetStatus, RunStatus
 from swarmpipe.data.mixture import check_compatibility
 from swarmpipe.operations.messages import (
     ROSTER_INVITE_COUNT,
@@ -48,16 +48,14 @@ class OperatorService:
     async def _start(self, coordinator: Coordinator) -> None:
         tasks = TaskSet()
         tasks.spawn_service(self.status.run())
-        coordinator.endpoint.register(
-            FindAccounts, lambda _, request: self.status.find_accounts(request.query), ["admin"]
-        )
+        coordinator.endpoint.register(FindAccounts, self._find_accounts, ["admin"])
         coordinator.endpoint.register(GetStatus, lambda *_: self._read_status(), ["admin"])
         coordinator.endpoint.register(GetRoster, self._get_roster, ["admin"])
         coordinator.endpoint.register(GetProgress, lambda *_: self._read_progress(), ["admin"])
         coordinator.endpoint.register(GetSettings, lambda *_: self._read_settings(), ["admin"])
         coordinator.endpoint.register(CheckDataset, lambda _, m: asyncio.to_thread(self._check_dataset, m), ["admin"])
         coordinator.endpoint.register(DescribeRun, self._describe_run, ["anonymous"])
-        VolunteerService(coordinator)
+        VolunteerService(coordinator, self._read_state)
         await tasks.run()
 
     async def _catch_up(self) -> bool:
@@ -72,6 +70,10 @@ class OperatorService:
         if not await self._catch_up():
             raise UnavailableError("this coordinator has no quorum, so its answer may be out of date")
         return self._coordinator.state
+
+    async def _find_accounts(self, connection: Connection, request: FindAccounts) -> AccountMatches:
+        await self._read_state()
+        return await self.status.find_accounts(request.query)
 
     async def _read_status(self) -> RunStatus:
         return self.status.create_status("" if await self._catch_up() else STALE_REASON)
@@ -126,9 +128,7 @@ class OperatorService:
         return Roster(invites, state.flags.get(request.node_id), state.supervisor_hosts)
 
     async def _describe_run(self, connection: Connection, request: DescribeRun) -> RunOffer:
-        state, invite_id = self._coordinator.state, hash_bytes(request.token)
-        if invite_id not in state.invites and not await self._catch_up():
-            raise UnavailableError("this coordinator does not know the invite, and its log may lag")
+        state, invite_id = await self._read_state(), hash_bytes(request.token)
         if (invite := state.invites.get(invite_id)) is None:
             return RunOffer(rejection="the invite is unknown; ask the operator for a new one")
         if invite.invite_id in state.revoked_invite_ids:

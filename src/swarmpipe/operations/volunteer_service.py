@@ -1,5 +1,6 @@
 """Answers `volunteer ledger` and `volunteer appeal` inside a coordinator, for flagged and revoked nodes too."""
 
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from swarmpipe.coordinator.process import Coordinator
@@ -14,6 +15,7 @@ from swarmpipe.operations.volunteer_messages import (
 from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runlog.entries import AppealFiled, Proposal
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import complete_despite_cancellation
 from swarmpipe.transport.endpoint import Connection
@@ -24,16 +26,15 @@ S = TypeVar("S", bound=Statement)
 
 
 class VolunteerService:
-    def __init__(self, coordinator: Coordinator) -> None:
+    def __init__(self, coordinator: Coordinator, read_state: Callable[[], Awaitable[RunState]]) -> None:
+        """read_state returns once the coordinator has applied every committed entry."""
         self._coordinator = coordinator
+        self._read_state = read_state
         coordinator.endpoint.register(GetNodeAccount, self._handle_account_request, ["anonymous"])
         coordinator.endpoint.register(FileAppeal, self._handle_appeal, ["anonymous", "coordinator"])
 
-    def _verify_statement(self, signed: Signed, statement_type: type[S]) -> S:
-        coordinator = self._coordinator
-        if coordinator.log_error:
-            raise UnavailableError("this coordinator cannot follow the log")
-        if (node := coordinator.state.nodes.get(signed.signer_id)) is None:
+    async def _verify_statement(self, signed: Signed, statement_type: type[S]) -> S:
+        if (node := (await self._read_state()).nodes.get(signed.signer_id)) is None:
             raise UnavailableError(f"node {signed.signer_id} is not in this coordinator's log")
         return signed.verify(statement_type, node.public_key)
 
@@ -41,13 +42,13 @@ class VolunteerService:
         state = self._coordinator.state
         return NodeAccount(list(describe_node(state, node_id)), state.appeals.get(node_id))
 
-    def _handle_account_request(self, _: Connection, request: GetNodeAccount) -> NodeAccount:
-        self._verify_statement(request.statement, LedgerStatement)
+    async def _handle_account_request(self, _: Connection, request: GetNodeAccount) -> NodeAccount:
+        await self._verify_statement(request.statement, LedgerStatement)
         return self._describe_account(request.statement.signer_id)
 
     async def _handle_appeal(self, connection: Connection, request: FileAppeal) -> NodeAccount:
         coordinator, node_id = self._coordinator, request.statement.signer_id
-        message = self._verify_statement(request.statement, AppealStatement).message
+        message = (await self._verify_statement(request.statement, AppealStatement)).message
         contacts, index = coordinator.lab.description.coordinators, coordinator.state.leader_index
         if connection.peer.role == "anonymous" and index != coordinator.index and index in range(len(contacts)):
             return await coordinator.endpoint.call(contacts[index], request, NodeAccount, FORWARDING_TIMEOUT_S)

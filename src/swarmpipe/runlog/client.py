@@ -1,6 +1,7 @@
 """Calls to whichever coordinator can answer."""
 
 import asyncio
+import secrets
 from collections.abc import Sequence
 from typing import TypeVar
 
@@ -31,19 +32,28 @@ class CoordinatorClient:
         return await self.call(CountEntries(needs_quorum=True), int, timeout_s)
 
     async def submit_entry(self, entry: OperatorEntry, is_confirmed: bool, timeout_s: float) -> str:
-        """Commit entry once, however often the request is resent. Return the leader's rejection, or ""."""
-        request = Operate(entry, await self.fetch_entry_count(timeout_s), is_confirmed)
+        """Commit entry once, however often the request is resent. Return the leader's final rejection, or ""."""
+        request = Operate(entry, await self.fetch_entry_count(timeout_s), is_confirmed, secrets.token_bytes(16))
+        repetition = msgspec.structs.replace(request, is_repeated=True)
         try:
-            return (await self.call(request, OperateReply, timeout_s)).rejection
+            return (await self.call(request, OperateReply, timeout_s, repetition=repetition)).rejection
         except UnavailableError as error:
             raise UnavailableError(
                 f"the command may still take effect, so check `swarmpipe status`: {error}"
             ) from error
 
     async def call(
-        self, message: msgspec.Struct, reply_type: type[T], timeout_s: float = 15.0, affinity: object = None
+        self,
+        message: msgspec.Struct,
+        reply_type: type[T],
+        timeout_s: float = 15.0,
+        affinity: object = None,
+        repetition: msgspec.Struct | None = None,
     ) -> T:
-        """Send an idempotent message, first to the coordinator that last answered this type and affinity."""
+        """Send an idempotent message, first to the coordinator that last answered this type and affinity.
+
+        If repetition is given, it replaces message after the first failure.
+        """
         key = (type(message), affinity)
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_s
@@ -57,6 +67,7 @@ class CoordinatorClient:
                     reply = await self.endpoint.call(contact, message, reply_type, ATTEMPT_TIMEOUT_S)
                 except UnavailableError as error:
                     errors[f"{contact.host}:{contact.port}"] = str(error)
+                    message = repetition or message
                 else:
                     self._indices[key] = index
                     return reply

@@ -229,6 +229,8 @@ class BatchesLeased(BaseEntry, frozen=True):
 
     batch_ids: list[int]
     nonce: bytes  # distinguishes the appends of two coordinators
+    # For `check`: the highest id that the supervisor has issued since its last lease, by the length of its log then.
+    max_issued_ids: dict[int, int] = {}
 
 
 class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}):
@@ -367,6 +369,13 @@ class AuditsRecorded(BaseEntry, frozen=True):
     is_settled: bool  # the stage has no open audit
 
 
+class CommandRefused(BaseEntry, frozen=True):
+    """An operator's command that was sent more than once is refused for good, so no delayed copy of it commits."""
+
+    command_id: bytes
+    rejection: str
+
+
 class RunFinished(BaseEntry, frozen=True):
     """Every stage is settled. All credit becomes final or void, and workers exit."""
 
@@ -406,6 +415,7 @@ Entry = (
     | RunRestored
     | TrainingEnded
     | AuditsRecorded
+    | CommandRefused
     | RunFinished
     | OperatorEntry
 )

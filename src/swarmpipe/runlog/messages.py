@@ -123,11 +123,13 @@ class LeaseBatches(Message, frozen=True):
     """From the first stage's supervisor to the leader. Reply: BatchLease."""
 
     count: int
+    max_issued_ids: dict[int, int] = {}  # see BatchesLeased
 
 
 class BatchLease(Message, frozen=True):
     step: int
     batch_ids: list[int]
+    entry_count: int = 0  # The entries before this count determine the tokens of these batches.
 
 
 class ConfirmVerdicts(Message, frozen=True):
@@ -191,6 +193,8 @@ class Operate(Message, frozen=True):
     entry: OperatorEntry
     first_index: int  # the log's length when the command began; an equal entry from there on is this command's
     is_confirmed: bool = False  # the operator accepts an implausible change
+    command_id: bytes = b""  # random, and equal in all attempts
+    is_repeated: bool = False  # An earlier attempt had no reply, so it may still arrive or commit.
 
 
 class OperateReply(Message, frozen=True):

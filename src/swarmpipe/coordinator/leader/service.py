@@ -11,12 +11,14 @@ from typing import TypeVar
 import msgspec
 
 from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
+from swarmpipe.coordinator.leader.entry_size import find_size_rejection, shorten_entry
 from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
 from swarmpipe.coordinator.referee_routes import serve_relays
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
+from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.identity_messages import verify_join_request
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.runlog import entries
@@ -145,8 +147,9 @@ class LeaderService:
             nonlocal lease
             if self._state.has_training_ended:  # its leases are closed, although their steps are still recent
                 raise UnavailableError(f"training ended at step {self._state.step}")
-            lease = BatchLease(self._state.step, self._state.batches.select_batches(min(message.count, MAX_POOL_SIZE)))
-            return entries.BatchesLeased(lease.batch_ids, secrets.token_bytes(8)), []
+            batch_ids = self._state.batches.select_batches(min(message.count, MAX_POOL_SIZE))
+            lease = BatchLease(self._state.step, batch_ids, self._state.entry_count)
+            return entries.BatchesLeased(batch_ids, secrets.token_bytes(8), message.max_issued_ids), []
 
         await self._append(propose)
         return lease
@@ -192,9 +195,13 @@ class LeaderService:
         return self.leader
 
     async def _append(self, propose: Callable[[Leader], Proposal | None]) -> entries.Entry | None:
+        def propose_shortened() -> Proposal | None:
+            proposal = propose(self._get_leader())
+            return proposal and (shorten_entry(proposal[0]), proposal[1])
+
         self._get_leader()
         # On a slow disk, every attempt of a client would time out before its entry is appended.
-        return await complete_despite_cancellation(self._log.append(lambda: propose(self._get_leader())))
+        return await complete_despite_cancellation(self._log.append(propose_shortened))
 
     def _propose_next(self, leader: Leader) -> Proposal | None:
         proposal = leader.propose_entry(time.monotonic(), self._get_unix_time())
@@ -267,30 +274,46 @@ class LeaderService:
         return OperateReply(rejection)
 
     async def _handle_operation(self, message: Operate) -> OperateReply:
-        entry, rejection, retention_fault = message.entry, "", ""
+        """The log decides each command once. Only a command's sole attempt may be refused without an entry."""
+        entry, rejection, fault = message.entry, "", ""
 
-        def is_committed() -> bool:
-            return entry == self._state.rollback or self._log.contains_entry(entry, message.first_index)
+        def is_decided() -> bool:
+            nonlocal rejection
+            for logged in [*self._log.list_entries(message.first_index), self._state.rollback]:
+                if isinstance(logged, entries.CommandRefused) and logged.command_id == message.command_id:
+                    rejection = logged.rejection
+                    return True
+                if isinstance(logged, entries.RollbackRequested) and isinstance(entry, entries.RollbackRequested):
+                    if logged.step == entry.step:  # the leader fills in the other fields
+                        return True
+                elif encode(logged) == encode(entry):
+                    return True
+            return False
 
         def propose(leader: Leader) -> Proposal | None:
             nonlocal rejection
-            if is_committed():
+            if is_decided():
                 return None
-            rejection = find_operator_rejection(self._state, entry, message.is_confirmed) or retention_fault
-            return None if rejection else (entry, [])
+            rejection = find_operator_rejection(self._state, entry, message.is_confirmed)
+            if not (rejection := rejection or fault or find_size_rejection(entry)):
+                return entry, []
+            return (entries.CommandRefused(message.command_id, rejection), []) if message.is_repeated else None
 
         await complete_despite_cancellation(self._log.catch_up())  # a deposed leader must not refuse the command
         self._get_leader()
+        if is_decided():
+            return OperateReply(rejection)
         if isinstance(entry, entries.RollbackRequested):
-            if entry.step > self._state.step:
-                return OperateReply(find_operator_rejection(self._state, entry, message.is_confirmed))
-            try:
-                entry = await asyncio.to_thread(create_rollback, self._log.replica.archive, step := entry.step)
-            except UserError as error:
-                return OperateReply(str(error))
-            retention_fault = "" if is_committed() else await self._find_retention_fault(step)
-        if not is_committed():
-            await self._append(propose)
+            archive, step = self._log.replica.archive, entry.step
+            if step > self._state.step:
+                fault = find_operator_rejection(self._state, entry, message.is_confirmed)
+            else:
+                try:
+                    entry = await archive.run_in_thread(create_rollback, archive, step)
+                except UserError as error:
+                    fault = str(error)
+            fault = fault or await self._find_retention_fault(step)
+        await self._append(propose)
         return OperateReply(rejection)
 
     async def _find_retention_fault(self, step: int) -> str:

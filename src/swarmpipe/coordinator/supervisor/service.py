@@ -85,6 +85,7 @@ class SupervisorService:
             self._cutoff_time = time.monotonic() + saved.cutoff_delay_s - max(0.0, time.time() - saved.unix_time)
         self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
+        self._max_issued_ids: dict[int, int] = {}  # that the log lacks; see BatchesLeased
         self._incarnations = IncarnationRegistry(
             state, endpoint, lab.description.coordinators, lambda index: index in self.supervisors
         )
@@ -96,7 +97,7 @@ class SupervisorService:
         endpoint.register(messages.Register, self._handle_register, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
         endpoint.register(RequestHandover, self._handle_handover, WORKERS)
-        endpoint.register(messages.GetCredit, lambda c, _: state.ledger.get_credit(c.peer.node_id), WORKERS)
+        endpoint.register(messages.GetCredit, self._handle_credit_request, WORKERS)
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
         endpoint.register(RefereeStarted, lambda c, _: self.referees.handle_loss(c.peer.node_id), ["referee"])
@@ -127,7 +128,7 @@ class SupervisorService:
 
         while True:
             await self._pool_changes.wait_until(count_needed)
-            request = LeaseBatches(count_needed())
+            request = LeaseBatches(count_needed(), dict(self._max_issued_ids))
             try:
                 if self._leader_service and self._leader_service.leader:
                     lease = await self._leader_service.lease_batches(request)
@@ -137,6 +138,10 @@ class SupervisorService:
             except (UnavailableError, OSError):
                 await asyncio.sleep(0.1)
                 continue
+            self._max_issued_ids = dict(self._max_issued_ids.items() - request.max_issued_ids.items())
+            # The entries that this process has not applied yet may give these batch ids other tokens.
+            while state.entry_count < lease.entry_count:
+                await self._pool_changes.wait()
             self._pool.add_lease(lease)
             self._pool_changes.notify()
 
@@ -277,6 +282,11 @@ class SupervisorService:
             entry_count=state.entry_count,
         )
 
+    def _handle_credit_request(self, connection: Connection, message: messages.GetCredit) -> messages.Credit:
+        if not self._is_serving:
+            raise UnavailableError("this coordinator has no quorum, so its ledger may be out of date")
+        return self._state.ledger.get_credit(connection.peer.node_id)
+
     def _handle_close(self, connection: Connection) -> None:
         if connection.peer.role == "referee" and not connection.is_retiring:  # it may have lost tasks or reports
             self.referees.handle_loss(connection.peer.node_id)
@@ -343,7 +353,8 @@ class SupervisorService:
 
         if not await self._pool_changes.wait_until(take_batches, LEASE_TIMEOUT_S):
             raise UnavailableError("no batch is leased")
-        lease_step = self._pool.step
+        lease_step, entry_count = self._pool.step, self._state.entry_count
+        self._max_issued_ids[entry_count] = max(*batch_ids, self._max_issued_ids.get(entry_count, 0))
         self._pool_changes.notify()
         try:
             return messages.Leases(await asyncio.to_thread(self._read_batches, node_id, batch_ids, lease_step))

@@ -11,6 +11,7 @@ from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
 from swarmpipe.testbed.checker.lifecycle_rules import LifecycleRules
 from swarmpipe.testbed.checker.log_position import LogPosition
+from swarmpipe.testbed.checker.mapping_rules import MappingRules
 from swarmpipe.testbed.checker.optimizer_rules import OptimizerRules
 
 REQUIRED_HOST_COUNT = 3
@@ -38,6 +39,7 @@ class LogRules(LogPosition):
         self.is_finished = False
         self._host_ids = host_ids
         self._lifecycle = LifecycleRules(config.optimizer.total_steps, findings)
+        self._mapping = MappingRules(findings)
         self._optimizer = OptimizerRules(findings)
         self._trusted_invite_ids: set[bytes] = set()
         self._owners: dict[int, str | int] = {}  # the account, or the node id if the operator vouches for its host
@@ -63,7 +65,9 @@ class LogRules(LogPosition):
         self.follow_entry(entry)
         if isinstance(entry, entries.StepSaved):
             self._check_step(entry.step, records)
-        if batch_shape != (self.config.pipeline.microbatch_size, self.config.model.sequence_length):
+        changes_shape = batch_shape != (self.config.pipeline.microbatch_size, self.config.model.sequence_length)
+        self._mapping.check_entry(entry, changes_shape)
+        if changes_shape:
             self._unsaved_steps.clear()  # batches of the former shape cannot be reissued
 
     def _check_lease(self, batch_ids: Sequence[int]) -> None:

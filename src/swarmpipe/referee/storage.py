@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
+import weakref
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -58,6 +59,7 @@ class StageStorage:
         self._unrepaired_indices: set[int] = set()  # of the stages in which another referee may have more steps
         self._damaged_steps: set[tuple[int, int]] = set()  # Each is a stage index and a step to fetch again.
         self._evidence_times: dict[bytes, float] = {}  # of the next attempt to copy each flag's evidence
+        self._fetch_locks = weakref.WeakValueDictionary[int, asyncio.Lock]()  # by worker id
         endpoint.register(ListSteps, self._handle_step_list, ["coordinator", "referee", "admin"])
         endpoint.register(FetchChunks, self._handle_fetch, ["worker", "referee", "admin"], Priority.BULK)
 
@@ -89,7 +91,10 @@ class StageStorage:
             )
             return select_chunks(next(filter(None, blobs), None), request)
 
-        return await asyncio.to_thread(read_chunks)
+        if connection.peer.role != "worker":
+            return await asyncio.to_thread(read_chunks)
+        async with self._fetch_locks.setdefault(connection.peer.node_id, asyncio.Lock()):  # one thread for each worker
+            return await asyncio.to_thread(read_chunks)
 
     async def _handle_step_list(self, connection: Connection, message: ListSteps) -> dict[int, list[int]]:
         stages = {

@@ -137,6 +137,7 @@ class Connection:
         self._decoder = FrameDecoder(self)
         self._is_anonymous = peer.role == "anonymous" and not stream.is_client
         self._max_handler_count = MAX_ANONYMOUS_HANDLER_COUNT if self._is_anonymous else MAX_HANDLER_COUNT
+        self._log_level = logging.DEBUG if self._is_anonymous else logging.WARNING  # Anyone can cause these lines.
         self._calls: dict[int, asyncio.Future[bytes | bytearray]] = {}
         self._last_call_id = 0
         self._handler_count = 0
@@ -391,7 +392,7 @@ class Connection:
         self._on_close(self)
 
     def _fail(self, reason: str) -> None:
-        logger.warning("closing the connection to %s: %s", self, reason)
+        logger.log(self._log_level, "closing the connection to %s: %s", self, reason)
         self._send_signal(Signal.FAIL, _encode_reason(reason))
         self.stream.close(reason)
 
@@ -452,7 +453,7 @@ class Connection:
         if kind == REFUSAL and not call_id:
             if not self._has_logged_rejection:  # once, so that a peer cannot fill the log
                 self._has_logged_rejection = True
-                logger.warning("%s rejected a message: %s", self, _decode_reason(body))
+                logger.log(self._log_level, "%s rejected a message: %s", self, _decode_reason(body))
             return
         if kind >= REPLY:
             future = self._calls.get(call_id)

@@ -154,9 +154,6 @@ class Endpoint:
         """Send and accept frames of byte_count bytes, on open connections too. The memory limits grow with it."""
         self._node.max_frame_bytes = max(self._node.max_frame_bytes, byte_count)
 
-    def retire_keys(self, generations: object) -> None:
-        """Has no effect: a supervisor host's SupervisorService sets the access list."""
-
     def set_access_list(self, access_list: AccessList) -> bool:
         """Return whether access_list is newer than the current one. It then applies to open connections too."""
         if is_newer := self.access.update_list(access_list):

@@ -295,9 +295,6 @@ class SimulatedEndpoint:
     def raise_frame_limit(self, byte_count: int) -> None:
         assert byte_count <= DEFAULT_MAX_FRAME_BYTES, "the simulator has only the default frame limit"
 
-    def retire_keys(self, generations: object) -> None:
-        """Has no effect: a supervisor host's SupervisorService sets the access list."""
-
     def set_access_list(self, access_list: AccessList) -> bool:
         assert not access_list.key_generations, "the simulator does not rotate keys"
         return self.access.update_list(access_list)

@@ -20,6 +20,7 @@ from swarmpipe.coordinator.leader.election import (
 )
 from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.reachability import Assignment, ReachabilityMonitor
+from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor.service import SupervisorService
@@ -106,6 +107,7 @@ class Coordinator:
         self.log_error = ""  # why this coordinator cannot follow the log, and therefore does not serve
         self.log_read_time = time.monotonic()  # of the latest linearizable read
         self._link = link
+        self._copies: RefereeCopies | None = None
 
     @property
     def is_leader(self) -> bool:
@@ -130,6 +132,8 @@ class Coordinator:
             ]
         if not reasons and is_step_empty(self.state, self.stage_statuses):
             reasons.append(f"no stage has work for step {self.state.next_step} yet")
+        if self.is_leader and self._copies:
+            reasons += self._copies.list_wait_reasons()
         if self.is_leader and self.log.append_error:
             reasons.append(f"the leader cannot append to the log: {self.log.append_error}")
         return reasons
@@ -203,7 +207,7 @@ class Coordinator:
         supervisors = SupervisorService(
             self.lab, self.state, self.endpoint, self.mixture, statuses, leader, self.events
         )
-        self.status_times = supervisors.status_times
+        self.status_times, self._copies = supervisors.status_times, leader.copies
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
         self.links = LinkTable(self.lab.get_own_contact(), count_silent_polls(state))
         self._reachability = ReachabilityMonitor(state, statuses)

@@ -26,10 +26,18 @@ from tests.ledger.run_log import RunLog
 
 
 @pytest.fixture
-def run(tmp_path, dataset):
+def coordinator_port():
+    """A restore dials the old coordinator's address, so no other process may have it."""
+    with contextlib.ExitStack() as stack:
+        yield reserve_ports(stack)
+
+
+@pytest.fixture
+def run(tmp_path, dataset, coordinator_port):
     """Workers a and b hold step 1, in which every weight of stage i is i + 1."""
     directory, path = tmp_path / "run", tmp_path / "run.toml"
-    run_command("init", path, "--dataset", dataset, "--model=tiny", "--stage-count=2", "--output-directory", directory)
+    options = "--model=tiny", "--stage-count=2", f"--coordinator=127.0.0.1:{coordinator_port}"
+    run_command("init", path, "--dataset", dataset, *options, "--output-directory", directory)
     path.write_text(path.read_text() + "snapshot_steps = 1")
     shutil.rmtree(directory / "admin")
     log = RunLog(directory, ["a", "b"], Dataset.open(str(dataset)).digest, snapshot_steps=1)
@@ -118,11 +126,13 @@ def test_restore_continues_the_longest_log_with_unused_step_numbers(run, tmp_pat
         shutil.rmtree(run)
     command = ["admin", "restore", tmp_path / "backup", tmp_path / "run.toml", "--output-directory", tmp_path / "lab"]
     assert "holds no log that continues" in get_error(*command, "--log", tmp_path / "absent")
-    assert ("credit is void" in run_command(*command)) == is_log_lost
+    assert "credit is void" in run_command(*command)
     with contextlib.closing(Archive(tmp_path / "lab/coordinator-0/archive.sqlite")) as archive:
         state = load_state(archive)
     assert state.rollback.step == 1 and state.next_step > 2
     assert (state.base_learning_rate == 0.001) != is_log_lost
+    if not is_log_lost:
+        assert "credit is void" not in run_command(*command[:-1], tmp_path / "other", "--log", run, "--yes")
 
 
 def test_backup_in_a_directory_without_write_access_opens_unchanged(run, tmp_path, monkeypatch):

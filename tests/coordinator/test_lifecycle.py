@@ -104,7 +104,8 @@ def test_implausible_learning_rate_needs_a_confirmation(factor, is_plausible):
     assert ("--yes" not in find_operator_rejection(state, entry, False)) == is_plausible
     assert find_operator_rejection(state, entry, True) == ""
     state.apply_entry(entry)
-    assert find_operator_rejection(state, entries.LearningRateChanged(CONFIG.optimizer.learning_rate), False) == ""
+    rejection = find_operator_rejection(state, entries.LearningRateChanged(CONFIG.optimizer.learning_rate), False)
+    assert (rejection == "") == (0.5 <= factor <= 10), "the initial rate is no exception"
 
 
 @pytest.mark.parametrize(

@@ -84,8 +84,10 @@ def add_commands(subparsers: Subparsers) -> None:
         "--log",
         metavar="DIR",
         type=Path,
-        help="a coordinator's, admin or backup directory whose log has every payout period that was exported",
+        help="a coordinator's, admin or backup directory whose log has every payout period that was exported; "
+        "without it, pending credit becomes void",
     )
+    parser.add_argument("--yes", action="store_true", help="confirm that earlier restores of --log have paid nothing")
     parser.add_argument(
         "--authority",
         metavar="DIR",
@@ -284,11 +286,10 @@ def run_backup(arguments: argparse.Namespace) -> None:
 def run_restore(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.backup import restore_run
     from swarmpipe.operations.provisioning import describe_startup
-    from swarmpipe.operations.run_file import load_run_file
     from swarmpipe.operations.runs import locate_run
 
-    backup, run_file = locate_run(arguments.backup), load_run_file(arguments.path)
-    restore_run(backup, run_file, arguments.log, arguments.authority, arguments.output_directory, print)
+    directories = arguments.log, arguments.authority, arguments.output_directory
+    restore_run(locate_run(arguments.backup), arguments.path, *directories, print, arguments.yes)
     print(describe_startup(arguments.output_directory))
 
 

@@ -7,23 +7,30 @@ import math
 import os
 import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing
 from pathlib import Path
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.ledger.statements import require_state
 from swarmpipe.operations.client import AdminClient
-from swarmpipe.operations.provisioning import create_output_directory, provision_lab
+from swarmpipe.operations.former_lab import (
+    RestoreRecord,
+    check_coordinators_stopped,
+    lock_coordinators,
+    read_restore_records,
+    record_restore,
+)
+from swarmpipe.operations.provisioning import create_output_directory, write_lab
 from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME
-from swarmpipe.operations.run_file import RunFile
+from swarmpipe.operations.run_file import RunFile, load_run_file
 from swarmpipe.operations.runs import LOG_CACHE_FILE_NAME, RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.encoding import encode, encode_json
 from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.replication.retention import list_contestable_flags
-from swarmpipe.runlog.entries import Flag, RunRestored, StepSaved
+from swarmpipe.runlog.entries import Entry, Flag, KeysRetired, RunCreated, RunRestored, StepSaved
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, AUTHORITY_DIRECTORY_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, Replay, create_rollback
@@ -67,67 +74,126 @@ def back_up_run(location: RunLocation, output_directory: Path, report_progress: 
 
 def restore_run(
     backup: RunLocation,
-    run_file: RunFile,
+    run_path: Path,
     log_directory: Path | None,
     authority_directory: Path | None,
     output_directory: Path,
     report_progress: Callable[[str], None],
+    is_confirmed: bool = False,
 ) -> None:
     """Create a lab that rolls the longest known log back to the backup's weights.
 
     The lab gets a new certificate authority, so no process of the old lab can join it. The old authority endorses the
-    new one, so workers follow. Step numbers start above any that the old lab can have reached.
+    new one, so workers follow. Step numbers start above any that the old lab can have reached. Only the operator knows
+    which periods were exported, so a log covers the payouts only if it is in log_directory.
     """
     backup_archive = backup.open_archive()
     saved_step = SavedStep.open(backup, backup_archive)
-    archive, covers_payouts = _select_log(backup, backup_archive, log_directory)
-    state, step = require_state(archive), saved_step.state.step
-    if state.has_training_ended or state.has_last_step:
-        raise UserError(f"training ended at step {state.step}; `export` and `ledger export` read a backup directly")
-    find_changes(run_file, state.config, "backup")  # The log decides the keys that can change, and the mix.
-    run_file = dataclasses.replace(run_file, config=state.config)
-    if Dataset.open(run_file.dataset).digest != state.dataset_digest:
-        raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
-    predecessor = _find_authority(backup, log_directory, authority_directory)
-    restored = RunRestored(get_unused_step(state, time.time()), covers_payouts, revokes_invites=predecessor is None)
-    new_entries = [encode(restored), encode(create_rollback(archive, step))]
-    with create_output_directory(output_directory) as directory:
-        provision_lab(run_file, directory, predecessor)
-        counts = state.config.model.stage_count, len(run_file.referees)
-        list_directories = functools.partial(list_owner_directories, directory, *counts)
-        _copy_weights(saved_step, list_directories, report_progress)
+    named_paths = _find_logs(backup_archive, log_directory)
+    if log_directory and not named_paths:
+        raise UserError(f"--log {log_directory} holds no log that continues that of {backup.name}")
+    other_paths = _find_logs(backup_archive, Path(backup.name)) + _find_logs(backup_archive, _read_origin(backup))
+    former_directories = sorted({path.parent.resolve() for path in named_paths + other_paths})
+    with lock_coordinators(former_directories):
+        for path in _find_files(Path(backup.name), AUTHORITY_FILE)[:1]:
+            check_coordinators_stopped(backup.load_description().coordinators, path.read_bytes())
+        # The log of a restored lab that has not started ends with the decisions of an earlier attempt.
+        other_paths = [path for path in other_paths if not path.with_name(RESTORED_MARKER_NAME).exists()]
+        logs = (Archive(path, read_only=True) for path in named_paths or other_paths)
+        archive = max(logs, key=Archive.count_entries, default=backup_archive)
+        state, step = require_state(archive), saved_step.state.step
+        if state.phase == "finished":
+            raise UserError(f"the run finished at step {state.step}; `ledger export` reads {archive.path.parent}")
+        records = [item for item in read_restore_records(former_directories) if item.next_step > state.restored_step]
+        successors = ", ".join(sorted({record.output_directory for record in records}))
+        if records and log_directory and not is_confirmed:
+            raise UserError(
+                f"this run was already restored to {successors}, whose payouts --log {log_directory} lacks; give that "
+                "lab's log as --log, omit --log, or confirm with --yes that it has paid nothing and will not run"
+            )
+        run_file = _load_lab_file(run_path, state)
+        predecessor = _find_authority(backup, log_directory, authority_directory)
+        unix_time = time.time()
+        record = RestoreRecord(get_unused_step(state, unix_time, records), unix_time, str(output_directory.resolve()))
+        new_entries: list[Entry] = [
+            RunRestored(record.next_step, bool(log_directory), revokes_invites=predecessor is None, ends_period=True)
+        ]
+        if not state.has_training_ended:
+            new_entries.append(create_rollback(archive, step))
         survivors = [path.parent for path in _find_files(log_directory or _read_origin(backup), DESCRIPTION_FILE_NAME)]
         sources = dataclasses.replace(backup, node_directories=backup.node_directories + survivors)
-        _copy_evidence(sources, state, list_directories, report_progress)
-        for node_directory in directory.glob("coordinator-*"):
-            _copy_log(archive, state, node_directory / ARCHIVE_FILE_NAME, new_entries)
-            write_durably(node_directory / RESTORED_MARKER_NAME, [b"%d" % (state.entry_count + len(new_entries))])
-    report_progress(
-        f"The log reaches step {state.step}. Step {restored.next_step} will have the weights of step {step}."
-    )
-    old_addresses = {(contact.host, contact.port) for contact in backup.load_description().coordinators}
-    if predecessor is None:
+        with create_output_directory(output_directory) as directory:
+            _provision_successor(run_file, archive, directory, predecessor)
+            counts = state.config.model.stage_count, len(run_file.referees)
+            list_directories = functools.partial(list_owner_directories, directory, *counts)
+            _copy_weights(saved_step, list_directories, report_progress)
+            _copy_evidence(sources, state, list_directories, report_progress)
+            for node_directory in directory.glob("coordinator-*"):
+                _copy_log(archive, state, node_directory / ARCHIVE_FILE_NAME, list(map(encode, new_entries)))
+                write_durably(node_directory / RESTORED_MARKER_NAME, [b"%d" % (state.entry_count + len(new_entries))])
+            for path in record_restore(former_directories, record):
+                report_progress(f"This restore cannot be recorded in {path}; never start or continue that log again.")
+    if state.has_training_ended:
+        outcome = f"Training has ended, so the new lab only settles the credit. It has the weights of step {step}."
+    else:
+        outcome = f"Step {record.next_step} will have the weights of step {step}."
+    report_progress(f"The log reaches step {state.step}. {outcome}")
+    report_progress(_describe_invites(backup, run_file, predecessor))
+    if records:
+        report_progress(f"This run was also restored to {successors}. That lab must not run, and its log is not used.")
+    if not log_directory:
         report_progress(
+            "The old lab may have paid its pending credit, so that credit is void, and `swarmpipe ledger unverified` "
+            f"lists it as uncertain. If {archive.path.parent} has every period that you exported, delete this output "
+            f"and keep that credit pending: repeat the command with --log {archive.path.parent} --yes."
+        )
+        report_progress(f"Flags and revocations after step {state.step} are lost; revoke those invites again.")
+    report_progress("Start the next payout period directly after the last step that you paid, even if it is skipped.")
+
+
+def get_unused_step(state: RunState, unix_time: float, records: Iterable[RestoreRecord] = ()) -> int:
+    """Return a snapshot step that neither a lab with this log nor those of records can have reached by unix_time."""
+    assert state.last_saved is not None
+    config, starts = state.config, [(state.next_step, state.last_saved.unix_time)]
+    starts += [(record.next_step + 1, record.unix_time) for record in records]
+    step = max(
+        next_step + math.ceil(STEP_RATE_MARGIN * abs(unix_time - start_time) / config.optimizer.step_interval_s)
+        for next_step, start_time in starts  # either clock may be wrong
+    )
+    return (step // config.membership.snapshot_steps + 1) * config.membership.snapshot_steps
+
+
+def _load_lab_file(path: Path, state: RunState) -> RunFile:
+    """The file supplies the addresses and the first dataset. The log decides every run key, and the mix."""
+    run_file = load_run_file(path, state.config)
+    find_changes(run_file, state.config, "backup")
+    if Dataset.open(run_file.dataset).digest != state.dataset_digest:
+        raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
+    return run_file
+
+
+def _provision_successor(
+    run_file: RunFile, archive: Archive, directory: Path, predecessor: CertificateAuthority | None
+) -> None:
+    """A new referee or supervisor host replays every retirement in the log, so none may apply to the new keys."""
+    creation, key_generation = decode_entry(archive.read_entries(0, 1)[0]), 0
+    assert isinstance(creation, RunCreated)
+    for start in range(0, archive.count_entries(), READ_LIMIT):
+        for entry in map(decode_entry, archive.read_entries(start, READ_LIMIT)):
+            if isinstance(entry, KeysRetired):
+                key_generation = max(key_generation, entry.generation)
+    write_lab(dataclasses.replace(run_file, config=creation.config), directory, predecessor, key_generation)
+
+
+def _describe_invites(backup: RunLocation, run_file: RunFile, predecessor: CertificateAuthority | None) -> str:
+    if predecessor is None:
+        return (
             "The old lab's authority key was not found, so every invite is revoked, and volunteers need new invites "
             "and empty directories. To keep both, repeat this command with --authority."
         )
-    elif old_addresses.isdisjoint(run_file.coordinators):
-        report_progress(
-            "No coordinator has its old address, so volunteers need new invites. They keep their directories."
-        )
-    else:
-        report_progress("Invites and worker directories stay valid, and running workers rejoin by themselves.")
-    if not covers_payouts:
-        report_progress("The old lab may have paid its pending credit, so that credit is void; see --log.")
-        report_progress(f"Flags and revocations after step {state.step} are lost; revoke those invites again.")
-
-
-def get_unused_step(state: RunState, unix_time: float) -> int:
-    """Return a snapshot step that a lab with this log cannot have reached by unix_time."""
-    assert state.last_saved is not None
-    config, elapsed_s = state.config, abs(unix_time - state.last_saved.unix_time)  # either clock may be wrong
-    step = state.next_step + math.ceil(STEP_RATE_MARGIN * elapsed_s / config.optimizer.step_interval_s)
-    return (step // config.membership.snapshot_steps + 1) * config.membership.snapshot_steps
+    if {(item.host, item.port) for item in backup.load_description().coordinators}.isdisjoint(run_file.coordinators):
+        return "No coordinator has its old address, so volunteers need new invites. They keep their directories."
+    return "Invites and worker directories stay valid, and running workers rejoin by themselves."
 
 
 def _read_origin(backup: RunLocation) -> Path | None:
@@ -162,19 +228,17 @@ def _find_authority(
     return None
 
 
-def _select_log(backup: RunLocation, archive: Archive, log_directory: Path | None) -> tuple[Archive, bool]:
-    """Return the longest log that continues archive, and whether it has every payout period that was exported."""
-    directory = log_directory or _read_origin(backup)
-    last_index, logs = archive.count_entries() - 1, []
+def _find_logs(archive: Archive, directory: Path | None) -> list[Path]:
+    """Return the logs in directory that start with archive. A backup that merely lies below directory is not one."""
+    position, paths = archive.read_position(), []
     for name in (ARCHIVE_FILE_NAME, LOG_CACHE_FILE_NAME):
         for path in _find_files(directory, name):
-            with contextlib.suppress(UserError):  # the failure that made the restore necessary may have damaged it
-                log = Archive(path, read_only=True)
-                if log.read_entries(last_index, 1) == archive.read_entries(last_index, 1):
-                    logs.append((log, name == ARCHIVE_FILE_NAME or log_directory is not None))
-    if log_directory and not logs:
-        raise UserError(f"--log {log_directory} holds no log that continues that of {backup.name}")
-    return max(logs, key=lambda item: item[0].count_entries(), default=(archive, False))
+            if path.parent == directory or not path.with_name(ORIGIN_FILE_NAME).exists():
+                # The failure that made the restore necessary may have damaged it.
+                with contextlib.suppress(UserError), closing(Archive(path, read_only=True)) as log:
+                    if log.contains_position(position):
+                        paths.append(path)
+    return paths
 
 
 def _copy_weights(

@@ -49,6 +49,6 @@ async def retire_old_keys(client: AdminClient, description: RunDescription, name
     hosts = (await client.call(GetRoster(), Roster)).supervisor_hosts
     contact, role = find_lab_node(description, await client.fetch_referees(), name, hosts)
     peer = client.endpoint.credentials.peer if role == "admin" else (await client.endpoint.connect(contact)).peer
-    if not peer.generation:
+    if peer.generation <= description.first_key_generation:
         raise UserError(f"{name} still uses its first key; install one from `swarmpipe admin new-key` and restart it")
     await client.commit_entry(create_retirement(peer))

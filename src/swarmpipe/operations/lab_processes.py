@@ -12,6 +12,7 @@ from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.dashboard.server import serve_dashboard
 from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
+from swarmpipe.operations.former_lab import check_not_replaced
 from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME, refill_log
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
@@ -43,6 +44,7 @@ async def run_coordinator(
     dataset: str | None,
 ) -> None:
     lab = LabDirectory.open(directory, "coordinator")
+    check_not_replaced(lab)
     own_contact, contacts = lab.get_own_contact(), lab.description.coordinators
     uses_etcd = len(contacts) > 1
     settings = CoordinatorSettings(

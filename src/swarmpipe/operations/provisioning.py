@@ -1,11 +1,11 @@
 """Creates the directories of a new run, and the directory of a replacement coordinator."""
 
+import dataclasses
 import secrets
 import shutil
-import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -42,13 +42,15 @@ from swarmpipe.runlog.lab_directories import (
 )
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.signals import exit_on_hangup
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_client import EtcdClient
-from swarmpipe.storage.files import create_directory, sync_directory, write_durably
+from swarmpipe.storage.files import lock_directory, sync_directory, write_durably
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 
 # Long enough that the client's hedged copies, which a membership change must not get, are rare.
 MEMBERSHIP_TIMEOUT_S = 20.0
+STAGING_SUFFIX = ".swarmpipe-partial"
 # A retirement ends an epoch of this many generations. Within one, the milliseconds of the clock only decide which of
 # two supervisor hosts with the same index serves.
 KEY_EPOCH_SIZE = 1 << 44
@@ -56,31 +58,52 @@ KEY_EPOCH_SIZE = 1 << 44
 
 @contextmanager
 def create_output_directory(path: Path) -> Iterator[Path]:
-    """Yield a private directory that becomes path on success, so that a failure leaves no partial output."""
-    if path.exists() and (not path.is_dir() or any(path.iterdir())):
-        raise UserError(f"output_directory={path} exists and is not empty; choose another")
-    path = path.resolve()
-    create_directory(path.parent)
-    temporary_path = Path(tempfile.mkdtemp(prefix=f".{path.name}.", dir=path.parent))
-    try:
-        yield temporary_path
-        temporary_path.replace(path)
-    except BaseException:
-        shutil.rmtree(temporary_path)
-        raise
-    sync_directory(path.parent)
+    """Yield a private directory that becomes path on success, so that a failure leaves no partial output.
+
+    An existing path may be a mount point or a shell's working directory, so it is filled and not replaced. The next
+    command with the same path deletes what a killed one has left.
+    """
+    name, path = path, path.resolve()
+    is_existing = path.exists()
+    staging_path = path / STAGING_SUFFIX if is_existing else path.with_name(f".{path.name}{STAGING_SUFFIX}")
+    if is_existing and (not path.is_dir() or any(child != staging_path for child in path.iterdir())):
+        raise UserError(f"output_directory={name} exists and is not empty; choose another")
+    with lock_directory(staging_path), exit_on_hangup():
+        try:
+            shutil.rmtree(temporary_path := staging_path / "output", ignore_errors=True)
+            temporary_path.mkdir(mode=0o700)
+            yield temporary_path
+            if is_existing:
+                with suppress(PermissionError):  # The root of a volume can belong to another user.
+                    path.chmod(0o700)
+                for child in list(temporary_path.iterdir()):
+                    child.rename(path / child.name)
+            else:
+                temporary_path.replace(path)
+        finally:
+            shutil.rmtree(staging_path)
+    sync_directory(staging_path.parent)
 
 
-def provision_lab(run_file: RunFile, directory: Path, predecessor: CertificateAuthority | None = None) -> None:
+def provision_lab(run_file: RunFile, directory: Path) -> None:
+    config = store_initial_weights(run_file.config, directory, len(run_file.referees))
+    write_lab(dataclasses.replace(run_file, config=config), directory)
+
+
+def write_lab(
+    run_file: RunFile, directory: Path, predecessor: CertificateAuthority | None = None, key_generation: int = 0
+) -> None:
+    """Write the keys and descriptions of every process, but no weights."""
     create_lab_directories(
         directory,
-        store_initial_weights(run_file.config, directory, len(run_file.referees)),
+        run_file.config,
         run_file.dataset,
         run_file.coordinators,
         run_file.referees,
         run_file.relays,
         run_file.weights,
         predecessor,
+        key_generation,
     )
     contacts = LabDirectory.open(directory / "admin").description.coordinators
     if len(contacts) > 1:
@@ -104,11 +127,11 @@ def describe_startup(lab_directory: Path) -> str:
 
 def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, directory: Path) -> None:
     """The key belongs to the epoch that the node's latest retirement began, whatever the clock says."""
-    min_generation = 0
+    min_generation = coordinator.description.first_key_generation
     if (path := coordinator.path / ARCHIVE_FILE_NAME).exists():
         with closing(Archive(path, read_only=True)) as archive:
             if state := load_state(archive):
-                min_generation = state.key_generations.get(contact.node_id, 0)
+                min_generation = max(min_generation, state.key_generations.get(contact.node_id, 0))
     epoch_start = min_generation - min_generation % KEY_EPOCH_SIZE
     generation = max(min_generation + 1, epoch_start + int(1000 * time.time()) % KEY_EPOCH_SIZE)
     authority, seed = coordinator.load_authority(), secrets.token_bytes(32)

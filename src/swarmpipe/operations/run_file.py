@@ -1,5 +1,6 @@
 """The operator's TOML file: the dataset, the run configuration and the addresses of the lab."""
 
+import math
 import tomllib
 from collections import Counter
 from collections.abc import Mapping
@@ -10,6 +11,7 @@ from typing import Annotated, Any, get_args
 import msgspec
 
 from swarmpipe.compression.activations import get_max_repair_size
+from swarmpipe.config.changes import CHANGEABLE_KEYS
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
@@ -72,16 +74,19 @@ def read_toml(path: Path) -> dict[str, Any]:
         raise UserError(f"{path} is not valid TOML: {error}") from error
 
 
-def load_run_file(path: Path) -> RunFile:
+def load_run_file(path: Path, stored_config: RunConfig | None = None) -> RunFile:
     values = read_toml(path)
     try:
-        return parse_run_file(values, path)
+        return parse_run_file(values, path, stored_config)
     except UserError as error:
         raise UserError(f"{path}: {error}") from error
 
 
-def parse_run_file(values: Mapping[str, Any], path: Path) -> RunFile:
-    """Validate the content of the file at path. A relative dataset directory is relative to that file."""
+def parse_run_file(values: Mapping[str, Any], path: Path, stored_config: RunConfig | None = None) -> RunFile:
+    """Validate the content of the file at path. A relative dataset directory is relative to that file.
+
+    stored_config supplies the keys that the file omits or that a run can change, so initial_weights is not opened.
+    """
     try:
         document = msgspec.convert(values, _Document)
     except msgspec.ValidationError as error:
@@ -95,8 +100,17 @@ def parse_run_file(values: Mapping[str, Any], path: Path) -> RunFile:
     weights = {dataset: 1.0} | weights
     if not any(weights.values()):
         raise UserError("every dataset has weight=0")
+    for key, value in document.run.items():
+        if isinstance(value, float) and not math.isfinite(value) and not stored_config:
+            raise UserError(f"{key}={value} must be finite" + "; 0 sets no limit" * (key == "total_seconds"))
+    if stored_config:
+        ignored_keys = ("initial_weights", *CHANGEABLE_KEYS)
+        fixed_values = {key: value for key, value in document.run.items() if key not in ignored_keys}
+        config = create_config(stored_config.get_values() | fixed_values)
+    else:
+        check_config(config := create_config(resolve_initial_weights(document.run, path.parent)))
     run_file = RunFile(
-        config=create_config(resolve_initial_weights(document.run, path.parent)),
+        config=config,
         dataset=dataset,
         written_keys=frozenset(document.run) - {"initial_weights"},  # which matters only for step 0
         weights=weights,
@@ -104,7 +118,6 @@ def parse_run_file(values: Mapping[str, Any], path: Path) -> RunFile:
         referees=[parse_address(text) for text in ([lab.referee] if isinstance(lab.referee, str) else lab.referee)],
         relays=[parse_address(text) for text in lab.relays],
     )
-    check_config(run_file.config)
     _check_addresses(run_file)
     return run_file
 

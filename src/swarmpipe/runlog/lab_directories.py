@@ -41,6 +41,7 @@ class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
     supervisor_host: Contact | None = None  # only in the directory of that host
     other_referees: list[Contact] = []  # of `init`; the log has those that were added later
     added_referee: Contact | None = None  # only in the directory of such a referee
+    first_key_generation: int = 0  # of the keys that this lab started with; no former lab has retired it
 
     @property
     def referees(self) -> list[Contact]:
@@ -124,6 +125,7 @@ def create_lab_directories(
     relays: Sequence[Address] = (),
     weights: Mapping[str, float] | None = None,
     predecessor: CertificateAuthority | None = None,
+    key_generation: int = 0,
 ) -> None:
     """Write the directory of each process, and admin, under output_directory, each with only the secrets it needs."""
     referee_contacts = [Contact(REFEREE_IDS[index], *address) for index, address in enumerate(referees)]
@@ -135,6 +137,7 @@ def create_lab_directories(
         referee=referee_contacts[0],
         other_referees=referee_contacts[1:],
         relays=[Contact(FIRST_RELAY_ID + index, *address) for index, address in enumerate(relays)],
+        first_key_generation=key_generation,
     )
     authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}", predecessor)
     run_secret = secrets.token_bytes(32)
@@ -146,7 +149,7 @@ def create_lab_directories(
         directory = output_directory / name
         directory.mkdir(mode=0o700, parents=True, exist_ok=role == "referee")  # which may hold initial_weights
         seed = secrets.token_bytes(32)
-        certificate_pem = authority.issue(Signer(node_id, seed).public_key, node_id, role)
+        certificate_pem = authority.issue(Signer(node_id, seed).public_key, node_id, role, key_generation)
         Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
         write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(description)])
         if role in ("coordinator", "referee"):

@@ -223,6 +223,12 @@ class RunState(msgspec.Struct):
         """Return the base_learning_rate that produced step. A change takes effect after the step in progress."""
         return next((rate for saved_step, rate in self.rate_changes if saved_step + 1 >= step), self.base_learning_rate)
 
+    def get_trained_step(self, step: int) -> int:
+        """Return the step that computed the weights of step, which a rollback may have copied."""
+        while step in self.rollbacks:
+            step = self.rollbacks[step]
+        return step
+
     def get_resolved_sequence(self, node_id: int) -> int:
         """Return the sequence up to which saved steps have admitted or refused the node's updates, or -1."""
         return self.ledger.get_balance(node_id).resolved_sequence
@@ -393,7 +399,8 @@ class RunState(msgspec.Struct):
             case entries.RollbackRequested():
                 self._cancel_rollback()
                 self.rollback, rate = entry, self.base_learning_rate
-                self._set_base_rate(min(rate, self.get_base_rate(entry.step)))
+                step = self.get_trained_step(entry.step) if entry.is_revertible else entry.step
+                self._set_base_rate(min(rate, self.get_base_rate(step)))
                 self.revertible_rate = rate if entry.is_revertible else None
             case entries.RollbackCancelled():
                 self._cancel_rollback()

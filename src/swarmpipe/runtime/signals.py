@@ -1,9 +1,11 @@
 """Runs a long-lived process until it is asked to stop."""
 
 import asyncio
+import contextlib
 import signal
 import sys
-from collections.abc import Callable, Coroutine
+import threading
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
 from swarmpipe.runtime.event_loop import run_event_loop
@@ -12,6 +14,18 @@ if sys.platform == "win32":
     STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGBREAK]
 else:
     STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM]
+
+
+@contextlib.contextmanager
+def exit_on_hangup() -> Iterator[None]:
+    """Raise SystemExit on SIGHUP or SIGTERM, so that cleanup code runs, unless that signal is ignored or handled."""
+    is_supported = sys.platform != "win32" and threading.current_thread() is threading.main_thread()
+    with contextlib.ExitStack() as stack:
+        for signal_number in (signal.SIGHUP, signal.SIGTERM) if is_supported else ():
+            if signal.getsignal(signal_number) == signal.SIG_DFL:
+                signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
+                stack.callback(signal.signal, signal_number, signal.SIG_DFL)
+        yield
 
 
 def run_until_signal(

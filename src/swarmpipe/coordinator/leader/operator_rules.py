@@ -61,13 +61,13 @@ def find_compensation_rejection(state: RunState, entry: entries.CreditCompensate
     return "" if entry.reason.strip() else "the reason is empty"
 
 
-def find_rate_rejection(state: RunState, learning_rate: float, is_confirmed: bool) -> str:
-    """A rate is plausible near the current one, and on the way back to the one that the run was created with."""
+def find_rate_rejection(
+    state: RunState, learning_rate: float, is_confirmed: bool, max_decrease: float = MAX_RATE_DECREASE
+) -> str:
     if not 0 < learning_rate <= 1:
         return f"learning_rate={learning_rate} must be above 0 and at most 1"
-    current, initial = state.base_learning_rate, state.config.optimizer.learning_rate
-    minimum = min(current / MAX_RATE_DECREASE, initial)
-    maximum = max(current * MAX_RATE_INCREASE, initial)
+    current = state.base_learning_rate
+    minimum, maximum = current / max_decrease, current * MAX_RATE_INCREASE
     if is_confirmed or minimum <= learning_rate <= maximum:
         return ""
     return (
@@ -89,7 +89,7 @@ def _find_settings_rejection(state: RunState, entry: entries.SettingsChanged, is
     if entry.datasets and [record.digest for record in entry.datasets[: len(digests)]] != digests:
         return "another command has changed the datasets; repeat this one"
     if "learning_rate" in entry.values and (
-        rejection := find_rate_rejection(state, config.optimizer.learning_rate, is_confirmed)
+        rejection := find_rate_rejection(state, config.optimizer.learning_rate, is_confirmed, MAX_RATE_INCREASE)
     ):
         return rejection
     return "" if is_confirmed else _find_schedule_doubt(state, config)

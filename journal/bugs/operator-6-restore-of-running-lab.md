@@ -1,0 +1,14 @@
+# A restore beside the running lab gave one step two contents
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** The old lab went on saving, and reached the step numbers of the new one.
+
+**Cause.** The skipped numbers cover only the time until the command, and nothing checked that the old lab had stopped.
+
+**Fix.** The restore refuses while a coordinator holds its directory or answers at an old address. It marks the old coordinators' directories that it
+finds, and those no longer start. A coordinator on a machine that is unreachable during the command, and starts later, is not detected.
+
+**Cost.** The old lab is down from the restore until the new one starts. A restore waits up to 3 s for the old addresses.
+
+**Test.** The last three tests in `tests/ledger/test_restored_payouts.py`.

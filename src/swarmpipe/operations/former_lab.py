@@ -1,0 +1,103 @@
+"""Keeps a restored lab the only one that continues its run: the former lab is stopped, and each restore is recorded."""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import decode_json, encode_json
+from swarmpipe.runlog.lab_directories import LabDirectory, format_address
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.storage.files import LOCK_FILE_NAME, lock_directory, write_durably
+from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority, call_anonymously
+from swarmpipe.transport.certificates import AUTHORITY_FILE, compute_fingerprint
+
+REPLACED_MARKER_NAME = "replaced"  # It holds the authority of the lab that a restore replaced.
+PROBE_TIMEOUT_S = 3.0
+STOP_ADVICE = "stop every coordinator of the old lab first, or both labs would save the same steps and pay twice"
+
+
+class RestoreRecord(msgspec.Struct, frozen=True):
+    """Each restore leaves one beside the backup and beside every copy of the log that it found."""
+
+    next_step: int
+    unix_time: float
+    output_directory: str
+
+
+def read_restore_records(directories: Iterable[Path]) -> set[RestoreRecord]:
+    records = set()
+    for path in (path for directory in directories for path in directory.glob("restore-*.json")):
+        try:
+            records.add(decode_json(path.read_bytes(), RestoreRecord))
+        except msgspec.DecodeError as error:
+            raise UserError(f"{path} records an earlier restore, but is damaged: {error}") from error
+    return records
+
+
+def record_restore(directories: Iterable[Path], record: RestoreRecord) -> list[Path]:
+    """Store record, and mark the coordinators among directories as replaced. Return those that are not writable."""
+    failed_directories = []
+    for directory in directories:
+        try:
+            write_durably(directory / f"restore-{record.next_step}.json", [encode_json(record)])
+            if _is_coordinator(directory):
+                write_durably(directory / REPLACED_MARKER_NAME, [(directory / AUTHORITY_FILE).read_bytes()])
+        except OSError:
+            failed_directories.append(directory)
+    return failed_directories
+
+
+def check_not_replaced(coordinator: LabDirectory) -> None:
+    path = coordinator.path / REPLACED_MARKER_NAME
+    if path.exists() and path.read_bytes() == coordinator.credentials.authority_pem:
+        raise UserError(
+            f"`swarmpipe admin restore` has replaced the lab of {coordinator.path}; start the restored lab instead. "
+            f"If that lab has never run and never will, delete {path}"
+        )
+
+
+@contextlib.contextmanager
+def lock_coordinators(directories: Iterable[Path]) -> Iterator[None]:
+    """Raise UserError if a coordinator runs in one of directories, and keep any from starting there."""
+    with contextlib.ExitStack() as stack:
+        for directory in directories:
+            if os.access(directory / LOCK_FILE_NAME, os.W_OK) and _is_coordinator(directory):
+                try:
+                    stack.enter_context(lock_directory(directory))
+                except UserError as error:
+                    raise UserError(f"a coordinator is running in {directory}; {STOP_ADVICE}") from error
+        yield
+
+
+def check_coordinators_stopped(contacts: Sequence[Contact], authority_pem: bytes) -> None:
+    """Raise UserError if a coordinator of this authority, or of one that it endorsed, answers at one of contacts."""
+    fingerprint = compute_fingerprint(authority_pem)
+
+    async def probe_coordinator(contact: Contact) -> str:
+        try:
+            request = GetAuthority()
+            await call_anonymously(
+                contact.host, contact.port, fingerprint, request, AuthorityCertificate, PROBE_TIMEOUT_S
+            )
+        except UnavailableError:
+            return ""
+        return format_address(contact.host, contact.port)
+
+    async def probe_coordinators() -> list[str]:
+        return await asyncio.gather(*map(probe_coordinator, contacts))
+
+    if addresses := list(filter(None, run_event_loop(probe_coordinators()))):
+        raise UserError(f"a coordinator of this run answers at {', '.join(addresses)}; {STOP_ADVICE}")
+
+
+def _is_coordinator(directory: Path) -> bool:
+    try:
+        return LabDirectory.open(directory).role == "coordinator"
+    except UserError:
+        return False

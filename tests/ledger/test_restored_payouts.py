@@ -1,0 +1,141 @@
+"""No credit is payable in two labs, and no step number has two contents."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from swarmpipe.ledger.unverified import list_unverified_rows
+from swarmpipe.operations.former_lab import check_not_replaced
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.lab_directories import LabDirectory
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.files import lock_directory
+from swarmpipe.transport.endpoint import Endpoint
+from tests.cli.commands import get_error
+from tests.ledger.paying_lab import NODE_IDS
+from tests.ledger.run_log import complete_check
+
+EARNED_CREDIT = dict.fromkeys(NODE_IDS, 4)
+
+
+def pay_after_escrow(lab):
+    for _ in range(4):
+        lab.save_step()
+    lab.compensate_all()
+    lab.save_step()
+    assert lab.pay_period(lab.state.step)
+
+
+def lose_lab(lab):
+    shutil.rmtree(lab.coordinator_directory)
+
+
+def test_backup_below_the_origin_is_no_surviving_log(lab):
+    backup = lab.write_backup(lab.directory / "backups/first")
+    pay_after_escrow(lab)
+    lose_lab(lab)
+    assert "holds no log that continues" in get_error(*lab.get_restore_command(backup, "--log", lab.directory))
+    assert "credit is void" in lab.restore_backup(backup)
+    pay_after_escrow(lab)
+    assert lab.payouts == EARNED_CREDIT
+    assert [(row.unverified, row.uncertain) for row in list_unverified_rows(lab.state)] == [(2, 2)] * 4
+
+
+def test_outdated_log_in_the_origin_covers_no_payout(lab):
+    backup, first_directory = lab.write_backup(), lab.directory
+    shutil.copytree(lab.coordinator_directory, lab.root / "outdated")
+    pay_after_escrow(lab)
+    lose_lab(lab)
+    shutil.move(lab.root / "outdated", first_directory / "coordinator-0")
+    lab.restore_backup(backup)
+    pay_after_escrow(lab)
+    assert lab.payouts == EARNED_CREDIT
+
+
+def test_second_restore_needs_the_log_of_the_first(lab):
+    backup, other_backup, first_directory = lab.write_backup(), lab.write_backup(), lab.directory
+    lab.restore_backup(backup, "--log", first_directory)
+    pay_after_escrow(lab)
+    for path in (backup, other_backup):
+        assert f"already restored to {lab.directory}" in get_error(
+            *lab.get_restore_command(path, "--log", first_directory)
+        )
+    lab.restore_backup(backup, "--log", lab.directory)
+    pay_after_escrow(lab)
+    restored_step = lab.state.restored_step
+    assert "also restored to" in lab.restore_backup(backup)
+    assert lab.state.restored_step > restored_step
+    pay_after_escrow(lab)
+    assert lab.payouts == EARNED_CREDIT
+
+
+def test_overturn_in_each_lab_pays_once(lab):
+    lab.flag_node(100)
+    backup = lab.write_backup()
+    lab.overturn_flag(100)
+    pay_after_escrow(lab)
+    lose_lab(lab)
+    lab.restore_backup(backup)
+    lab.overturn_flag(100)
+    pay_after_escrow(lab)
+    assert lab.payouts == EARNED_CREDIT and list_unverified_rows(lab.state)[0].uncertain == 2
+
+
+@pytest.mark.parametrize("is_paid_by_old_lab", [False, True])
+@pytest.mark.parametrize("is_decided_before_backup", [False, True])
+def test_compensation_is_paid_at_most_once(lab, is_decided_before_backup, is_paid_by_old_lab):
+    lab.save_step(checks=complete_check(101, 2, "unverified"))
+    if is_decided_before_backup:
+        lab.compensate_all()
+    backup = lab.write_backup()
+    pay_after_escrow(lab) if is_paid_by_old_lab else lab.pay_period(6)
+    lose_lab(lab)
+    lab.restore_backup(backup)
+    pay_after_escrow(lab)
+    assert lab.payouts[101] == (4 if is_decided_before_backup or is_paid_by_old_lab else 2)
+    assert list_unverified_rows(lab.state)[1].uncertain == (0 if is_decided_before_backup else 2)
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_settlement_is_restored_without_a_further_step(lab, has_log):
+    lab.append_entry(entries.FinishRequested())
+    lab.save_work()
+    lab.append_entry(entries.TrainingEnded())
+    lab.restore_backup(lab.write_backup(), *["--log", lab.directory] * has_log)
+    assert lab.state.rollback is None
+    lab.finish_run()
+    lab.pay_finished_run()
+    assert lab.payouts == lab.sum_owed_credit() == dict.fromkeys(NODE_IDS, 6 if has_log else 2)
+    assert "the run finished" in get_error(*lab.get_restore_command(lab.write_backup()))
+
+
+def test_restore_is_refused_while_a_coordinator_holds_its_directory(lab):
+    command = lab.get_restore_command(lab.write_backup())
+    with lock_directory(lab.coordinator_directory):
+        assert "stop every coordinator" in get_error(*command)
+    assert not command[-1].exists()
+
+
+def test_restore_is_refused_while_a_coordinator_answers_elsewhere(lab):
+    command = lab.get_restore_command(lab.write_backup())
+    directory = shutil.move(lab.coordinator_directory, lab.root / "other-machine")
+
+    async def restore_beside_coordinator():
+        endpoint = Endpoint(LabDirectory.open(directory).credentials)
+        await endpoint.listen("127.0.0.1", lab.port)
+        try:
+            return await asyncio.to_thread(get_error, *command)
+        finally:
+            await endpoint.close()
+
+    assert f"answers at 127.0.0.1:{lab.port}" in asyncio.run(restore_beside_coordinator())
+
+
+def test_replaced_coordinator_does_not_start_until_the_new_directory_is_copied_over_it(lab):
+    directory = lab.coordinator_directory
+    lab.restore_backup(lab.write_backup())
+    with pytest.raises(UserError, match="has replaced the lab"):
+        check_not_replaced(LabDirectory.open(directory))
+    shutil.copytree(lab.coordinator_directory, directory, dirs_exist_ok=True)
+    check_not_replaced(LabDirectory.open(directory))

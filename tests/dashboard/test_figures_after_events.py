@@ -78,3 +78,10 @@ def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch):
 
     status = asyncio.run(fetch_final_status())
     assert (status.step, status.credit) == (13, run.get_status().credit) and status.credit["final"]
+
+
+def test_unreadable_dataset_is_named(small_run):
+    small_run.stage_statuses[0] = replace(small_run.stage_statuses[0], dataset_errors={0: "cannot read a.tokens"})
+    assert [(alert.kind, alert.detail) for alert in small_run.get_status().alerts] == [
+        ("dataset", "cannot read a.tokens")
+    ]

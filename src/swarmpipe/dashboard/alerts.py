@@ -47,6 +47,10 @@ LINK_ACTION = "Check the firewall and the network. Meanwhile, fewer processes su
 ETCD_ACTION = (
     "Restart it, or use `swarmpipe admin replace-coordinator` if its data is lost. Saving stops if a majority is down."
 )
+DATASET_ACTION = (
+    "Repair it or its server. `swarmpipe admin update` can name a copy of a further dataset, or give any one weight 0. "
+    "Meanwhile, only the other datasets are trained on, and its batches wait."
+)
 ROUND_ACTION = "The stage retries by itself. If this lasts, read events.jsonl of the coordinator that supervises it."
 
 
@@ -62,6 +66,7 @@ def list_alerts(
     alerts = []
     if state.divergence and not state.rollback:
         alerts.append(Alert("divergence", f"Training is paused: {state.divergence}", DIVERGENCE_ACTION))
+    alerts += _iterate_dataset_alerts(state, observations)
     alerts += list(_iterate_stage_alerts(state, observations, stages)) or _iterate_goodput_alerts(
         state, stages, goodputs
     )
@@ -90,6 +95,14 @@ def list_short_stages(observations: Observations) -> list[int]:
         and count_independent(((r.host_id, r.holder_account) for r in status.replicas), MIN_HOLDER_COUNT)
         < MIN_HOLDER_COUNT
     ]
+
+
+def _iterate_dataset_alerts(state: RunState, observations: Observations) -> Iterator[Alert]:
+    status = observations.stage_statuses.get(0)
+    for index, record in enumerate(state.data_phases[-1].datasets):
+        if status and index in status.dataset_errors and record.weight:
+            subject = f"Dataset {record.location}" if index else "The dataset of [lab]"
+            yield Alert("dataset", f"{subject} cannot be read", DATASET_ACTION, detail=status.dataset_errors[index])
 
 
 def _iterate_lab_alerts(observations: Observations) -> Iterator[Alert]:

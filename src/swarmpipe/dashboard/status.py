@@ -8,7 +8,18 @@ from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.session_messages import RunPhase
 
 AlertKind = Literal[
-    "quorum", "divergence", "saving", "goodput", "referee", "heldout", "coordinator", "etcd", "link", "clock", "disk"
+    "quorum",
+    "divergence",
+    "saving",
+    "goodput",
+    "referee",
+    "heldout",
+    "coordinator",
+    "etcd",
+    "link",
+    "clock",
+    "disk",
+    "dataset",
 ]
 
 

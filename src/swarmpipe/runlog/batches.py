@@ -1,5 +1,6 @@
 """Batch leases and the at-most-once rule."""
 
+import itertools
 from collections.abc import Iterable
 
 import msgspec
@@ -19,8 +20,9 @@ class BatchTable(msgspec.Struct):
     missing_pair_count: int = 0  # (batch, stage) pairs of the partly applied batches
     skipped_count: int = 0  # unsaved when the shape of a batch changed
 
-    def select_batches(self, count: int) -> list[int]:
-        reissued = self.reissue_ids[:count]
+    def select_batches(self, count: int, reissue_ids: Iterable[int] | None = None) -> list[int]:
+        """reissue_ids are those of the table that may be issued now, by default all."""
+        reissued = list(itertools.islice(self.reissue_ids if reissue_ids is None else reissue_ids, count))
         return reissued + list(range(self.next_batch_id, self.next_batch_id + count - len(reissued)))
 
     def open_lease(self, step: int, batch_ids: list[int]) -> None:

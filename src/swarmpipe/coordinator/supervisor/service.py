@@ -5,10 +5,11 @@ import contextlib
 import functools
 import random
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from swarmpipe.coordinator.audit import scheduler as audits
 from swarmpipe.coordinator.leader.decisions import is_step_empty
@@ -17,11 +18,12 @@ from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.referee_router import RefereeRouter
 from swarmpipe.coordinator.referee_routes import RefereeRoutes
 from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.supervisor.batch_reader import BatchReader
 from swarmpipe.coordinator.supervisor.handover import HandoverService
 from swarmpipe.coordinator.supervisor.incarnations import IncarnationRegistry
 from swarmpipe.coordinator.supervisor.leases import LeasePool
 from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
-from swarmpipe.data.mixture import Mixture
+from swarmpipe.data.mixture import Mixture, get_dataset_index
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.audit_messages import AuditReport, ReceiptsConsumed
@@ -43,7 +45,7 @@ from swarmpipe.runlog.messages import (
     StageStatus,
 )
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.certificates import Peer
@@ -85,6 +87,7 @@ class SupervisorService:
             self._cutoff_time = time.monotonic() + saved.cutoff_delay_s - max(0.0, time.time() - saved.unix_time)
         self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
+        self._reader = BatchReader[tuple[Ticket, bytes]](events.emit, self._restore_deferred_batches)
         self._max_issued_ids: dict[int, int] = {}  # that the log lacks; see BatchesLeased
         self._incarnations = IncarnationRegistry(
             state, endpoint, lab.description.coordinators, lambda index: index in self.supervisors
@@ -223,6 +226,8 @@ class SupervisorService:
             self._store_status(node_id, message)
 
     def _publish_status(self, status: StageStatus) -> None:
+        if status.stage_index == 0:
+            status = replace(status, dataset_errors=self._reader.get_errors())
         for node_id in self._state.list_supervisor_contacts(self._description.coordinators):
             self._send(node_id, status)
 
@@ -347,30 +352,44 @@ class SupervisorService:
             self._pool.reset_quotas()
         batch_ids: list[int] = []
 
+        def is_blocked(batch_id: int) -> bool:
+            return self._reader.is_blocked(get_dataset_index(self._state.data_phases, batch_id))
+
         def take_batches() -> bool:
-            batch_ids.extend(() if batch_ids else self._pool.take_batches(node_id, message.count, self._state.step))
+            if not batch_ids:
+                batch_ids.extend(self._pool.take_batches(node_id, message.count, self._state.step, is_blocked))
             return bool(batch_ids)
 
         if not await self._pool_changes.wait_until(take_batches, LEASE_TIMEOUT_S):
+            self._pool_changes.notify()  # Deferred batches may have emptied the pool.
             raise UnavailableError("no batch is leased")
         lease_step, entry_count = self._pool.step, self._state.entry_count
         self._max_issued_ids[entry_count] = max(*batch_ids, self._max_issued_ids.get(entry_count, 0))
         self._pool_changes.notify()
-        try:
-            return messages.Leases(await asyncio.to_thread(self._read_batches, node_id, batch_ids, lease_step))
-        except UserError as error:
-            self._events.emit("dataset_failed", reason=str(error))
-            raise UnavailableError("the dataset is unavailable") from error
+        if not (batches := await self._read_batches(node_id, batch_ids, lease_step)):
+            raise UnavailableError("the dataset is unavailable")
+        return messages.Leases(batches)
 
-    def _read_batches(self, node_id: int, batch_ids: list[int], lease_step: int) -> list[tuple[Ticket, bytes]]:
-        config, batches = self._state.get_config(lease_step), []
-        for batch_id in batch_ids:
-            probe_index = self._secret.get_probe_index(batch_id, lease_step, config.verification.probe_rate)
+    async def _read_batches(self, node_id: int, batch_ids: list[int], lease_step: int) -> list[tuple[Ticket, bytes]]:
+        """Omit the batches that cannot be read now. The log reissues them."""
+        config = self._state.get_config(lease_step)
+
+        def read_batch(batch_id: int, probe_index: int | None) -> tuple[Ticket, bytes]:
             if probe_index is None:
                 tokens = self._mixture.read_batch(batch_id)
             else:
                 size = config.pipeline.microbatch_size
                 tokens = self._mixture.first.read_heldout(config, "scoring", size, start=probe_index * size)
             data = encode_tokens(config, tokens)
-            batches.append((self._secret.sign_ticket(Lease(batch_id, lease_step, node_id, hash_bytes(data))), data))
-        return batches
+            return self._secret.sign_ticket(Lease(batch_id, lease_step, node_id, hash_bytes(data))), data
+
+        reads: dict[int, list[Callable[[], tuple[Ticket, bytes]]]] = {}
+        for batch_id in batch_ids:
+            probe_index = self._secret.get_probe_index(batch_id, lease_step, config.verification.probe_rate)
+            dataset_index = get_dataset_index(self._state.data_phases, batch_id) if probe_index is None else 0
+            reads.setdefault(dataset_index, []).append(functools.partial(read_batch, batch_id, probe_index))
+        return await self._reader.read_batches(reads)
+
+    def _restore_deferred_batches(self) -> None:
+        self._pool.restore_deferred()
+        self._pool_changes.notify()

@@ -30,6 +30,7 @@ from swarmpipe.testbed.node.injection import Injector
 from swarmpipe.testbed.simulation import network
 from swarmpipe.testbed.simulation.emulation import share_cost_meter
 from swarmpipe.testbed.simulation.log import ModelLogClient
+from swarmpipe.testbed.simulation.nat import NatEndpoint
 from swarmpipe.testbed.simulation.scheduler import Scheduler, Thread, get_current_thread
 from swarmpipe.testbed.simulation.world import World
 from swarmpipe.transport.anonymous import call_anonymously
@@ -158,7 +159,9 @@ def _create_replacements(world: World, generator: SeededRandom) -> dict[object, 
     def create_thread(target: Callable[[], object], **options: object) -> SimpleNamespace:
         return SimpleNamespace(start=functools.partial(scheduler.current.start_thread, target))
 
-    class BoundEndpoint(network.SimulatedEndpoint):
+    class BoundEndpoint(NatEndpoint):
+        relay = world.relay
+
         def __init__(self, credentials: Credentials, **options: object) -> None:
             super().__init__(world.network, credentials)
 

@@ -23,6 +23,7 @@ from swarmpipe.testbed import layout
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.preparation import create_supervisor_directory
 from swarmpipe.testbed.node.process import create_worker_class
+from swarmpipe.testbed.simulation.nat import RELAY_CONTACT
 from swarmpipe.testbed.simulation.network import SimulatedEndpoint
 from swarmpipe.testbed.simulation.world import NodeMachine, World
 from swarmpipe.worker.settings import WorkerSettings
@@ -55,7 +56,8 @@ def prepare_directory(world: World) -> None:
         [(world.network.interfaces[machine].address, LAB_PORT) for machine in machines]
         for machines in (world.coordinators, world.referees)
     )
-    create_lab_directories(directory / layout.LAB_DIRECTORY_NAME, config, dataset, coordinators, referees)
+    relays = [(RELAY_CONTACT.host, RELAY_CONTACT.port)] if world.relay.hidden_machines else []
+    create_lab_directories(directory / layout.LAB_DIRECTORY_NAME, config, dataset, coordinators, referees, relays)
     for machine in map(world.machines.__getitem__, world.plan.get_names("supervisor")):
         create_supervisor_directory(directory, machine.node, (world.network.interfaces[machine].address, LAB_PORT))
     layout.save_manifest(directory, layout.Manifest(run_id="", scenario=scenario, addresses=["lab"], etcd_ports=[]))

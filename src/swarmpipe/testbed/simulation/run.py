@@ -54,13 +54,15 @@ def run_simulation(settings: SimulationSettings) -> SimulationResult:
 class Simulation:
     """Fills an empty directory as `swarmpipe local` does."""
 
+    fault_injector_class = FaultInjector
+
     def __init__(self, settings: SimulationSettings, directory: Path) -> None:
         self.settings = settings
         self.world = World(settings, directory, run_node)
         self.oracle = Oracle(self.world)
         self.boundary = BoundaryOracle(self.world, self.oracle)
         self.meter = OutcomeMeter(self.world, self.oracle)
-        self.faults = FaultInjector(self.world, self.oracle)
+        self.faults = self.fault_injector_class(self.world, self.oracle)
 
     def run(self) -> SimulationResult:
         control = run_simulation(create_control(self.settings)).outcome if self.settings.has_control else None
@@ -164,6 +166,8 @@ class Simulation:
     def start_swarm(self) -> None:
         world = self.world
         prepare_directory(world)
+        if world.relay.hidden_machines:
+            world.relay.start_process()
         for machine in world.machines.values():
             if machine.node.role != "worker":
                 world.start_machine(machine)

@@ -56,6 +56,7 @@ class SimulationSettings:
     recovery_timeout_s: float = 120.0  # for step 0, and for progress after the faults
     job_s: float = 0.1  # the mean duration of a job on a compute thread
     has_trusted_invite: bool = True  # False lets the run observe hosts and choose stages
+    hidden_worker_count: int = 0  # These workers are behind NAT, and the run has a relay.
     finishes_run: bool = False  # ends with `admin finish`, which settles all credit
     has_control: bool = False  # compares goodput and loss with those of the same swarm without cheaters
     are_cheaters_absent: bool = False  # they leave at step 0

@@ -15,6 +15,7 @@ from swarmpipe.testbed.node.injection import Injector, wipe_disk
 from swarmpipe.testbed.plan import NodePlan, create_plan
 from swarmpipe.testbed.simulation.emulation import create_interfaces
 from swarmpipe.testbed.simulation.log import ModelLog
+from swarmpipe.testbed.simulation.nat import ModelRelay
 from swarmpipe.testbed.simulation.network import Interface, Network
 from swarmpipe.testbed.simulation.scheduler import Machine, Process, Scheduler
 from swarmpipe.testbed.simulation.settings import SimulationSettings
@@ -51,6 +52,7 @@ class NodeMachine(Machine):
         self.has_departed = not node.is_initial
         self.event_counts: Counter[str] = Counter()
         self.is_wiped = False
+        self.is_revoked = False
         self.may_lose_evidence = False  # by a fault that no protocol survives
         self._world = world
 
@@ -60,6 +62,9 @@ class NodeMachine(Machine):
         The crash of a scripted cheater is an error, because its strategy would then test nothing.
         """
         world = self._world
+        if self.is_revoked and isinstance(error, UserError) and "was revoked" in str(error):
+            self.has_departed = True
+            return world.kill_machine(self, is_silent=False)
         may_stop = self.is_wiped or not self.event_counts["registered"]
         is_disk_error = (
             isinstance(error, UserError) and may_stop and world.conditions.find_events("fill_disk", self.name)
@@ -108,6 +113,7 @@ class World:
         self.referees = [self.machines[name] for name in self.plan.get_names("referee")]
         self.workers = [self.machines[name] for name in self.plan.get_names("worker")]
         self.log = ModelLog(self.network, self.coordinators)
+        self.relay = ModelRelay(self.network, self.random.sample(self.workers, settings.hidden_worker_count))
         self._run_node = run_node
         self._admin_injector = PhaseInjector(directory, Machine(ADMIN_NAME), self.reach_phase)
         self.network.interfaces[self.scheduler.environment.machine] = Interface(

@@ -45,6 +45,11 @@ def add_join_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="carry no encrypted traffic for other volunteers; --monthly-traffic-gb implies this",
     )
+    parser.add_argument(
+        "--forfeit-audits",
+        action="store_true",
+        help="start although the directory lacks the evidence of open audits, which voids the pending credit",
+    )
     trusted = parser.add_argument_group("for the lab's own machines, with a trusted invite")
     trusted.add_argument("--account", metavar="NAME", default="", help="(default: the invite's)")
     trusted.add_argument("--host-id", metavar="NAME", default="", help="the failure domain (default: by address)")
@@ -166,6 +171,7 @@ def run_join(arguments: argparse.Namespace) -> None:
         listen_port=arguments.port,
         maps_port=not arguments.no_port_mapping,
         forwards_traffic=not arguments.no_forwarding and limits.monthly_traffic_bytes is None,
+        forfeits_audits=arguments.forfeit_audits,
         upload_mbps=arguments.upload_mbps,
         max_connections=arguments.max_connections,
         max_memory_bytes=limits.memory_bytes,

@@ -7,7 +7,7 @@ import msgspec
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode
-from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.peer_messages import FetchChunks, Message
 from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Count, Digest
 
@@ -110,6 +110,14 @@ class AuditAssignment(Message, frozen=True):
     attestations: list[Signed] = []  # The referee compares these with its own witness.
     max_step: int | None = None  # A true statement that was signed before its check opened names no later step.
     update_sequence: int = -1  # for the subject's Flag
+    proxy_id: int = 0  # If it is set, the referee fetches the evidence through this supervisor.
+
+
+class ProxyFetch(Message, frozen=True):
+    """From a referee to a supervisor, which repeats request on its connection to the subject. Reply: Chunks."""
+
+    node_id: int
+    request: FetchChunks
 
 
 class AuditReport(Message, frozen=True):

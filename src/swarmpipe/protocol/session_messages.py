@@ -50,6 +50,8 @@ class Register(Message, frozen=True):
     contact: Contact
     incarnation: Count
     entry_count: Count = 0  # of the reply that opened the previous session; a supervisor with a shorter log refuses
+    # The stored evidence of a process that has had no session yet. An open audit that needs more rejects it.
+    evidence_ids: list[bytes] | None = None
 
 
 class StepSummary(Message, frozen=True):

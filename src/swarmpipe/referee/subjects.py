@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.protocol.audit_messages import AuditAssignment, Verdict
+from swarmpipe.protocol.audit_messages import AuditAssignment, ProxyFetch, Verdict
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import GetSources, Sources
@@ -20,6 +20,7 @@ from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.transport.relay_messages import KeepAttached
 from swarmpipe.verification.materials import ChunkFetcher, create_requester
+from swarmpipe.verification.verifier import MAX_REASON_LENGTH
 
 REQUEST_TIMEOUT_S = 180.0  # for a few megabytes; a silent subject occupies a slot no longer
 PROBE_TIMEOUT_S = 2.5  # It is below the supervisor's REPORT_DELAY_S, and is also the interval between probes.
@@ -39,7 +40,7 @@ class SubjectClient:
         self._stage_count = stage_count
         self._client = client
         self._spill_directory = spill_directory
-        self._fetchers: dict[tuple[bytes, Contact], ChunkFetcher] = {}  # by task id and subject, oldest first
+        self._fetchers: dict[tuple[bytes, Contact, int], ChunkFetcher] = {}  # by task id and route, oldest first
         self._uploads = weakref.WeakValueDictionary[int, Upload]()
 
     def take_fetcher(self, assignment: AuditAssignment, config: RunConfig) -> ChunkFetcher:
@@ -48,11 +49,11 @@ class SubjectClient:
         requester = create_requester(self._client.endpoint, assignment.contact, REQUEST_TIMEOUT_S)
 
         async def request_chunks(request: FetchChunks) -> Chunks:
-            reply = await requester(request)
+            reply = await (self._fetch_by_proxy(assignment, request) if assignment.proxy_id else requester(request))
             upload.byte_count += sum(map(len, reply.chunks))
             return reply
 
-        fetcher = self._fetchers.pop((assignment.task_id, assignment.contact), None)
+        fetcher = self._fetchers.pop((assignment.task_id, assignment.contact, assignment.proxy_id), None)
         return fetcher or ChunkFetcher(request_chunks, config, self._spill_directory, not assignment.is_urgent)
 
     async def observe_attempt(
@@ -63,7 +64,9 @@ class SubjectClient:
         start_time, initial_byte_count = time.monotonic(), upload.byte_count
         outage = asyncio.create_task(self._wait_for_outage(assignment))
         try:
-            if (verdict := await attempt).outcome == "unanswered":
+            if (verdict := await attempt).outcome == "missing_step":
+                verdict = await self._confirm_missing_step(assignment.contact, verdict)
+            if verdict.outcome == "unanswered":
                 min_byte_count = initial_byte_count + MIN_UPLOAD_BYTES_PER_S * (time.monotonic() - start_time)
                 verdict = replace(verdict, has_progress=upload.byte_count > min_byte_count)
                 if not verdict.has_progress and (outage.done() or not await self._probe_routes(assignment)):
@@ -71,10 +74,29 @@ class SubjectClient:
         finally:
             outage.cancel()
         if verdict.outcome in ("unanswered", "deferred") and fetcher.byte_count:
-            self._fetchers[assignment.task_id, assignment.contact] = fetcher
+            self._fetchers[assignment.task_id, assignment.contact, assignment.proxy_id] = fetcher
             if len(self._fetchers) > MAX_FETCHER_COUNT:
                 self._fetchers.pop(next(iter(self._fetchers))).cancel_downloads()
         return verdict
+
+    async def _fetch_by_proxy(self, assignment: AuditAssignment, request: FetchChunks) -> Chunks:
+        if (connection := self._client.endpoint.get_connection(assignment.proxy_id)) is None:
+            raise UnavailableError(f"supervisor {assignment.proxy_id} is not connected")
+        message = ProxyFetch(assignment.task.node_id, replace(request, is_evidence=True))
+        return await connection.call(message, Chunks, REQUEST_TIMEOUT_S)
+
+    async def _confirm_missing_step(self, subject: Contact, verdict: Verdict) -> Verdict:
+        """The subject holds the steps of its open checks, so a step is missing only if the subject answers."""
+        try:
+            await self._probe_worker(subject)
+        except UnavailableError as error:
+            return Verdict(
+                "unanswered", f"{verdict.reason}, and the subject is unavailable: {error}"[:MAX_REASON_LENGTH]
+            )
+        return verdict
+
+    def _probe_worker(self, contact: Contact) -> Awaitable[Chunks]:
+        return create_requester(self._client.endpoint, contact, PROBE_TIMEOUT_S)(FetchChunks(b"", 0, 0, False))
 
     async def _wait_for_outage(self, assignment: AuditAssignment) -> None:
         upload = self._uploads[assignment.task.node_id]
@@ -89,10 +111,6 @@ class SubjectClient:
     async def _probe_routes(self, assignment: AuditAssignment) -> bool:
         """Return whether another worker answers, and the subject's relay if it has one."""
         endpoint, subject = self._client.endpoint, assignment.contact
-
-        def probe_worker(contact: Contact) -> Awaitable[Chunks]:
-            return create_requester(endpoint, contact, PROBE_TIMEOUT_S)(FetchChunks(b"", 0, 0, False))
-
         with contextlib.suppress(UnavailableError, UserError, TimeoutError):
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 if subject.relay:
@@ -100,6 +118,6 @@ class SubjectClient:
                 for index in dict.fromkeys([assignment.stage_index, *range(self._stage_count)]):
                     sources = await self._client.call(GetSources(index), Sources, affinity=index)
                     if others := [contact for contact in sources.contacts if contact.node_id != subject.node_id]:
-                        await call_first_available(others, probe_worker)
+                        await call_first_available(others, self._probe_worker)
                         return True
         return False

@@ -21,6 +21,7 @@ from swarmpipe.volunteer.progress import ProgressDisplay, describe_activity, des
 from swarmpipe.volunteer.state_files import TrafficMeter, VolunteerFiles, measure_directory
 from swarmpipe.volunteer.suitability import check_resources, request_offer
 from swarmpipe.volunteer.yielding import MachineSample, OwnerGuard, measure_private_memory
+from swarmpipe.worker.audit.evidence_files import has_stored_bundles
 from swarmpipe.worker.process import Worker, WorkerProgress
 from swarmpipe.worker.settings import WorkerSettings
 
@@ -49,6 +50,7 @@ class VolunteerRunner:
         self._disk_bytes = 0
         self._guard = OwnerGuard()
         self._is_run_finished = False
+        self._is_drained = False  # A worker has run until the requested drain ended.
         self._may_have_audits = Credentials.is_stored(settings.directory)
 
     async def run(self) -> None:
@@ -68,6 +70,8 @@ class VolunteerRunner:
                         with keep.running(on_fail="pass"):  # A server has no idle sleep to prevent.
                             await self._run_worker()
                         gc.collect()  # A suspended volunteer gets the stage's memory back.
+                if self._has_unanswered_audits() and not (self._is_drained or self._is_run_finished):
+                    await self._run_worker(is_audit_only=True)
             except UserError as error:  # A worker that starts at login has no terminal.
                 failure = f": {escape_text(str(error))}"
                 raise
@@ -79,6 +83,12 @@ class VolunteerRunner:
 
     def _is_drain_requested(self) -> bool:
         return self._is_shutting_down or self.files.drain_request.exists()
+
+    def _has_unanswered_audits(self) -> bool:
+        """Return whether the directory may have open audits, while no worker runs."""
+        if self.progress is None:
+            return has_stored_bundles(self.settings.evidence_directory)
+        return self.progress.may_have_audits
 
     async def _check_admission(self) -> bool:
         """Return whether the worker may start. An unsuitable machine is refused before its admission."""
@@ -120,7 +130,10 @@ class VolunteerRunner:
                 if is_audit_only:
                     # The ledger may have checks of which this process has not been told yet.
                     self._may_have_audits |= self.credit is None or self.credit.open_audit_count > 0
-                    if self._is_drain_requested() or not (self._may_have_audits and self._is_audit_only()):
+                    if self._is_drain_requested():
+                        departure = "drain"
+                        worker.leave(drain=True)
+                    elif not (self._may_have_audits and self._is_audit_only()):
                         worker.leave(drain=False)
                 elif suspension and departure not in (suspension.departure, "stop"):
                     departure = suspension.departure
@@ -134,7 +147,7 @@ class VolunteerRunner:
             raise
         finally:
             accounting_task.cancel()
-            self._join_bytes = 0
+            self._join_bytes, self._is_drained = 0, departure == "drain" and self._is_drain_requested()
             worker.leave(drain=False, hand_over=is_interrupted)
             try:
                 while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
@@ -184,9 +197,14 @@ class VolunteerRunner:
     def _describe_exit(self) -> str:
         if self._is_run_finished:
             return "the run has finished, and your credit is settled"
+        text, advice = "stopped", "join again before their deadline, or the pending credit is void"
         if self.progress is not None and self.progress.open_audit_count:
-            return "stopped with audits open; join again before their deadline, or the pending credit is void"
-        return "stopped"
+            text = f"stopped with audits open; {advice}"
+        elif self._has_unanswered_audits():
+            text = f"stopped; if `swarmpipe volunteer ledger` lists open audits, {advice}"
+        if self._is_drained and self.progress is not None and (hop_count := self.progress.unsaved_hop_count):
+            text += f"; {hop_count:,} hops are unpaid, because the run saved no step with them during the drain"
+        return text
 
     def _describe_copy(self) -> str:
         if self.progress is None or not self.progress.copy_warning:

@@ -18,6 +18,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process, select_precision
 from swarmpipe.protocol.access import AccessList
+from swarmpipe.protocol.contact import Role
 from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, Welcome
@@ -33,6 +34,7 @@ from swarmpipe.transport.certificates import Peer
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.audit.evidence_files import has_stored_bundles
 from swarmpipe.worker.contact_discovery import ContactDiscovery
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.handover import UNCONFIRMED_WARNING, Handover
@@ -45,6 +47,7 @@ from swarmpipe.worker.settings import WorkerSettings
 USAGE_INTERVAL_S = 5.0
 DRAIN_STEP_COUNT = 6
 MIN_DRAIN_TIMEOUT_S = 60.0  # an audit that its first auditor abandons takes longer than six short steps
+DRAIN_POLL_INTERVAL_S = 0.1
 HANDOVER_STEP_COUNT = 3
 MIN_HANDOVER_TIMEOUT_S = 2.0  # A referee lists a step only once its own log has that step.
 SIDE_THREAD_COUNT = 3
@@ -64,6 +67,8 @@ class WorkerProgress:
     download_fraction: float = 0.0
     hop_count: int = 0
     open_audit_count: int = 0
+    may_have_audits: bool = False  # also those of which it has not been told yet
+    unsaved_hop_count: int = 0
     copy_warning: str = ""  # why the run needs this worker's copy of the latest step, once it is leaving
 
 
@@ -125,7 +130,9 @@ class Worker:
         replica = self.replica
         if replica is None:
             return WorkerProgress(
-                condition="connecting", detail=self.session.last_error if self.node_id else self._start_error
+                condition="connecting",
+                detail=self.session.last_error if self.node_id else self._start_error,
+                may_have_audits=has_stored_bundles(self.settings.evidence_directory),
             )
         detail = replica.saver.error
         if self.session.supervisor is None:
@@ -145,6 +152,8 @@ class Worker:
             download_fraction=replica.saver.follower.download_fraction,
             hop_count=self._count_passes()[1],
             open_audit_count=replica.auditor.open_audit_count,
+            may_have_audits=self._evidence.may_be_checked,
+            unsaved_hop_count=replica.trainer.count_unsaved_hops(),
             copy_warning=self._handover.warning,
         )
 
@@ -171,8 +180,10 @@ class Worker:
         self._signer = Signer(self.node_id, identity.seed)
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
         self._compute = self.replica_class.compute_class()
-        self._evidence = EvidenceStore(settings.directory / "evidence")
-        self.endpoint.register(FetchChunks, self._serve_evidence, ["worker", "referee"], REPLY_PRIORITIES[FetchChunks])
+        self._evidence = EvidenceStore(settings.evidence_directory)
+        self.session.evidence_ids = None if settings.forfeits_audits else self._evidence.list_evidence_ids()
+        roles: list[Role] = ["worker", "referee", "coordinator"]
+        self.endpoint.register(FetchChunks, self._serve_evidence, roles, REPLY_PRIORITIES[FetchChunks])
         try:
             port = await self.endpoint.listen(settings.listen_host, settings.listen_port)
             discovery = ContactDiscovery(
@@ -192,8 +203,11 @@ class Worker:
             await self.endpoint.close()
 
     def _serve_evidence(self, connection: Connection, request: FetchChunks) -> Chunks:
-        """Answer until the first replica does. An audit can overtake the Welcome, and a revoked node gets none."""
-        return select_chunks(self._evidence.get(request.root), request)
+        """Answer until the first replica does. An audit can overtake the Welcome, and a revoked node gets none.
+
+        An empty reply would void the escrow, although this directory may be an older copy.
+        """
+        return select_chunks(self._evidence.get(request.root), replace(request, is_evidence=False))
 
     def _record_start_error(self, error: str) -> None:
         self._start_error = error
@@ -277,7 +291,8 @@ class Worker:
         """Pass a message to the current replica, unless its sender is a deposed supervisor."""
         assert self.replica is not None
         peer, supervisor = connection.peer, self.session.supervisor
-        if peer.role == "coordinator" and (supervisor is None or supervisor.node_id != peer.node_id):
+        is_instruction = peer.role == "coordinator" and not isinstance(message, FetchChunks)
+        if is_instruction and (supervisor is None or supervisor.node_id != peer.node_id):
             raise UnavailableError(f"coordinator {peer.node_id} is not this node's supervisor")
         if peer.role == "worker" and type(message) in REPLY_PRIORITIES:
             return self.replica.serve_peer(connection, message)
@@ -309,13 +324,18 @@ class Worker:
 
     async def _wait_for_departure(self) -> None:
         await self._leave_request.wait()
-        if (replica := self.replica) is None:
-            return
-        timeout_s = max(MIN_DRAIN_TIMEOUT_S, DRAIN_STEP_COUNT * replica.context.view.step_interval_s)
-        deadline = time.monotonic() + timeout_s
+        start_time = time.monotonic()
+        while self.replica is None:
+            is_due = time.monotonic() > start_time + MIN_DRAIN_TIMEOUT_S
+            if is_due or not (self._is_draining and self.get_progress().may_have_audits):
+                return
+            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+        deadline = start_time + max(MIN_DRAIN_TIMEOUT_S, DRAIN_STEP_COUNT * self.replica.context.view.step_interval_s)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                await self._drain_replica(replica)
+            async with asyncio.timeout(deadline - time.monotonic()):
+                replica = None
+                while replica is not self.replica:  # New settings or a move replace it, and its audits stay open.
+                    await self._drain_replica(replica := self.replica)
         if not self.is_run_finished:
             deadline = max(deadline, time.monotonic() + MIN_HANDOVER_TIMEOUT_S)
             await self._hand_over(lambda: deadline if self._hands_over else 0.0)
@@ -344,10 +364,10 @@ class Worker:
             if (current := replica.averager.round) and current.machine.own_indices:
                 handover_step = min(last_step, current.plan.step + 1)
             is_aggregator = context.saved_step < handover_step and time.monotonic() < handover_deadline
-            is_busy = is_aggregator or replica.has_unsaved_work or replica.auditor.open_audit_count
+            is_busy = is_aggregator or replica.has_unsaved_work or self._evidence.may_be_checked
             if replica is not self.replica or not is_busy:
                 return
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     def _count_passes(self) -> tuple[int, int]:
         forward_count, backward_count = self._earlier_counts

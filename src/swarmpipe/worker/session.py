@@ -39,6 +39,7 @@ class Session:
         self.round_trip = DurationAverage(0.15, 0.2)
         self.round_trips: deque[float] = deque(maxlen=16)  # These are the seconds of the latest heartbeats.
         self.last_error = ""
+        self.evidence_ids: list[bytes] | None = None  # for Register, until the first Welcome
         self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
         self._interval_s = HEARTBEAT_INTERVAL_S
         self._expiry_time = math.inf
@@ -140,7 +141,7 @@ class Session:
         backoff_s = MIN_BACKOFF_S
         try:
             while True:
-                message = Register(await get_contact(), self.incarnation, self._entry_count)
+                message = Register(await get_contact(), self.incarnation, self._entry_count, self.evidence_ids)
                 self._is_dialable |= bool(message.contact.host or not message.contact.relay)
                 if not candidates:
                     rotation.sort(key=lambda contact: contact.node_id in attempts)
@@ -160,7 +161,7 @@ class Session:
                     for node_id in [node_id for node_id, task in attempts.items() if task.done()]:
                         reply = self._read_reply(attempts.pop(node_id))
                         if reply.welcome:
-                            self._entry_count = reply.entry_count
+                            self._entry_count, self.evidence_ids = reply.entry_count, None
                             return contacts[node_id], reply.welcome
                         if reply.redirect:  # if that fails, further redirects are what makes the leader move the stage
                             backoff_s = min(backoff_s, HEARTBEAT_INTERVAL_S)

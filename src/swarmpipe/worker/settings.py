@@ -22,8 +22,7 @@ class WorkerSettings:
     thread_count: int = 1
     device: str = "cpu"
     precision: Precision | None = None  # None: the run's arithmetic on a CPU, and the fastest on a GPU
-    # Keeps pending credit even if the power fails within a round trip of a sample. It is off because every tensor then
-    # reaches the disk, about twice the upload. Turn it on where power cuts are frequent; journal/audit-evidence.md.
+    forfeits_audits: bool = False  # It starts although the directory lacks the evidence of an open audit.
     is_audit_only: bool = False  # it only serves the evidence of its open audits, and downloads nothing
     is_verbose: bool = False
 
@@ -31,3 +30,7 @@ class WorkerSettings:
     account: str = ""
     host_id: str = ""
     stage_index: int | None = None
+
+    @property
+    def evidence_directory(self) -> Path:
+        return self.directory / "evidence"

@@ -34,6 +34,7 @@ class WithReferee(NamedTuple):
 
     due_s: float
     start_s: float
+    is_proxied: bool = False  # It fetches the evidence through the supervisor.
 
 
 Phase = Queued | WithPeer | WithReferee

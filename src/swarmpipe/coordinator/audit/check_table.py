@@ -81,6 +81,7 @@ class CheckTable:
         self._waiting_s: dict[int, float] = {}  # The referee's next verdict on a node attributes this time.
         self._suspicion_steps: dict[int, int] = {}  # After an unserved dispute, its values are stale beyond this step.
         self._lost_steps: dict[int, int] = {}  # At this step, the check of an absent node was cancelled.
+        self._proxied_ids: set[int] = set()  # The referee's latest attempt on its own route to these got no answer.
         self._tick_time = stage.now
 
     def open_check(self, origin: Origin, sequence: int = -1, screener_id: int = 0) -> None:
@@ -176,6 +177,7 @@ class CheckTable:
         for table in (self._results, self._checks_by_node):
             for node_id in [key for key, items in table.items() if not items]:
                 del table[node_id]
+        self._proxied_ids &= self._checks_by_node.keys()
         self._suspicion_steps = {key: step for key, step in self._suspicion_steps.items() if step >= state.step}
         self._lost_steps = {
             key: step for key, step in self._lost_steps.items() if step + FORGIVENESS_STEPS > state.step
@@ -220,6 +222,7 @@ class CheckTable:
         if not self._needs_referee(check):
             unusable_ids = self.party_ids.union(dict(check.failures), check.read_witnesses())
             verifier_id = self._verifiers.select_verifier(check.node_id, unusable_ids)
+        is_proxied = verifier_id == REFEREE_ID and check.node_id in self._proxied_ids
         due_s = self._verifiers.start_attempt(
             verifier_id,
             check.check_id,
@@ -229,9 +232,10 @@ class CheckTable:
             attestations=check.attestations,
             max_step=get_checked_steps(self._stage.config, check.opened.step)[-1],
             update_sequence=max(check.origin.update_sequence, self._edges.find_sequence(check.task)),
+            is_proxied=is_proxied,
         )
         now, is_referee = self._stage.now, verifier_id == REFEREE_ID
-        check.phase = WithReferee(due_s, now) if is_referee else WithPeer(due_s, verifier_id, due_s - now)
+        check.phase = WithReferee(due_s, now, is_proxied) if is_referee else WithPeer(due_s, verifier_id, due_s - now)
 
     def _needs_referee(self, check: Check) -> bool:
         """An alarm goes to the referee, which saves a replay before the flag, but to a peer if the referee fails."""
@@ -319,6 +323,8 @@ class CheckTable:
                 check.progress.was_delayed |= self._is_subject_connected(check)
             else:
                 check.progress.was_delayed &= verdict.has_progress or not self._is_subject_connected(check)
+                if not verdict.has_progress:  # A subject with a session is reachable on at least one of the routes.
+                    (self._proxied_ids.discard if phase.is_proxied else self._proxied_ids.add)(check.node_id)
                 self._advance_deadlines(check.node_id, waiting_s, can_end_settlement=not verdict.has_progress)
         self._update_exclusions()
 

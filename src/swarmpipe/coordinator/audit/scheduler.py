@@ -131,6 +131,22 @@ class AuditScheduler:
         """Return whether the node may still have to serve evidence, here or after a failover."""
         return bool(self._checks.list_retained_checks(node_id))
 
+    def find_missing_evidence(self, node_id: int, evidence_ids: Collection[bytes]) -> str:
+        """Return why a process that starts with only evidence_ids would lose the node's escrow, or ""."""
+        state, checks = self._stage.state, self._checks.checks
+        tasks = [
+            check.task
+            for check in self._checks.list_retained_checks(node_id)
+            if check.check_id in checks and check.origin.incarnation is None and isinstance(check.task, UpdateTask)
+        ]
+        if not (missing_ids := {task.get_evidence_id() for task in tasks}.difference(evidence_ids)):
+            return ""
+        return (
+            f"the directory lacks the evidence of {len(missing_ids)} open audits of node {node_id}, so it is an older "
+            f"copy or damaged; join with the latest copy before their deadline, or add --forfeit-audits, which voids "
+            f"the node's {state.ledger.get_credit(node_id).pending:,} pending credits"
+        ) * (state.phase != "finished")
+
     def on_referee_started(self, running_ids: Collection[bytes] = ()) -> None:
         """running_ids are the tasks that other referees still have."""
         self._checks.retry_referee_tasks(running_ids)

@@ -15,7 +15,7 @@ from swarmpipe.protocol.audit_messages import (
     UpdateTask,
     Verdict,
 )
-from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, REFEREE_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Receipt, UpdateHeader
@@ -80,6 +80,7 @@ class Verifiers:
         attestations: Sequence[Signed] = (),
         max_step: int | None = None,
         update_sequence: int = -1,
+        is_proxied: bool = False,
     ) -> float:
         """Send the assignment, and return the time at which its report is overdue."""
         stage, nodes, is_referee = self._stage, self._stage.state.nodes, verifier_id == REFEREE_ID
@@ -101,6 +102,7 @@ class Verifiers:
             attestations=list(attestations) if is_referee else [],
             max_step=max_step,
             update_sequence=update_sequence,
+            proxy_id=FIRST_COORDINATOR_ID + stage.state.supervisor_indices[stage.stage_index] if is_proxied else 0,
         )
         stage.send(verifier_id, assignment)
         self._task_counts[verifier_id] += 1

@@ -61,6 +61,15 @@ class EvidenceStore:
     def bundle_count(self) -> int:
         return len(self._bundles)
 
+    @property
+    def may_be_checked(self) -> bool:
+        """Whether a check is open, or may have opened with an admission that has not arrived."""
+        with self._lock:
+            return self.pinned_count > 0 or any(unsaved.admission is None for unsaved in self._updates.values())
+
+    def list_evidence_ids(self) -> list[bytes]:
+        return [bundle.key.evidence_id for bundle in self._list_bundles()]
+
     def list_pinned_steps(self, stage_index: int, step_span: int) -> set[int]:
         """Return the saved steps of a stage that an open check can need."""
         keys = (bundle.key for bundle in self._list_bundles() if bundle.is_checked or bundle.is_synced)

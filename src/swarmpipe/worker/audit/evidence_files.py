@@ -13,6 +13,8 @@ from swarmpipe.storage import files
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES
 
+RECORDS_DIRECTORY_NAME = "records"
+
 
 class BundleKey(msgspec.Struct, frozen=True, array_like=True):
     evidence_id: bytes
@@ -45,11 +47,16 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True):
     blobs: list[tuple[bytes, int]]  # These are the digests and the chunk count of each blob.
 
 
+def has_stored_bundles(directory: Path) -> bool:
+    """Return whether an earlier process has left evidence, without which no audit can be answered."""
+    return any((directory / RECORDS_DIRECTORY_NAME).glob("*.blob"))
+
+
 class EvidenceFiles:
     """Every method blocks, and may run in any thread."""
 
     def __init__(self, directory: Path) -> None:
-        self._files = BlobDirectory(directory / "records")
+        self._files = BlobDirectory(directory / RECORDS_DIRECTORY_NAME)
 
     def write_bundle(self, bundle: Bundle, durable: bool = False) -> None:
         """Raises OSError."""

@@ -72,6 +72,10 @@ class Trainer:
     def deferred_job_count(self) -> int:
         return len(self._deferred_jobs)
 
+    def count_unsaved_hops(self) -> int:
+        """Any thread may call this."""
+        return len(self.hops) + len(self.salvaged_hops) + sum(len(item.header.batch_ids) for item in self.updates)
+
     def run_job(self, kind: JobKind, hop: Hop | None, index: int, chunks: Chunks) -> JobOutput:
         if hop is None:
             self.add_weight_gradients(1)

@@ -1,0 +1,57 @@
+"""A drain answers the open audits, whatever the worker's state is when it begins."""
+
+from unittest import mock
+
+from swarmpipe.coordinator.audit.check_table import CheckTable
+from swarmpipe.runlog.entries import PauseChanged, SettingsChanged
+from tests.testbed.honest_cases import start_honest_case
+from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
+
+
+def start_drain(case, machine):
+    """Return the worker, which does not start again."""
+    machine.has_departed = True
+    machine.process.call_soon(machine.worker.leave, True)
+    return machine.worker
+
+
+def wait_for_exit(case, machine):
+    case.wait_until(lambda: machine.process is None, lambda: "the end of the drain")
+
+
+def test_drain_before_the_first_session_waits_for_the_lab(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        world, machine = case.world, wait_for_open_check(case)
+        world.kill_machine(machine, is_silent=False)
+        restore_links = case.faults.cut_links([machine], world.coordinators)
+        world.start_machine(machine)
+        case.wait_until(lambda: machine.worker, lambda: "the new process")
+        start_drain(case, machine)
+        case.advance_time(3.0)
+        restore_links()
+        wait_for_exit(case, machine)
+    assert not case.get_credit(machine).open_audit_count and case.list_losses() == []
+
+
+def test_drain_continues_with_the_replica_of_new_settings(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        machine = wait_for_open_check(case)
+        with mock.patch.object(CheckTable, "assign_checks"):
+            replica = start_drain(case, machine).replica
+            case.operate_run(SettingsChanged({"microbatch_size": 2}))
+            case.wait_until(lambda: not machine.worker or machine.worker.replica is not replica, lambda: "a replica")
+        wait_for_exit(case, machine)
+    assert not case.get_credit(machine).open_audit_count and case.list_losses() == []
+
+
+def test_drain_during_a_pause_counts_the_hops_that_no_step_has_saved(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        case.wait_for_steps(3)
+        case.operate_run(PauseChanged(True))
+        case.advance_time(5.0)
+        machine = next(item for item in case.world.workers if item.worker.replica.trainer.updates)
+        worker = start_drain(case, machine)
+        wait_for_exit(case, machine)
+        progress, balance = worker.get_progress(), case.state.ledger.get_balance(case.get_node(machine).node_id)
+    saved_count = balance.final_hop_count + sum(lot.hop_count for lot in balance.pending_lots)
+    assert progress.unsaved_hop_count == progress.hop_count - saved_count > 0

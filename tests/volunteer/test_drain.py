@@ -1,0 +1,57 @@
+"""What the runner does with a drain request while its worker does not work, and what it then prints."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from swarmpipe.volunteer import runner
+from swarmpipe.volunteer.limits import Limits, Suspension
+from swarmpipe.worker.process import WorkerProgress
+from swarmpipe.worker.settings import WorkerSettings
+
+
+def run_drain(directory, monkeypatch, suspensions, progress):
+    """Return the drain argument of each worker's first leave, and the final status."""
+    drains = []
+
+    def create_worker(settings):
+        worker, has_left = mock.Mock(node_id=0, is_run_finished=False, final_credit=None), asyncio.Event()
+
+        def leave(drain, hand_over=False):
+            if not has_left.is_set():
+                drains.append(drain)
+                has_left.set()
+
+        worker.run, worker.leave, worker.get_progress = has_left.wait, leave, lambda: progress
+        worker.get_credit = mock.AsyncMock(return_value=None)
+        return worker
+
+    def list_suspensions():
+        volunteer.request_drain()
+        return suspensions
+
+    (records := directory / "evidence" / "records").mkdir(parents=True)
+    (records / "stored.blob").touch()
+    monkeypatch.setattr(runner, "Worker", create_worker)
+    monkeypatch.setattr(runner.Credentials, "is_stored", lambda _: True)
+    volunteer = runner.VolunteerRunner(WorkerSettings(directory=directory, invite=None), Limits(is_dedicated=True))
+    volunteer.files.create_directory()
+    volunteer._list_suspensions = list_suspensions
+    asyncio.run(asyncio.wait_for(volunteer.run(), 30))
+    return drains, volunteer.files.progress.read_text()
+
+
+@pytest.mark.parametrize("serves_audits", [True, False], ids=["traffic cap", "hours"])
+def test_suspended_volunteer_with_stored_evidence_drains_a_worker(tmp_path, monkeypatch, serves_audits):
+    suspension = Suspension("drain", "a cap", serves_audits=serves_audits)
+    assert run_drain(tmp_path, monkeypatch, [suspension], WorkerProgress(condition="draining"))[0] == [True]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [({"may_have_audits": True}, "open audits"), ({"unsaved_hop_count": 20}, "20 hops are unpaid")],
+)
+def test_drain_says_what_it_could_not_finish(tmp_path, monkeypatch, fields, expected):
+    drains, status = run_drain(tmp_path, monkeypatch, [], WorkerProgress(condition="connecting", **fields))
+    assert drains == [True] and expected in status

@@ -253,6 +253,9 @@ def test_flag_in_another_stage_refuses_the_unsaved_work_and_keeps_the_states(sta
     flag_node(stage, UPSTREAM_ID)
     assert "flagged" in stage.state.find_record_fault(prepared)
     stage.apply_entry(entries.FlagOverturned(UPSTREAM_ID))
+    for member in stage.context.members.values():
+        assert [update.refusal for update in member.submitted.values()] == ["flagged_dependency"]
+        member.submitted.clear()  # Its script then submits a new update, as a worker does after it has dropped one.
     save_continuous_step(stage)
 
 

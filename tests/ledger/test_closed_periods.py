@@ -100,6 +100,7 @@ def test_period_may_start_at_a_step_that_a_restore_skipped(lab):
     lab.save_step()
     assert lab.pay_period(6) is None
     lab.save_step()
+    lab.save_step()
     assert sum_column(lab.pay_period(lab.state.step), "payable") == 8
     assert lab.payouts == lab.sum_owed_credit()
 

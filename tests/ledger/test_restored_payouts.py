@@ -7,6 +7,7 @@ import pytest
 
 from swarmpipe.ledger.unverified import list_unverified_rows
 from swarmpipe.operations.former_lab import check_not_replaced
+from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runtime.errors import UserError
@@ -68,6 +69,16 @@ def test_second_restore_needs_the_log_of_the_first(lab):
     assert lab.state.restored_step > restored_step
     pay_after_escrow(lab)
     assert lab.payouts == EARNED_CREDIT
+
+
+def test_skipped_step_numbers_shorten_no_escrow_or_suspension(lab):
+    lab.flag_node(100)
+    lab.save_step()
+    lab.restore_backup(lab.write_backup(), "--log", lab.directory)
+    lab.save_step()
+    assert lab.get_amounts(101) == (2, 2, 0) and lab.state.is_suspended(100) and list_contestable_flags(lab.state)
+    lab.save_step()
+    assert lab.get_amounts(101) == (4, 0, 0) and not lab.state.is_suspended(100)
 
 
 def test_overturn_in_each_lab_pays_once(lab):

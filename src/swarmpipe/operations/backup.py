@@ -116,7 +116,13 @@ def restore_run(
         unix_time = time.time()
         record = RestoreRecord(get_unused_step(state, unix_time, records), unix_time, str(output_directory.resolve()))
         new_entries: list[Entry] = [
-            RunRestored(record.next_step, bool(log_directory), revokes_invites=predecessor is None, ends_period=True)
+            RunRestored(
+                record.next_step,
+                bool(log_directory),
+                revokes_invites=predecessor is None,
+                ends_period=True,
+                extends_holding=True,
+            )
         ]
         if not state.has_training_ended:
             new_entries.append(create_rollback(archive, step))

@@ -335,7 +335,7 @@ class RollbackRequested(BaseEntry, frozen=True):
 
     step: int
     weights_roots: list[bytes] = []  # one a stage; the leader fills them in
-    is_revertible: bool = False  # Cancelling or replacing it undoes its change of the rate. False up to 0.4.0.
+    is_revertible: bool = False  # Its rate is that of the step's weights, if it is saved. False up to 0.4.0.
 
 
 class RollbackCancelled(BaseEntry, frozen=True):
@@ -349,6 +349,7 @@ class RunRestored(BaseEntry, frozen=True):
     covers_payouts: bool  # False: the old lab may have paid credit that is pending here
     revokes_invites: bool = False  # the new authority is not endorsed by the one that they pin
     ends_period: bool = False  # see PeriodEnds; False up to 0.4.0
+    extends_holding: bool = False  # The skipped numbers do not count toward holding_steps. False up to 0.4.0.
 
 
 class FinishRequested(BaseEntry, frozen=True):

@@ -405,7 +405,7 @@ class RunState(msgspec.Struct):
             case entries.RollbackCancelled():
                 self._cancel_rollback()
             case entries.RunRestored():
-                self.skipped_step_count += entry.next_step - self.next_step
+                self._skip_steps(entry.next_step - self.next_step, entry.extends_holding)
                 self.restored_step, self.key_generations, self.added_referees = entry.next_step, {}, []
                 self.kept_keys = {}
                 self.ledger.apply_restore(self.step, entry.covers_payouts)
@@ -491,6 +491,20 @@ class RunState(msgspec.Struct):
         self.data_phases.append(
             DataPhase(first_batch_id, config.model.sequence_length, config.pipeline.microbatch_size, datasets)
         )
+
+    def _skip_steps(self, step_count: int, extends_holding: bool) -> None:
+        """If extends_holding, each escrow, suspension and recent flag keeps the number of steps that it had left."""
+        self.skipped_step_count += step_count
+        if not extends_holding:
+            return
+        for node_id in self.ledger.holding_ids:
+            self.ledger.balances[node_id].last_work_step += step_count
+        self.recent_flag_steps = {node_id: step + step_count for node_id, step in self.recent_flag_steps.items()}
+        for name in {self.nodes[node_id].account for node_id in self.flags}:
+            if self.get_suspension_end(name) > self.step:
+                account = self.accounts.open_account(name)
+                account.flag_steps = {node_id: step + step_count for node_id, step in account.flag_steps.items()}
+                self.penalties.suspend_account(name, self.get_suspension_end(name))
 
     def _cancel_rollback(self) -> None:
         if self.rollback and self.revertible_rate is not None:

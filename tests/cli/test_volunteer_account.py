@@ -70,7 +70,7 @@ def test_flagged_volunteer_reads_the_ledger_and_appeals(tmp_path, dataset):
         assert "still open" in get_error("volunteer", "appeal", "Again.", *directory)
         run.stop_process("coordinator-0", signal.SIGKILL)
         assert "no coordinator answered" in get_error("volunteer", "ledger", *directory)
-        run.start_lab("coordinator-0")
+        run.start_lab("coordinator-0", "referee")
         run.wait_for_status(bool)
         assert "flag     wrong output\n  message  New RAM.\\x1b[2J" in run_command("admin", "appeals", run.lab)
 

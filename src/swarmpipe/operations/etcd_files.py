@@ -77,8 +77,12 @@ def write_etcd_files(
     coordinators: Sequence[Contact],
     index: int,
     cluster_state: Literal["new", "existing"],
+    member_indices: Sequence[int] = (),
 ) -> None:
-    """Write the files for `etcd --config-file etcd/etcd.yaml`, started in coordinator_directory."""
+    """Write the files for `etcd --config-file etcd/etcd.yaml`, started in coordinator_directory.
+
+    member_indices are those of the coordinators that have a member now, by default all.
+    """
     directory = coordinator_directory / ETCD_DIRECTORY_NAME
     directory.mkdir(mode=0o700)
     contact, name = coordinators[index], f"coordinator-{index}"
@@ -99,7 +103,9 @@ def write_etcd_files(
         "advertise-client-urls": get_client_url(contact),
         "listen-peer-urls": get_peer_url(listener),
         "initial-advertise-peer-urls": get_peer_url(contact),
-        "initial-cluster": ",".join(f"coordinator-{i}={get_peer_url(peer)}" for i, peer in enumerate(coordinators)),
+        "initial-cluster": ",".join(
+            f"coordinator-{i}={get_peer_url(coordinators[i])}" for i in member_indices or range(len(coordinators))
+        ),
         "initial-cluster-state": cluster_state,
         "enable-grpc-gateway": True,  # off by default when etcd reads a configuration file
         "pre-vote": True,

@@ -14,10 +14,9 @@ from swarmpipe.operations.etcd_files import (
     ETCD_DIRECTORY_NAME,
     EtcdAuthority,
     get_client_tls,
-    get_client_url,
-    get_peer_url,
     write_etcd_files,
 )
+from swarmpipe.operations.etcd_membership import replace_etcd_member
 from swarmpipe.operations.run_file import RunFile, check_dialable
 from swarmpipe.protocol.contact import (
     FIRST_RELAY_ID,
@@ -44,12 +43,9 @@ from swarmpipe.runlog.replica import load_state
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.signals import exit_on_hangup
 from swarmpipe.storage.archive import Archive
-from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.storage.files import lock_directory, sync_directory, write_durably
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 
-# Long enough that the client's hedged copies, which a membership change must not get, are rare.
-MEMBERSHIP_TIMEOUT_S = 20.0
 STAGING_SUFFIX = ".swarmpipe-partial"
 # A retirement ends an epoch of this many generations. Within one, the milliseconds of the clock only decide which of
 # two supervisor hosts with the same index serves.
@@ -176,18 +172,6 @@ async def replace_coordinator(survivor_directory: Path, index: int, output_direc
         for name in (DESCRIPTION_FILE_NAME, SECRET_FILE_NAME):
             write_durably(directory / name, [(survivor_directory / name).read_bytes()], private=True)
         LabDirectory.open(directory).write_log_marker()
-        write_etcd_files(directory, EtcdAuthority.load(survivor_directory), contacts, index, "existing")
-        urls = [get_client_url(other) for other in contacts if other != contact]
-        client = EtcdClient(urls, get_client_tls(survivor_directory))
-        try:
-            await _replace_etcd_member(client, get_peer_url(contact))
-        finally:
-            await client.close()
-
-
-async def _replace_etcd_member(client: EtcdClient, peer_url: str) -> None:
-    await client.call("kv/range", {"key": b"quorum"}, MEMBERSHIP_TIMEOUT_S)  # The member list alone may be stale.
-    for member in (await client.call("cluster/member/list", {}, MEMBERSHIP_TIMEOUT_S))["members"]:
-        if peer_url in member["peerURLs"]:
-            await client.call("cluster/member/remove", {"ID": member["ID"]}, MEMBERSHIP_TIMEOUT_S)
-    await client.call("cluster/member/add", {"peerURLs": [peer_url]}, MEMBERSHIP_TIMEOUT_S)
+        authority = EtcdAuthority.load(survivor_directory)
+        member_indices = await replace_etcd_member(contacts, index, get_client_tls(survivor_directory))
+        write_etcd_files(directory, authority, contacts, index, "existing", member_indices)

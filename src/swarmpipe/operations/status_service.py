@@ -139,6 +139,8 @@ class StatusService:
 
     async def find_accounts(self, query: str) -> AccountMatches:
         self._require_state()
+        if (log_age_s := time.monotonic() - self._coordinator.log_read_time) > MAX_LOG_AGE_S:
+            raise UnavailableError(f"this coordinator has not read the log for {log_age_s:.0f} s")
         return await find_accounts(self._coordinator.state, self._coordinator.stage_statuses, query)
 
     def _require_state(self) -> None:

@@ -4,8 +4,11 @@ import itertools
 
 import pytest
 
+from swarmpipe.config.run import RunConfig
+from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.runlog.entries import FinishRequested, RollbackRequested, StepSaved
 from swarmpipe.testbed.simulation.network import Partition
+from swarmpipe.testbed.simulation.nodes import operate_run
 from tests.testbed.copy_cases import flip_last_bit, start_copy_case
 
 
@@ -128,3 +131,24 @@ def test_rollback_replaces_a_damaged_snapshot_of_its_target(tmp_path):
         flip_last_bit(path)
         case.operate_run(RollbackRequested(5))
         case.wait_until(lambda: case.state.rollbacks, lambda: "the rollback", 30.0)
+
+
+def test_oldest_retained_step_outlasts_the_time_from_its_verification_to_the_rollback(tmp_path, monkeypatch):
+    monkeypatch.setattr(RunConfig, "referee_retained_steps", 4)
+    monkeypatch.setattr("swarmpipe.referee.storage.list_return_steps", lambda state: set())
+    find_fault = LeaderService._find_retention_fault
+
+    async def find_fault_slowly(service, step):
+        fault = await find_fault(service, step)
+        await service._changes.wait_until(lambda: service._state.step > 12)
+        return fault
+
+    monkeypatch.setattr(LeaderService, "_find_retention_fault", find_fault_slowly)
+    with start_copy_case(tmp_path, audit_rate=0.0, probation_audit_rate=0.0) as case:
+        case.wait_for_steps(11)
+        (snapshot,) = (summary for summary in case.state.stages[0].history if summary.step == 4)
+        task = case.world.scheduler.environment.create_task(operate_run(case.world, RollbackRequested(5)))
+        case.wait_until(lambda: case.oracle.step > 12, lambda: "the next snapshot")
+        assert case.list_files(case.world.referees[0], 0, snapshot.weights_root)
+        case.wait_until(lambda: case.state.rollbacks, lambda: "the rollback")
+        assert task.done() and not task.result()

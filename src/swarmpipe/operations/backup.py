@@ -27,6 +27,7 @@ from swarmpipe.operations.run_file import RunFile, load_run_file
 from swarmpipe.operations.runs import LOG_CACHE_FILE_NAME, RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.operations.update import find_changes
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, encode_json
 from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.replication.retention import list_contestable_flags
@@ -50,6 +51,7 @@ from swarmpipe.verification.evidence_directory import (
     find_evidence_path,
     get_evidence_path,
     has_intact_evidence,
+    locate_evidence,
 )
 
 ORIGIN_FILE_NAME = "origin"  # the directory that the backup was read through; it may hold a later log
@@ -265,9 +267,21 @@ def _copy_evidence(
 ) -> None:
     """Copy the evidence that source retains. Referees delete the oldest first, unless its flag can be contested."""
 
+    async def locate_files(client: AdminClient) -> dict[bytes, list[Contact]]:
+        return await locate_evidence(client.endpoint, [*await client.fetch_referees(), *client.contacts])
+
     def copy_flag(flag: Flag) -> bool:
-        directories = list_directories(state.nodes[flag.node_id].stage_index)
-        return all(has_intact_evidence(path, flag) or _copy_evidence_file(source, flag, path) for path in directories)
+        directories, holders = (
+            list_directories(state.nodes[flag.node_id].stage_index),
+            locations.get(flag.evidence_id, []),
+        )
+        return all(
+            has_intact_evidence(path, flag) or _copy_evidence_file(source, holders, flag, path) for path in directories
+        )
+
+    locations: dict[bytes, list[Contact]] = {}  # A long run has thousands of flags whose evidence is deleted.
+    with contextlib.suppress(UnavailableError):
+        locations = source.live.execute(locate_files) if source.live and state.flags else {}
 
     if node_ids := [flag.node_id for flag in list_contestable_flags(state) if not copy_flag(flag)]:
         report_progress(f"No evidence was found for the flags of {len(node_ids)} nodes, such as node {node_ids[0]}.")
@@ -275,18 +289,14 @@ def _copy_evidence(
         report_progress(f"The evidence of {len(old_ids)} older flags is gone or unavailable, as for node {old_ids[0]}.")
 
 
-def _copy_evidence_file(source: RunLocation, flag: Flag, directory: Path) -> bool:
-    """Return whether the disks of source or its live referees had the evidence of flag."""
-
-    async def download_file(client: AdminClient) -> None:
-        await fetch_evidence(client.endpoint, [*await client.fetch_referees(), *client.contacts], directory, flag)
-
+def _copy_evidence_file(source: RunLocation, holders: Sequence[Contact], flag: Flag, directory: Path) -> bool:
+    """Return whether the disks of source, or holders, had the evidence of flag."""
     create_directory((path := get_evidence_path(directory, flag.node_id)).parent)
     if holder := next((holder for holder in source.node_directories if has_intact_evidence(holder, flag)), None):
         sync_file(shutil.copyfile(find_evidence_path(holder, flag.node_id, flag), path))
-    elif source.live:
+    elif source.live and holders:
         with contextlib.suppress(UnavailableError):
-            source.live.execute(download_file)
+            source.live.execute(lambda client: fetch_evidence(client.endpoint, holders, directory, flag))
     return has_intact_evidence(directory, flag)
 
 

@@ -56,6 +56,10 @@ class FetchEvidence(Message, frozen=True):
     evidence_id: bytes
 
 
+class ListEvidence(Message, frozen=True):
+    """From the operator to a referee or a coordinator. Reply: the evidence id of each of its files."""
+
+
 class EvidencePart(Message, frozen=True):
     data: bytes
     file_size: int

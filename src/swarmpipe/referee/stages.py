@@ -30,6 +30,8 @@ from swarmpipe.verification.materials import MissingWeightsError, TileReader
 
 T = TypeVar("T")
 
+PIN_LIFETIME_S = 3600.0
+
 
 class AccountedThread:
     """Runs functions in order on one thread, and adds their CPU time to cpu_seconds by kind."""
@@ -66,6 +68,7 @@ class StageCopy:
         self._archive = archive
         self._download_lock = asyncio.Lock()
         self._follow_lock = asyncio.Lock()
+        self._pin_end_times: dict[int, float] = {}  # by step
         self._open_files()
 
     def _open_files(self) -> None:
@@ -92,9 +95,17 @@ class StageCopy:
     ) -> None:
         """audited_steps are those at which the open checks were opened."""
         pinned_steps = {step for opened in audited_steps for step in get_checked_steps(self.layout.config, opened)}
-        self.checkpoints.pinned_steps = pinned_steps.union(return_steps)
+        self._pin_end_times = {step: end for step, end in self._pin_end_times.items() if time.monotonic() < end}
+        self.checkpoints.pinned_steps = pinned_steps.union(return_steps, self._pin_end_times)
         async with self._follow_lock:
             await self._follower.catch_up(await self._fetch_sources(referees))
+
+    def pin_step(self, step: int) -> None:
+        """Keep the files of a step that is about to leave the retained ones, for PIN_LIFETIME_S."""
+        oldest_step = self.step - self.retained_steps
+        if abs(step - oldest_step) <= 2 * self.layout.config.membership.snapshot_steps:
+            self._pin_end_times[step] = time.monotonic() + PIN_LIFETIME_S
+            self.checkpoints.pinned_steps = {*self.checkpoints.pinned_steps, step}
 
     async def verify_files(self) -> bool:
         """See StageFollower.verify_files."""

@@ -104,6 +104,11 @@ class StageStorage:
         }
         arguments = message.first_step, message.last_step, message.hashed_files
 
+        for stage in (
+            stages.values() if message.hashed_files != "none" and message.first_step == message.last_step else ()
+        ):
+            stage.pin_step(message.last_step)  # A rollback to it may follow.
+
         def list_steps() -> dict[int, list[int]]:
             return {index: sorted(stage.list_held_steps(*arguments)) for index, stage in stages.items()}
 
@@ -188,7 +193,8 @@ class StageStorage:
     async def _repair_stage(self, stage: StageCopy) -> None:
         """Copy the retained steps that were saved before this referee had the stage, or while it was down."""
         index, last_step = stage.layout.stage_index, stage.step
-        holders = self._monitor.list_holders(index)
+        if not (holders := self._monitor.list_holders(index)):
+            return  # The other referee may still be loading this stage.
         self._unrepaired_indices.discard(index)
         is_complete = False
         try:
@@ -198,7 +204,7 @@ class StageStorage:
             if missing_steps := stage.select_retained(offered, stage.retained_steps):
                 await stage.copy_steps(missing_steps, holders)
                 self._events.emit("steps_copied", stage_index=index, step_count=len(missing_steps))
-            is_complete = bool(holders) and not missing_steps
+            is_complete = not missing_steps
         finally:
             if not is_complete:
                 self._unrepaired_indices.add(index)

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence
+from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence, ListEvidence
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.files import create_directory, delete_file, sync_directory, sync_file
@@ -45,6 +45,20 @@ def has_evidence(referee_directory: Path, flag: Flag) -> bool:
     """Two referees can convict one node at once. Only the evidence that the log names counts."""
     is_linked = _get_flag_path(referee_directory, flag).exists()
     return is_linked or read_evidence_id(get_evidence_path(referee_directory, flag.node_id)) == flag.evidence_id
+
+
+def list_evidence_ids(referee_directory: Path) -> list[bytes]:
+    return sorted(set(map(read_evidence_id, get_evidence_path(referee_directory, 0).parent.glob("*.evidence"))))
+
+
+async def locate_evidence(endpoint: Endpoint, holders: Sequence[Contact]) -> dict[bytes, list[Contact]]:
+    """Return by evidence id those of holders that answer and have such a file."""
+    locations: defaultdict[bytes, list[Contact]] = defaultdict(list)
+    for holder in holders:
+        with contextlib.suppress(UnavailableError):
+            for evidence_id in await endpoint.call(holder, ListEvidence(), list[bytes], DOWNLOAD_TIMEOUT_S):
+                locations[evidence_id].append(holder)
+    return dict(locations)
 
 
 def has_intact_evidence(referee_directory: Path, flag: Flag) -> bool:

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence, StoreStatus
+from swarmpipe.protocol.referee_messages import EvidencePart, FetchEvidence, ListEvidence, StoreStatus
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.messages import CopyEvidence
 from swarmpipe.runlog.referees import REPLY_INTERVAL_S, SILENCE_TIMEOUT_S
@@ -20,6 +20,7 @@ from swarmpipe.verification.evidence_directory import (
     fetch_evidence,
     find_evidence_path,
     has_evidence,
+    list_evidence_ids,
     prune_evidence,
 )
 
@@ -46,6 +47,7 @@ class EvidenceService:
         self._copies: dict[bytes, asyncio.Task[bool]] = {}  # by evidence id, until the outcome is reported
         self._locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()  # by evidence id
         endpoint.register(CopyEvidence, self._handle_copy, ["referee"])
+        endpoint.register(ListEvidence, lambda *_: asyncio.to_thread(list_evidence_ids, directory), ["admin"])
         endpoint.register(
             FetchEvidence,
             lambda _, request: asyncio.to_thread(self._read_part, request),

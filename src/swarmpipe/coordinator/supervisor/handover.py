@@ -16,10 +16,13 @@ from swarmpipe.runtime.errors import UnavailableError
 REFEREE_TIMEOUT_S = 3.0  # below the timeout of the worker's call
 
 
+def _list_proven_ids(stage: StageContext) -> set[int]:
+    return {holder.node_id for holder in stage.state.stages[stage.stage_index].holders}
+
+
 def list_holders(stage: StageContext) -> Collection[Member]:
     """A heartbeat lags the commit, so the log's holders count before theirs has confirmed the step."""
-    state = stage.state
-    proven_ids = {holder.node_id for holder in state.stages[stage.stage_index].holders}
+    state, proven_ids = stage.state, _list_proven_ids(stage)
     return [item for item in stage.members.values() if item.step >= state.step - (item.node_id in proven_ids)]
 
 
@@ -39,8 +42,9 @@ class HandoverService:
         member.is_leaving, step, holders = True, stage.state.step, list_holders(stage)
         is_finished = stage.state.phase == "finished"
         host_count = count_hosts(item for item in holders if not (is_finished or item.is_leaving or item.is_silent))
-        # A replica whose heartbeat lags by one step may be among the last holders too.
-        is_needed = step > 0 and member.step >= step - 1 and host_count < MIN_HOLDER_COUNT
+        # A replica may hold the step although its heartbeat lags by one, or it is still loading its files.
+        may_hold = member.step >= step - 1 or node_id in _list_proven_ids(stage)
+        is_needed = step > 0 and may_hold and host_count < MIN_HOLDER_COUNT
         is_needed &= stage.state.is_finish_forced or not is_finished
         if is_needed and await self._is_held_by_referee(ListSteps(step, step, stage.stage_index, "changed")):
             is_needed = stage.state.step > step

@@ -1,4 +1,6 @@
+import gzip
 import json
+import os
 from functools import partial
 
 import pytest
@@ -106,3 +108,19 @@ def test_other_settings_are_refused_and_keep_the_progress(tmp_path, monkeypatch)
     expected = read_files(tmp_path / "dataset")
     assert "with --heldout-fraction=0.1, not 0.2" in get_error(*create_command(), "--heldout-fraction=0.2")
     assert read_files(tmp_path / "dataset") == expected
+
+
+def test_text_of_a_damaged_archive_is_discarded_although_its_copy_has_the_same_size_and_time(tmp_path, monkeypatch):
+    monkeypatch.setattr(documents, "SEGMENT_LENGTH", 100_000)
+    path = (tmp_path / "corpus/1.jsonl").rename(tmp_path / "corpus/1.jsonl.gz")
+    archive = gzip.compress(path.read_bytes().replace(b"\n", b" " * 30_000 + b"\n"), compresslevel=0)
+
+    def write_archive(content):
+        path.write_bytes(content)
+        os.utime(path, ns=(0, 0))
+
+    write_archive(archive.replace(b"document 1.0", b"dokument 1.0"))
+    assert "1.jsonl.gz" in get_error(*create_command())
+    write_archive(archive)
+    run_command(*create_command())
+    check_dataset(tmp_path)

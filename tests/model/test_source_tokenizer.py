@@ -2,6 +2,7 @@
 
 import json
 import string
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ from swarmpipe.data.manifest import StoredTokenizer, get_token_dtype
 from swarmpipe.data.tokenization import create_encoder
 from swarmpipe.model.export import export_model
 from swarmpipe.model.layout import create_initial_weights, create_layout
-from swarmpipe.model.pretrained import PretrainedModel
+from swarmpipe.model.pretrained import PretrainedModel, check_vocabulary
 from swarmpipe.replication.initial_step import store_initial_weights
 from swarmpipe.runtime.errors import UserError
 from tests.model.test_pretrained import resolve_config, save_model
@@ -135,3 +136,12 @@ def test_export_keeps_generation_settings_of_config_json_and_defaults_of_absent_
         return generation.do_sample, generation.repetition_penalty, generation.eos_token_id, *lengths
 
     assert read_settings(tmp_path / "export") == read_settings(source)
+
+
+def test_dataset_that_was_replaced_after_init_is_refused(tmp_path):
+    save_source(source := tmp_path / "model", create_byte_level_tokenizer(), **SOURCES["added_tokens_decoder"][1])
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    check_vocabulary(config, SimpleNamespace(tokenizer_json=create_encoder(str(source)).tokenizer_json))
+    for tokenizer_json in (None, create_llama_2_tokenizer().to_str()):
+        with pytest.raises(UserError, match="does not have the tokenizer"):
+            check_vocabulary(config, SimpleNamespace(tokenizer_json=tokenizer_json))

@@ -1,7 +1,7 @@
 """Streams a corpus through an encoder into a dataset. Neither --jobs nor interruptions change the result."""
 
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from itertools import accumulate, islice
 from pathlib import Path
@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from swarmpipe.data.documents import Segment, read_segments
-from swarmpipe.data.encoding_pool import SegmentEncoder, encode_segments
+from swarmpipe.data.encoding_pool import EncodedSegment, SegmentEncoder, encode_segments
 from swarmpipe.data.input_files import InputFile
 from swarmpipe.data.manifest import compute_digest
 from swarmpipe.data.resumption import CheckpointFile, Position
@@ -43,11 +43,18 @@ def prepare_dataset(
         for index, file in enumerate(files[start.file_index :]):
             yield from islice(read_segments(file, segment_encoder.options), 0 if index else start.segment_count, None)
 
+    def encode_remaining_segments(start: Position) -> Generator[tuple[Segment, EncodedSegment], None, None]:
+        try:
+            yield from encode_segments(segment_encoder, read_remaining_segments(start), process_count)
+        except UserError:
+            checkpoint.discard_partial_file()
+            raise
+
     with open_output_directory(output_directory, should_keep=checkpoint.path.exists):
         position = checkpoint.restore(writer)
         file_starts: list[Position] = []  # the latest one, if it is not saved yet
         save_time = time.monotonic()
-        with closing(encode_segments(segment_encoder, read_remaining_segments(position), process_count)) as results:
+        with closing(encode_remaining_segments(position)) as results:
             for segment, result in results:
                 if (file_index := file_indices[id(segment.file)]) != position.file_index:
                     position = replace(position, file_index=file_index, segment_count=0)

@@ -69,6 +69,14 @@ class CheckpointFile:
         write_durably(self.path, [content], private=True)
         writer.delete_other_shards(shards)
 
+    def discard_partial_file(self) -> None:
+        """Keep only positions between files. An archive's checksum follows its text, so a part of one is unverified."""
+        if self.path.exists():
+            checkpoint = msgspec.json.decode(self.path.read_bytes(), type=_Checkpoint)
+            positions = [entry for entry in checkpoint.positions if entry[1].segment_count == 0]
+            content = msgspec.json.encode(msgspec.structs.replace(checkpoint, positions=positions))
+            write_durably(self.path, [content], private=True)
+
     def _get_fingerprint(self, position: Position) -> str:
         file_count = position.file_index + bool(position.segment_count)
         return self._fingerprints[file_count] if file_count < len(self._fingerprints) else "absent"

@@ -13,7 +13,8 @@ import numpy as np
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Count
-from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME, compute_digest
 from swarmpipe.data.model_tokenizer import download_files, has_same_ids, load_model_tokenizer
 from swarmpipe.model.layout import StageLayout, count_parameters, create_layout
 from swarmpipe.model.source_metadata import FILE_PATTERNS, SourceMetadata
@@ -157,7 +158,9 @@ class PretrainedModel:
 
     def read_metadata(self) -> SourceMetadata:
         with self._report_errors():
-            return SourceMetadata.read(self.directory)
+            has_tokenizer = self._read_vocabulary() is not None
+            digest = _hash_vocabulary(load_model_tokenizer(self.directory)[0].get_vocab() if has_tokenizer else None)
+            return msgspec.structs.replace(SourceMetadata.read(self.directory), vocabulary_digest=digest)
 
     def check_tensor_names(self, config: RunConfig) -> None:
         """Refuse a tensor that the run would drop. The rotary frequencies of old checkpoints follow from rope_theta."""
@@ -231,6 +234,21 @@ def resolve_initial_weights(values: Mapping[str, Any], base_directory: Path) -> 
     resolved = {**model.get_defaults(), **values, **shape, "initial_weights": model.location}
     model.check_tensor_names(config := create_config(resolved))
     return {"step_interval_s": _select_step_interval(config), **resolved}
+
+
+def check_vocabulary(config: RunConfig, dataset: Dataset) -> None:
+    """Repeat a part of check_tokenizer without the model, because the dataset can be replaced after `init`."""
+    if expected := SourceMetadata.decode_json(config.model.initial_weights_metadata).vocabulary_digest:
+        vocabulary = None if dataset.tokenizer_json is None else _parse_vocabulary(dataset.tokenizer_json)
+        if _hash_vocabulary(vocabulary) != expected:
+            raise UserError(
+                f"the dataset does not have the tokenizer of initial_weights={config.model.initial_weights}; "
+                "prepare it with that model as --tokenizer"
+            )
+
+
+def _hash_vocabulary(vocabulary: Mapping[str, int] | None) -> str:
+    return compute_digest(json.dumps(vocabulary, sort_keys=True).encode())
 
 
 def _select_step_interval(config: RunConfig) -> float:

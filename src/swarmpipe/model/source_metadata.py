@@ -22,6 +22,7 @@ class SourceMetadata(msgspec.Struct, frozen=True):
     generation_config: dict[str, Any] = {}
     tokenizer_config: dict[str, Any] = {}
     post_processor: dict[str, Any] | None = None  # of tokenizer.json; it adds the start token
+    vocabulary_digest: str = ""  # that the first dataset must have; unknown in runs of earlier releases
 
     @classmethod
     def read(cls, directory: Path) -> Self:

@@ -53,6 +53,14 @@ def test_installed_command_joins_with_the_saved_options(tmp_path, calls_path, mo
     assert not unit_path.exists() and not saved_path.exists()
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="needs systemd's paths")
+def test_uninstall_works_without_systemctl(tmp_path):
+    (tmp_path / "systemctl").unlink()
+    assert "by other means" in get_error("volunteer", "install", INVITE)
+    run_command("volunteer", "uninstall")
+    assert not [*tmp_path.rglob("*.service"), *tmp_path.rglob("autostart.json")]
+
+
 def test_invalid_option_installs_nothing(calls_path):
     assert "22:00-07:30" in get_error("volunteer", "install", INVITE, "--hours=9pm")
     assert not calls_path.exists()

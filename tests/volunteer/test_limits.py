@@ -119,6 +119,16 @@ def test_traffic_survives_a_restart_and_starts_from_zero_each_month(tmp_path):
     assert (meter.get_byte_count(NOON), meter.get_byte_count(datetime(2027, 2, 1))) == (12, 0)
 
 
+def test_new_billing_day_keeps_the_traffic_of_its_period(tmp_path):
+    (path := tmp_path / "traffic.json").write_text('{"format_version": 1, "byte_counts": {"2026-11": 3}}')
+    meter = TrafficMeter(path, billing_day=1)
+    meter.add_bytes(datetime(2027, 1, 9), 5)
+    meter.save()
+    assert meter.get_byte_count(datetime(2026, 11, 30)) == 3
+    meter = TrafficMeter(path, billing_day=20)
+    assert [meter.get_byte_count(datetime(2027, 1, day)) for day in (9, 20)] == [5, 0]
+
+
 def test_doctor_fails_a_cap_below_the_need_of_a_stage(tmp_path):
     options = ["doctor", "--model", "tiny", "--threads", 1, "--directory", tmp_path / "absent"]
     exit_status, output, errors = capture_command(*options, "--max-memory-gb", 0.01)

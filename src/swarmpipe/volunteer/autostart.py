@@ -1,5 +1,6 @@
 """Starts a worker at login, with each system's mechanism that needs no administrator rights."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -53,7 +54,8 @@ class SystemdService(Service):
 
     def uninstall(self) -> None:
         if self._get_path().exists():
-            _run_program("systemctl", "--user", "disable", self.name)
+            with contextlib.suppress(UserError):  # Without its unit file, the service cannot start anyway.
+                _run_program("systemctl", "--user", "disable", self.name)
             self._get_path().unlink()
 
     def _get_path(self) -> Path:
@@ -83,7 +85,6 @@ class LaunchdService(Service):
 
 
 if sys.platform == "win32":
-    import contextlib
     import winreg
 
     class WindowsService(Service):

@@ -45,7 +45,7 @@ class VolunteerRunner:
         self._traffic = TrafficMeter(self.files.traffic, limits.billing_day)
         self._display = ProgressDisplay()
         self._counted_bytes = 0  # of the current worker
-        self._join_bytes = 0  # the part of those that preceded its first hop; 0 while no worker is meant to work
+        self._join_bytes = 0  # the part of those until it held a step; 0 while no worker is meant to work
         self._is_shutting_down = False
         self._disk_bytes = 0
         self._guard = OwnerGuard()
@@ -112,19 +112,20 @@ class VolunteerRunner:
         worker.set_paused(is_paused := self.files.pause_request.exists())
         worker_task = asyncio.create_task(worker.run())
         accounting_task = asyncio.create_task(self._account_periodically(worker))
-        departure, is_interrupted = None, False
+        departure, is_interrupted, is_joining = None, False, not is_audit_only
         try:
             while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
                 self._count_traffic(worker)
                 self.limits.check_usage(measure_private_memory(), self._disk_bytes)
                 if is_paused != self.files.pause_request.exists():
                     worker.set_paused(is_paused := not is_paused)
+                self.progress = worker.get_progress()
+                is_joining &= self.progress.condition not in ("working", "paused")
+                if is_paused or is_joining:  # A paused session earns nothing that would repay its download.
+                    self._join_bytes = 0 if is_paused else self._counted_bytes
                 suspension = self._find_suspension()
                 if suspension is None and self._is_drain_requested():
                     suspension = Suspension("drain", "it then exits")
-                self.progress = worker.get_progress()
-                if not (self.progress.hop_count or is_audit_only):
-                    self._join_bytes = self._counted_bytes
                 if worker.replica:
                     self._may_have_audits = self.progress.open_audit_count > 0
                 if is_audit_only:

@@ -3,7 +3,7 @@
 import contextlib
 import os
 import time
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import BinaryIO
 
@@ -52,7 +52,7 @@ class VolunteerFiles:
 
 class _TrafficRecord(msgspec.Struct):
     format_version: int = TRAFFIC_FORMAT_VERSION
-    byte_counts: dict[str, int] = {}  # by the month in which the billing period starts, as YYYY-MM
+    byte_counts: dict[str, int] = {}  # by local date; up to 0.4.0, by the month in which the billing period starts
 
 
 class TrafficMeter:
@@ -68,13 +68,13 @@ class TrafficMeter:
         check_format_version(path, self._record.format_version, TRAFFIC_FORMAT_VERSION)
 
     def get_byte_count(self, time: datetime) -> int:
-        return self._record.byte_counts.get(self._get_key(time), 0)
+        start, end = get_billing_period(time, self._billing_day)
+        keys = [f"{start:%Y-%m}", *(str(start + timedelta(index)) for index in range((end - start).days))]
+        return sum(self._record.byte_counts.get(key, 0) for key in keys)
 
     def add_bytes(self, time: datetime, byte_count: int) -> None:
-        self._record.byte_counts[self._get_key(time)] = self.get_byte_count(time) + byte_count
-
-    def _get_key(self, time: datetime) -> str:
-        return f"{get_billing_period(time, self._billing_day)[0]:%Y-%m}"
+        key = str(time.date())
+        self._record.byte_counts[key] = self._record.byte_counts.get(key, 0) + byte_count
 
     def save(self) -> None:
         with contextlib.suppress(OSError):  # On a full disk the count stays in memory until a later call succeeds.

@@ -82,7 +82,8 @@ class StageContext:
     emit: Emit
     now: float
     members: dict[int, Member] = field(default_factory=dict)
-    revoked_subjects: dict[int, Member] = field(default_factory=dict)  # They only serve their open checks.
+    # These have no session, because they are revoked or reach only another coordinator, but they serve their checks.
+    detached_subjects: dict[int, Member] = field(default_factory=dict)
     is_referee_available: bool = True  # the driver sets it
     max_tick_interval_s: float = 2.0  # Beyond this, the process was paused or starved, and no subject could reach it.
     typical_service_s: float = 0.0  # the members' median at the latest status, or 0
@@ -106,7 +107,7 @@ class StageContext:
 
     def get_subject(self, node_id: int) -> Member | None:
         """Return the node if it is connected, and can therefore serve the evidence of a check."""
-        return self.members.get(node_id) or self.revoked_subjects.get(node_id)
+        return self.members.get(node_id) or self.detached_subjects.get(node_id)
 
     def is_synced(self, member: Member) -> bool:
         """Return whether member can store the next step. Heartbeats may lag the latest commit by one step."""

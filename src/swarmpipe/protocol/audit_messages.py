@@ -120,6 +120,13 @@ class ProxyFetch(Message, frozen=True):
     request: FetchChunks
 
 
+class SubjectSeen(Message, frozen=True):
+    """To a supervisor, from a coordinator that has redirected a node with open checks, which may not get through."""
+
+    contact: Contact
+    incarnation: int
+
+
 class AuditReport(Message, frozen=True):
     task_id: Digest
     stage_index: Count

@@ -69,7 +69,7 @@ class Replica:
         self._cleanup_step = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
-            FetchChunks: (self.handle_fetch, ("worker", "referee", "admin")),
+            FetchChunks: (self.handle_fetch, ("worker", "referee", "admin", "coordinator")),
         }
         for component in (self.pipeline, self.averager, self.saver, self.auditor):
             self.handlers.update(component.handlers)

@@ -248,7 +248,7 @@ class CheckTable:
             or check.is_overdue
             or (bool(failed_ids) and len(self._list_unserved_ids(check.node_id)) >= PEER_ATTEMPT_COUNT)
             or "failed" in check.referee_outcomes
-            or check.node_id in stage.revoked_subjects  # Workers refuse it.
+            or check.node_id not in stage.members  # Workers may refuse a node without a session.
             # In these two cases no replica has the weights.
             or check.task.stage_index != stage.stage_index
             or stage.state.step - check.opened.step > stage.config.revertible_step_count

@@ -127,9 +127,10 @@ class AuditScheduler:
             self._processes[node_id] = Process(member.incarnation, start_step, arrival_step, step)
         self._send_retention(node_id, [update.admission for update in member.submitted.values() if update.admission])
 
-    def has_checks(self, node_id: int) -> bool:
-        """Return whether the node may still have to serve evidence, here or after a failover."""
-        return bool(self._checks.list_retained_checks(node_id))
+    def has_checks(self, node_id: int, incarnation: int) -> bool:
+        """Return whether this process of the node may still have to serve evidence, here or after a failover."""
+        checks = self._checks.list_retained_checks(node_id)
+        return any(check.origin.incarnation in (None, incarnation) for check in checks)
 
     def find_missing_evidence(self, node_id: int, evidence_ids: Collection[bytes]) -> str:
         """Return why a process that starts with only evidence_ids would lose the node's escrow, or ""."""

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from swarmpipe.coordinator.audit import scheduler as audits
+from swarmpipe.coordinator.audit.evidence_proxy import register_evidence_proxy
 from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.service import LeaderService
@@ -26,7 +27,7 @@ from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervi
 from swarmpipe.data.mixture import Mixture, get_dataset_index
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
-from swarmpipe.protocol.audit_messages import AuditReport, ReceiptsConsumed
+from swarmpipe.protocol.audit_messages import AuditReport, ReceiptsConsumed, SubjectSeen
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
 from swarmpipe.protocol.handover_messages import HandoverStatus, RequestHandover
@@ -104,6 +105,8 @@ class SupervisorService:
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
         endpoint.register(RefereeStarted, lambda c, _: self.referees.handle_loss(c.peer.node_id), ["referee"])
+        endpoint.register(SubjectSeen, self._handle_subject, ["coordinator"])
+        register_evidence_proxy(endpoint)
         for message_type in MEMBER_MESSAGE_TYPES:
             endpoint.register(message_type, self._handle_member_message, WORKERS)
         for audit_type, roles in audits.MESSAGE_TYPES.items():
@@ -255,26 +258,31 @@ class SupervisorService:
         if not self._is_serving or not state.supervisor_indices:
             raise UnavailableError("this coordinator has no quorum")
         if state.entry_count < message.entry_count:  # Its instructions could contradict those of its successor.
-            raise UnavailableError(f"this coordinator's log is behind entry_count={message.entry_count}")
+            raise UnavailableError(
+                f"this coordinator's log has fewer than the {message.entry_count} entries of an earlier one"
+            )
         exclusion = state.get_rejection(node.node_id)
         if node.node_id in state.flags:
             return messages.RegisterReply(rejection=exclusion)
-        if node.stage_index not in self.supervisors:
-            if not exclusion:
-                self.redirects[node.node_id] = node.stage_index
-            return messages.RegisterReply(
-                redirect=state.find_supervisor(node.stage_index, self._description.coordinators)
-            )
         contact = msgspec.structs.replace(
             message.contact, node_id=node.node_id, host=message.contact.host or connection.remote_host
         )
         if len(contact.host) > 255 or contact.relay not in (None, *self._description.relays):
             raise ProtocolError(f"node {node.node_id} has an invalid address or relay")
-        if rejection := self._incarnations.register_incarnation(node.node_id, message.incarnation):
+        if node.stage_index not in self.supervisors:
+            redirect = state.find_supervisor(node.stage_index, self._description.coordinators)
+            if not exclusion:
+                self.redirects[node.node_id] = node.stage_index
+            if redirect and state.ledger.get_balance(node.node_id).open_checks:
+                self._send(redirect.node_id, SubjectSeen(contact, message.incarnation))
+            return messages.RegisterReply(redirect=redirect)
+        supervisor, evidence_ids = self._get_supervisor(node.stage_index), message.evidence_ids
+        # An older copy of the directory must not supersede the one that can answer.
+        rejection = "" if evidence_ids is None else supervisor.audits.find_missing_evidence(node.node_id, evidence_ids)
+        if rejection := rejection or self._incarnations.register_incarnation(node.node_id, message.incarnation):
             return messages.RegisterReply(rejection=rejection)
-        supervisor = self._get_supervisor(node.stage_index)
         if exclusion:
-            if supervisor.register_revoked(contact, message.incarnation):
+            if supervisor.register_subject(contact, message.incarnation):
                 raise UnavailableError(f"{exclusion}; keep it running until it has answered its open audits")
             return messages.RegisterReply(rejection=exclusion)
         view = supervisor.register(contact, node.host_id or get_network(connection.remote_host), message.incarnation)
@@ -291,6 +299,11 @@ class SupervisorService:
         if not self._is_serving:
             raise UnavailableError("this coordinator has no quorum, so its ledger may be out of date")
         return self._state.ledger.get_credit(connection.peer.node_id)
+
+    def _handle_subject(self, connection: Connection, message: SubjectSeen) -> None:
+        node = self._state.nodes.get(message.contact.node_id)
+        if node and not self._incarnations.is_superseded(node.node_id, message.incarnation):
+            self._get_supervisor(node.stage_index).register_subject(message.contact, message.incarnation)
 
     def _handle_close(self, connection: Connection) -> None:
         if connection.peer.role == "referee" and not connection.is_retiring:  # it may have lost tasks or reports

@@ -40,6 +40,7 @@ STATUS_INTERVAL_PER_MEMBER_S = 0.005
 AUDIT_INTERVAL_PER_MEMBER_S = 0.001
 RESEND_INTERVAL_S = 1.0
 REDO_DELAY_S = 0.2
+SUBJECT_TIMEOUT_S = 30.0  # A node without a session repeats its registration several times meanwhile.
 SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 FIRST_CUTOFF_WAIT_STEPS = 20
 RECENT_STEP_COUNT = 2
@@ -115,16 +116,16 @@ class Supervisor:
         self._is_roster_changed = True
         return self._create_view(node_id, pack_ids(stage.state.recent_flag_steps))
 
-    def register_revoked(self, contact: Contact, incarnation: int) -> bool:
+    def register_subject(self, contact: Contact, incarnation: int) -> bool:
         """Return whether the node has checks to answer. It gets no session, since only the referee dials it."""
         stage, node_id = self.stage, contact.node_id
-        stage.revoked_subjects.pop(node_id, None)
-        if has_checks := stage.state.phase != "finished" and self.audits.has_checks(node_id):
-            stage.revoked_subjects[node_id] = Member(contact, "", "", incarnation, stage.now)
+        stage.detached_subjects.pop(node_id, None)
+        if has_checks := stage.state.phase != "finished" and self.audits.has_checks(node_id, incarnation):
+            stage.detached_subjects[node_id] = Member(contact, "", "", incarnation, stage.now)
         return has_checks
 
     def remove_member(self, node_id: int, reason: str) -> None:
-        self.stage.revoked_subjects.pop(node_id, None)
+        self.stage.detached_subjects.pop(node_id, None)
         if self.stage.members.pop(node_id, None):
             self.stage.emit("member_lost", member_id=node_id, reason=reason)
             self._is_roster_changed = True
@@ -257,6 +258,11 @@ class Supervisor:
     def _check_liveness(self) -> None:
         stage, timeout_s = self.stage, self.stage.config.membership.heartbeat_timeout_s
         self._liveness_time = stage.now
+        stage.detached_subjects = {
+            key: item
+            for key, item in stage.detached_subjects.items()
+            if stage.now < item.heard_time + SUBJECT_TIMEOUT_S
+        }
         for member in list(stage.members.values()):
             if stage.now > member.heard_time + timeout_s:
                 self.remove_member(member.node_id, "silent")

@@ -66,3 +66,33 @@ def test_overloaded_node_finishes_open_handshakes_first_and_then_answers_the_new
         assert order == [b"opening", b"new", b"old", b"established"]
 
     network.run(run_case)
+
+
+def test_light_peer_needs_no_round_of_the_heavy_ones_for_each_of_its_turns(network, monkeypatch):
+    monkeypatch.setattr("swarmpipe.transport.input_scheduler.MAX_STALL_S", 0.0)
+
+    async def run_case():
+        scheduler, order = InputScheduler(ClassLimits(TimeLimit(0.25, 1.0), TimeLimit(0.9, 0.0))), []
+
+        def submit_jobs(peer_key, job_count, duration_s):
+            """Each job arrives after the turn of the previous one, like the flights of a handshake."""
+
+            def run_job(data):
+                order.append(peer_key)
+                scheduler.charge_peer(peer_key, time.perf_counter(), duration_s)
+                if order.count(peer_key) < job_count:
+                    asyncio.get_running_loop().call_soon(queue.submit_job, run_job, b"", None)
+
+            queue = InputQueue()
+            queue.scheduler, queue.peer_key = scheduler, peer_key
+            queue.submit_job(run_job, b"", None)
+
+        for index in range(30):
+            submit_jobs(index, 1000, 0.005)
+        await wait_until(lambda: len(order) > 30 * 8)
+        submit_jobs("light", 4, 0.0)
+        await wait_until(lambda: order.count("light") == 4)
+        indices = [index for index, peer_key in enumerate(order) if peer_key == "light"]
+        assert indices[-1] - indices[0] < 30
+
+    network.run(run_case)

@@ -22,6 +22,7 @@ TURN_S = 0.005  # A turn ends after the first message that finishes beyond it.
 MAX_TURN_STEP_COUNT = 128  # of records and fragments; it bounds the handlers that a turn defers to a later iteration
 ITERATION_S = 0.02  # of waiting input, in each iteration of the event loop
 LATENESS_FACTOR = 4  # If the rest of an iteration takes longer, waiting input gets this multiple of its duration.
+HEAD_START_S = 0.02  # A peer that has been quiet gets this much time before those that keep the node busy.
 OPENING_TURN_COUNT = 8  # They cover a handshake and the first requests.
 MAX_STALL_S = (
     0.05  # A turn is charged at most this much beyond its CPU time, since the process may have been suspended.
@@ -64,16 +65,20 @@ class _PeerBudget(TimeBudget):
         super().__init__(limit)
         self.waiting_queues: list[tuple[int, int, InputQueue]] = []  # a heap
         self.is_scheduled = False
+        self.virtual_time = -math.inf  # It advances by the peer's charges.
 
 
 class InputScheduler:
-    """Serves one class of peers. Of those that wait, the one that has used the least time recently is first."""
+    """Serves one class of peers by start-time fair queueing, within the budgets of each and of the class."""
 
     def __init__(self, limits: ClassLimits) -> None:
         self._peer_limit = limits.peer
         self._total = TimeBudget(limits.total)
         self._peers: dict[Hashable, _PeerBudget] = {}
-        self._heap: list[tuple[float, int, _PeerBudget]] = []  # by ready_time, and then by arrival
+        # Heaps of the peers with waiting input: those within their budget by virtual_time, the others by ready_time.
+        self._eligible: list[tuple[float, int, _PeerBudget]] = []
+        self._overdrawn: list[tuple[float, int, _PeerBudget]] = []
+        self._virtual_time = 0.0
         self._arrival_numbers = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
@@ -83,10 +88,14 @@ class InputScheduler:
         now, peer = time.perf_counter(), self._peers.get(peer_key)
         if peer is not None and (peer.is_scheduled or peer.ready_time > now):
             return False
-        return self._total.ready_time <= now and not (self._heap and self._heap[0][0] <= now)
+        return self._total.ready_time <= now and not self._eligible
 
     def charge_peer(self, peer_key: Hashable, start_time: float, duration_s: float) -> None:
-        self._get_peer(peer_key).charge_time(start_time, duration_s)
+        peer = self._get_peer(peer_key)
+        if not self._eligible:  # Time that no other peer waited for does not count against this one later.
+            self._virtual_time = max(self._virtual_time, peer.virtual_time)
+        peer.virtual_time = self._get_start_time(peer) + duration_s
+        peer.charge_time(start_time, duration_s)
         self._total.charge_time(start_time, duration_s)
 
     def add_queue(self, queue: "InputQueue") -> None:
@@ -113,13 +122,19 @@ class InputScheduler:
             peer = self._peers[peer_key] = _PeerBudget(self._peer_limit)
         return peer
 
+    def _get_start_time(self, peer: _PeerBudget) -> float:
+        return max(peer.virtual_time, self._virtual_time - HEAD_START_S)
+
     def _schedule_peer(self, peer: _PeerBudget) -> None:
         peer.is_scheduled = bool(peer.waiting_queues)
-        if peer.is_scheduled:
-            heapq.heappush(self._heap, (peer.ready_time, next(self._arrival_numbers), peer))
+        if peer.is_scheduled and peer.ready_time > time.perf_counter():
+            heapq.heappush(self._overdrawn, (peer.ready_time, next(self._arrival_numbers), peer))
+        elif peer.is_scheduled:
+            heapq.heappush(self._eligible, (self._get_start_time(peer), next(self._arrival_numbers), peer))
 
     def _get_next_time(self) -> float:
-        return max(self._heap[0][0], self._total.ready_time) if self._heap else math.inf
+        peer_time = -math.inf if self._eligible else self._overdrawn[0][0] if self._overdrawn else math.inf
+        return max(peer_time, self._total.ready_time)
 
     def _start_timer(self) -> None:
         now = time.perf_counter()
@@ -134,10 +149,14 @@ class InputScheduler:
         deadline = now + max(ITERATION_S, LATENESS_FACTOR * (now - self._timer_time))
         self._timer, self._timer_time = None, -math.inf  # _start_timer has no effect until the end of this method
         try:
-            while self._get_next_time() <= time.perf_counter() < deadline:
-                ready_time, _, peer = heapq.heappop(self._heap)
+            while self._get_next_time() <= (now := time.perf_counter()) < deadline:
+                if self._overdrawn and self._overdrawn[0][0] <= now:
+                    self._schedule_peer(heapq.heappop(self._overdrawn)[2])
+                    continue
+                start_time, _, peer = heapq.heappop(self._eligible)
                 try:
-                    if peer.ready_time == ready_time:  # An asynchronous handler may have been charged meanwhile.
+                    if peer.ready_time <= now:  # An asynchronous handler may have been charged meanwhile.
+                        self._virtual_time = max(self._virtual_time, start_time)
                         heapq.heappop(peer.waiting_queues)[2].run_turn()
                 finally:
                     self._schedule_peer(peer)

@@ -2,9 +2,11 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite
-from swarmpipe.protocol.session_messages import Heartbeat
+from swarmpipe.protocol.session_messages import Heartbeat, JoinRequest
 from swarmpipe.worker import identity
 from swarmpipe.worker.session import Session
 from swarmpipe.worker.settings import WorkerSettings
@@ -53,5 +55,27 @@ def test_member_waits_while_another_lab_has_the_address_of_its_own(tmp_path, mon
         assert not (poll.done() or start.done()) and "belongs to another run" in errors[0]
         poll.cancel()
         start.cancel()
+
+    network.run(run_case)
+
+
+def test_member_takes_the_coordinator_ids_of_the_lab_that_admits_it(tmp_path):
+    """A restore numbers the coordinators by their position, so an invite's ids can be out of date."""
+    network = IdentityNetwork(tmp_path)
+
+    async def run_case():
+        await network.start()
+        contact = network.coordinator.contact
+
+        def admit_node(connection, request):
+            return replace(network.admit_node(connection, request), coordinators=[contact])
+
+        network.coordinator.register(JoinRequest, admit_node, ["anonymous"])
+        invite = Invite([replace(contact, node_id=2)], network.authority.fingerprint, bytes(16))
+        for _ in range(2):
+            member, _ = await identity.open_identity(
+                WorkerSettings(directory=tmp_path / "original", invite=invite), None
+            )
+            assert member.coordinators == [contact]
 
     network.run(run_case)

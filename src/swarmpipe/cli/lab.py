@@ -26,7 +26,9 @@ def add_commands(subparsers: Subparsers) -> None:
             "--dataset", metavar="DIR|URL", help="this machine's copy, with heldout/ (default: as in the configuration)"
         )
     parsers["coordinator"].add_argument(
-        "--dashboard", metavar="HOST:PORT", help="unauthenticated (default: 127.0.0.1, the coordinator's port plus 3)"
+        "--dashboard",
+        metavar="HOST:PORT",
+        help="needs a password beyond loopback (default: 127.0.0.1, the coordinator's port plus 3)",
     )
     parsers["coordinator"].add_argument(
         "--public-dashboard", metavar="HOST:PORT", help="also serve a view without accounts, nodes or addresses"

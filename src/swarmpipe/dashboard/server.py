@@ -1,5 +1,7 @@
-"""The HTTP server of the dashboard, its JSON and the Prometheus metrics. It is read-only and unauthenticated."""
+"""The HTTP server of the dashboard, its JSON and the Prometheus metrics. It is read-only."""
 
+import base64
+import hmac
 import ipaddress
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
@@ -15,6 +17,8 @@ from swarmpipe.dashboard.status import AccountMatches, RunStatus
 from swarmpipe.runtime.errors import UnavailableError, UserError
 
 MAX_QUERY_LENGTH = 256
+USER_NAME = "admin"
+PASSWORD_FILE_NAME = "dashboard-password"
 
 _STATIC_FILES = {
     "/": ("index.html", "text/html"),
@@ -42,9 +46,20 @@ class StatusSource(Protocol):
 
 
 @asynccontextmanager
-async def serve_dashboard(source: StatusSource, host: str, port: int, is_public: bool = False) -> AsyncIterator[int]:
-    """Serve until the context exits, and yield the bound port."""
-    is_local = not is_public and _is_loopback(host)
+async def serve_dashboard(
+    source: StatusSource, host: str, port: int, is_public: bool = False, password: str = ""
+) -> AsyncIterator[int]:
+    """Serve until the context exits, and yield the bound port.
+
+    Beyond loopback, the private pages need password. The metrics name no account, and need none.
+    """
+    is_local = not is_public and is_loopback(host)
+    needs_login = not (is_public or is_local)
+    expected_header = f"Basic {base64.b64encode(f'{USER_NAME}:{password}'.encode()).decode()}".encode()
+
+    def is_authorized(request: web.Request) -> bool:
+        header = request.headers.get("Authorization", "").encode(errors="replace")
+        return bool(password) and hmac.compare_digest(header, expected_header)
 
     async def send_status(_: web.Request) -> web.Response:
         status = await source.fetch_status()
@@ -60,8 +75,11 @@ async def serve_dashboard(source: StatusSource, host: str, port: int, is_public:
     async def complete_response(
         request: web.Request, handler: Callable[..., Awaitable[web.StreamResponse]]
     ) -> web.StreamResponse:
-        if is_local and not _is_loopback(request.url.host or ""):  # a web page can rebind its own name to loopback
+        if is_local and not is_loopback(request.url.host or ""):  # a web page can rebind its own name to loopback
             return web.Response(status=403, text="the Host header must be localhost or a loopback address")
+        if needs_login and request.path != "/metrics" and not is_authorized(request):
+            text = f"log in as {USER_NAME}, with the password in the coordinator's file {PASSWORD_FILE_NAME}"
+            return web.Response(status=401, text=text, headers={"WWW-Authenticate": 'Basic realm="swarmpipe"'})
         try:
             response = await handler(request)
         except UnavailableError as error:
@@ -88,7 +106,7 @@ async def serve_dashboard(source: StatusSource, host: str, port: int, is_public:
         await runner.cleanup()
 
 
-def _is_loopback(host: str) -> bool:
+def is_loopback(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:

@@ -10,7 +10,7 @@ from typing import Any
 
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open_log
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
-from swarmpipe.dashboard.server import serve_dashboard
+from swarmpipe.dashboard.server import PASSWORD_FILE_NAME, is_loopback, serve_dashboard
 from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
 from swarmpipe.operations.former_lab import check_not_replaced
 from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME, refill_log
@@ -18,6 +18,7 @@ from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.runlog.lab_directories import Address, LabDirectory, format_address
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.files import write_durably
 
 STATE_POLL_INTERVAL_S = 1.0
 STATE_LOG_INTERVAL_S = 30.0
@@ -34,6 +35,14 @@ def select_listen_host(lab: LabDirectory, listen_host: str | None) -> str:
     listen_host = listen_host or get_listen_host(contact.host)
     log_line(f"starting the {lab.role} on {format_address(listen_host or '*', contact.port)}")
     return listen_host
+
+
+def _store_dashboard_password(lab: LabDirectory) -> str:
+    """Return the password, which is the same for all coordinators and changes with a restore."""
+    password, path = lab.load_secret().derive("dashboard password")[:16].hex(), lab.path / PASSWORD_FILE_NAME
+    if not path.exists():
+        write_durably(path, [f"{password}\n".encode()], private=True)
+    return password
 
 
 async def run_coordinator(
@@ -60,7 +69,8 @@ async def run_coordinator(
     service = OperatorService(coordinator)
     host, port = dashboard_address or ("127.0.0.1", own_contact.port + DASHBOARD_PORT_OFFSET)
     async with contextlib.AsyncExitStack() as stack:
-        await stack.enter_async_context(serve_dashboard(service.status, host, port))
+        password = "" if is_loopback(host) else _store_dashboard_password(lab)
+        await stack.enter_async_context(serve_dashboard(service.status, host, port, password=password))
         log_line(f"dashboard at http://{format_address(host, port)}/, metrics at /metrics")
         if public_address:
             await stack.enter_async_context(serve_dashboard(service.status, *public_address, is_public=True))

@@ -39,6 +39,7 @@ class JoinReply(Message, frozen=True):
     rejection: str = ""
     certificate_pem: bytes = b""
     relays: list[Contact] = []
+    coordinators: list[Contact] = []  # A restored lab may number them differently than the invite does.
 
 
 class Register(Message, frozen=True):

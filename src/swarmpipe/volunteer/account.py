@@ -50,7 +50,7 @@ async def _send_statement(
     directory: Path, request_type: type[GetNodeAccount | FileAppeal], statement: Statement
 ) -> NodeAccount:
     identity = read_identity(directory)
-    if not (identity.is_admitted and identity.coordinators):
+    if not (Credentials.is_stored(directory) and identity.coordinators):
         raise UserError(f"{directory} does not name the run's coordinators yet; run `swarmpipe join` once")
     request = request_type(Signer(Credentials.load(directory).peer.node_id, identity.seed).sign(statement))
 

@@ -49,7 +49,7 @@ class Identity(msgspec.Struct, kw_only=True):
     is_admitted: bool = False
     incarnation: int = 0  # increases with each start, so that update sequence numbers never repeat
     relays: list[Contact] = []
-    coordinators: list[Contact] = []  # of the latest invite, for the `volunteer` commands
+    coordinators: list[Contact] = []  # as of the latest JoinReply
     join_digest: bytes = b""  # of the latest JoinRequest that the leader accepted
 
 
@@ -107,19 +107,20 @@ async def open_identity(
     """
     path, invite = settings.directory / IDENTITY_FILE_NAME, settings.invite
     is_restart, identity = path.exists(), await prepare_identity(settings, link)
-    identity.incarnation, identity.coordinators = identity.incarnation + 1, invite.coordinators
+    identity.incarnation += 1
     route, was_admitted = (invite, link, report_error, identity.is_admitted), identity.is_admitted
     request = create_join_request(settings, identity.seed)
-    join_digest = hash_bytes(encode(request))
+    join_digest = hash_bytes(encode((request, invite.coordinators)))
     try:
         if not identity.is_admitted:
             write_durably(path, [msgspec.json.encode(identity)], private=True)
+        # The leader also refuses a member whose invite or options now name another account.
+        if not identity.is_admitted or identity.join_digest != join_digest:
             reply, authority_pem = await _call_coordinators(*route, request, JoinReply)
-            Credentials.save(settings.directory, identity.seed, reply.certificate_pem, authority_pem)
-            identity.is_admitted, identity.relays = True, reply.relays
-        elif identity.join_digest != join_digest:  # The leader refuses an invite or options of another account.
-            await _call_coordinators(*route, request, JoinReply)
-        identity.join_digest = join_digest
+            if not identity.is_admitted:
+                Credentials.save(settings.directory, identity.seed, reply.certificate_pem, authority_pem)
+                identity.is_admitted, identity.relays = True, reply.relays
+            identity.join_digest, identity.coordinators = join_digest, _select_coordinators(invite, reply)
         credentials = Credentials.load(settings.directory)
         if is_restart:  # The directory may be a copy, or restored from a backup.
             statement = Signer(credentials.peer.node_id, identity.seed).sign(IncarnationStatement(identity.incarnation))
@@ -131,6 +132,13 @@ async def open_identity(
     except OSError as error:
         raise UserError(f"cannot write to {settings.directory}: {error.strerror}") from error
     return identity, credentials
+
+
+def _select_coordinators(invite: Invite, reply: JoinReply) -> list[Contact]:
+    """Return the lab's own list, unless the invite reaches the lab by other addresses, such as those of a proxy."""
+    addresses = {(contact.host, contact.port) for contact in invite.coordinators}
+    is_reachable = any((contact.host, contact.port) in addresses for contact in reply.coordinators)
+    return reply.coordinators if is_reachable else invite.coordinators
 
 
 async def wait_for_restore(settings: WorkerSettings, link: Link | None, has_session: Callable[[], bool]) -> None:

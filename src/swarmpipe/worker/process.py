@@ -175,7 +175,7 @@ class Worker:
         )
         self.endpoint.register(AccessList, lambda _, message: self.endpoint.set_access_list(message), ["coordinator"])
         self.endpoint.register(ConfirmRunning, lambda *_: None, ["coordinator"])
-        self.session = Session(self.endpoint, settings.invite.coordinators, identity.incarnation)
+        self.session = Session(self.endpoint, identity.coordinators, identity.incarnation)
         self.node_id = self.events.node_id = credentials.peer.node_id
         self._signer = Signer(self.node_id, identity.seed)
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)

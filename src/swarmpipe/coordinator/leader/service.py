@@ -43,6 +43,7 @@ from swarmpipe.runlog.messages import (
 from swarmpipe.runlog.referees import find_referee_rejection, list_referees, list_retained_steps
 from swarmpipe.runlog.replica import create_rollback
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, complete_despite_cancellation
@@ -82,6 +83,7 @@ class LeaderService:
         self._get_unix_time = get_unix_time
         self._pending_joins: dict[bytes, JoinRequest] = {}
         self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.pipeline.max_staleness)
+        self._join_log_read = CoalescedCall(log.catch_up)
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
         self.copies = RefereeCopies(lab.description, state, endpoint, statuses, events, self._accept_record)
@@ -232,7 +234,7 @@ class LeaderService:
             self._wakeup.set()
             await self._changes.wait_until(is_decided, REQUEST_TIMEOUT_S)
         if find_rejection():
-            await self._log.catch_up()  # a deposed leader must not refuse an invite that it has not seen
+            await self._join_log_read.request_call()  # a deposed leader must not refuse an invite that it has not seen
             self._get_leader()
             if rejection := find_rejection():
                 return JoinReply(rejection)
@@ -240,7 +242,7 @@ class LeaderService:
             raise UnavailableError("the admission is not in the log yet")
         # An excluded node also gets its certificate, which it needs to answer its open audits.
         certificate_pem = self._authority.issue(node.public_key, node.node_id, "worker")
-        return JoinReply("", certificate_pem, self._lab.description.relays)
+        return JoinReply("", certificate_pem, self._lab.description.relays, self._lab.description.coordinators)
 
     async def _handle_flag_request(self, message: FlagNode) -> None:
         node_id = message.flag.node_id

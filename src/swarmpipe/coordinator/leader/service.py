@@ -17,6 +17,7 @@ from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
 from swarmpipe.coordinator.referee_routes import serve_relays
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
+from swarmpipe.data.mixture import select_reissues
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.identity_messages import verify_join_request
@@ -149,9 +150,13 @@ class LeaderService:
             nonlocal lease
             if self._state.has_training_ended:  # its leases are closed, although their steps are still recent
                 raise UnavailableError(f"training ended at step {self._state.step}")
-            batch_ids = self._state.batches.select_batches(min(message.count, MAX_POOL_SIZE))
+            table, status = self._state.batches, self._statuses.get(0)
+            failed_indices = status.dataset_errors if status else ()
+            reissue_ids = list(select_reissues(self._state.data_phases, table.reissue_ids, failed_indices))
+            batch_ids = table.select_batches(min(message.count, MAX_POOL_SIZE), reissue_ids)
+            deferred_count = len(table.reissue_ids) - len(reissue_ids)
             lease = BatchLease(self._state.step, batch_ids, self._state.entry_count)
-            return entries.BatchesLeased(batch_ids, secrets.token_bytes(8), message.max_issued_ids), []
+            return entries.BatchesLeased(batch_ids, secrets.token_bytes(8), message.max_issued_ids, deferred_count), []
 
         await self._append(propose)
         return lease

@@ -60,7 +60,7 @@ class LogRules(LogPosition):
                     node.node_id if node.invite_id in self._trusted_invite_ids else node.account
                 )
         elif isinstance(entry, entries.BatchesLeased):
-            self._check_lease(entry.batch_ids)
+            self._check_lease(entry.batch_ids, entry.deferred_count)
         batch_shape = self.config.pipeline.microbatch_size, self.config.model.sequence_length
         self.follow_entry(entry)
         if isinstance(entry, entries.StepSaved):
@@ -70,7 +70,7 @@ class LogRules(LogPosition):
         if changes_shape:
             self._unsaved_steps.clear()  # batches of the former shape cannot be reissued
 
-    def _check_lease(self, batch_ids: Sequence[int]) -> None:
+    def _check_lease(self, batch_ids: Sequence[int], deferred_count: int) -> None:
         def report(message: str) -> None:
             self._findings.add_violation(Promise.AT_MOST_ONCE, f"a lease at step {self.step} {message}")
 
@@ -84,7 +84,7 @@ class LogRules(LogPosition):
                 report(f"reissues batch {batch_id} while its lease of step {earlier_step} can still be saved")
             has_new_batch |= earlier_step is None
             self.lease_steps[batch_id] = self._unsaved_steps[batch_id] = self.step
-        if has_new_batch and min(self._unsaved_steps.values()) < oldest_fresh_step:
+        if has_new_batch and sum(step < oldest_fresh_step for step in self._unsaved_steps.values()) > deferred_count:
             skipped_id = min(self._unsaved_steps, key=self._unsaved_steps.__getitem__)
             report(f"issues new batches and skips batch {skipped_id}, which no stage saved")
 

@@ -26,6 +26,7 @@ from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture, create_mix
+from swarmpipe.model.pretrained import check_vocabulary
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, Contact
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list, update_relay
@@ -175,6 +176,7 @@ class Coordinator:
                 await self.log.check_consistency()
                 await self.log.catch_up()
                 if self.replica.state is None:
+                    check_vocabulary(config, dataset)
                     weights = self.lab.description.weights
                     mix = create_mix(dataset, weights, config) if len(weights) > 1 else []
                     batch_count = dataset.count_batches(config)

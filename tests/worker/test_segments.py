@@ -8,7 +8,7 @@ from swarmpipe.compression.segments import MAX_SEGMENT_RMS, GradientScaler, get_
 from swarmpipe.config.defaults import create_config
 from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, Forward, ForwardSegment
 from swarmpipe.runtime.errors import UserError
-from tests.worker.pipeline_network import Network
+from tests.worker.pipeline_network import LINK_DELAY_S, Network
 
 CHUNKS = {"sequence_length": 128, "sequence_chunk_count": 4}
 DEFERRED = {"weight_gradient_slice_count": 4}
@@ -65,17 +65,25 @@ def test_lost_segment_is_repeated_in_the_whole_tensor(tmp_path, message_type, se
 
 
 @pytest.mark.parametrize("message_type", [ForwardSegment, BackwardSegment])
-def test_microbatch_survives_a_failure_between_segments(tmp_path, message_type):
-    network = Network(tmp_path, [1, 1, 2, 1], 1, **KEPT)
+@pytest.mark.parametrize("settings", [ALL, KEPT], ids=["recomputed", "kept"])
+def test_microbatch_survives_a_failure_between_segments(tmp_path, message_type, settings):
+    network = Network(tmp_path, [1, 1, 2, 1], 1, **settings)
     for node in network.stages[2]:
 
         def fail_once(contact, message, node=node):
             is_due = isinstance(message, message_type) and message.segment_index == 1
             if is_due and all(item.is_alive for item in network.stages[2]):
                 network.kill_node(node)
+                network.schedule(LINK_DELAY_S, report_disconnection, node)
             return message
 
         node.intercept = fail_once
+
+    def report_disconnection(node):
+        """The transport does this for the closed connection. The dead node may have acknowledged the whole gradient."""
+        (last,) = network.stages[3]
+        last.apply_effects(last.machine.handle_disconnection(node.node_id, network.now))
+
     network.run_until(timeout_s=60.0)
     assert network.list_saved_batches() == [[0]] * 4
     assert_no_open_pass(network)

@@ -59,5 +59,5 @@ def test_moved_replica_serves_the_last_copy_of_its_former_stage(tmp_path):
         case.remove_machines(lost := [machine for machine in machines if machine.name in staying_names])
         for machine in lost:
             machine.wipe_disk()
-        case.restart_machines([*lost, *case.list_workers(1)])
+        case.restart_machines([*lost, *case.list_workers(1)[:2]])  # Stage 1 needs the mover, so it does not return.
         case.wait_for_steps(2)

@@ -83,6 +83,7 @@ class ReplicaStatus(Message, frozen=True):
     may_hold: bool = True  # False while a penalty bars it from being a holder
     is_confirmed: bool = True  # False until it shows that the supervisor's replies reach it
     is_drained: bool = False
+    former_stage_indices: list[int] = []  # It was moved from these stages, and says that it still has their files.
 
 
 class StageTraffic(Message, frozen=True):

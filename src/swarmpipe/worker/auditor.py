@@ -143,6 +143,9 @@ class Auditor:
             evidence.sync_unanswered_bundles()
             raise
 
+    def list_former_stages(self) -> list[int]:
+        return [checkpoints.layout.stage_index for checkpoints in self._former_checkpoints]
+
     def get_former_blob(self, root: bytes) -> Blob | None:
         """Return a step or an update of a former stage. Blocking."""
         return next(filter(None, (checkpoints.get_blob(root) for checkpoints in self._former_checkpoints)), None)

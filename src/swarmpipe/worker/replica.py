@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
-from swarmpipe.protocol.session_messages import Heartbeat, StageView
+from swarmpipe.protocol.session_messages import MAX_FORMER_STAGES, Heartbeat, StageView
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.errors import UnavailableError
@@ -176,6 +176,7 @@ class Replica:
             report,
             self.context.endpoint.max_connections,
             has_unsaved_work=self.has_unsaved_work,
+            former_stage_indices=self.auditor.list_former_stages()[:MAX_FORMER_STAGES],
         )
 
     def refresh_acceptance(self) -> None:

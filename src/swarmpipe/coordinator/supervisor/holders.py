@@ -8,10 +8,12 @@ from collections.abc import Collection, Iterable, Mapping
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.hosts import count_independent, select_independent
 from swarmpipe.protocol.session_messages import StorageChallenge, StorageProof
 from swarmpipe.protocol.weights_tree import count_leaves, is_proof_valid
 from swarmpipe.runlog.entries import Holder
+from swarmpipe.runlog.messages import StageStatus
 
 CHALLENGED_HOST_COUNT = 5  # two are spares, so that one slow proof does not delay the save
 CHALLENGE_TIMEOUT_S = 1.5  # after it, another replica is challenged too
@@ -21,6 +23,18 @@ IDLE_WEIGHT = 0.25  # of a copy on a replica that has stopped training, as on a 
 def count_hosts(members: Iterable[Member]) -> int:
     """Return how many of members are independent holders, up to MIN_HOLDER_COUNT."""
     return count_independent((member.host_key for member in members), MIN_HOLDER_COUNT)
+
+
+def list_fallback_sources(statuses: Mapping[int, StageStatus], stage_index: int, step: int) -> list[Contact]:
+    """Return the suspended replicas and those that were moved away, unless another replica of the stage has step."""
+    roster = statuses[stage_index].replicas if stage_index in statuses else []
+    if any(replica.step >= step and replica.condition != "suspended" for replica in roster):
+        return []
+    suspended = [replica for replica in roster if replica.step >= step and replica.condition == "suspended"]
+    moved = [
+        item for status in statuses.values() for item in status.replicas if stage_index in item.former_stage_indices
+    ]
+    return [replica.contact for replica in (*suspended, *moved)]
 
 
 def select_stored_tiles(held_masks: Mapping[Member, int], training_ids: Collection[int]) -> int:

@@ -21,6 +21,7 @@ from swarmpipe.coordinator.referee_routes import RefereeRoutes
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.batch_reader import BatchReader
 from swarmpipe.coordinator.supervisor.handover import HandoverService
+from swarmpipe.coordinator.supervisor.holders import list_fallback_sources
 from swarmpipe.coordinator.supervisor.incarnations import IncarnationRegistry
 from swarmpipe.coordinator.supervisor.leases import LeasePool
 from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
@@ -351,8 +352,11 @@ class SupervisorService:
         is_overdue = supervisor and supervisor.partitions.is_stalled
         is_starved = is_overdue or (message.stage_index and is_step_empty(state, self._statuses))
         is_stalled = is_starved or (status and status.pause_reason)
-        if (not contacts or state.rollback or is_stalled) and connection.peer.role != "referee":
-            contacts += self.referees.monitor.list_owners(message.stage_index)
+        if not contacts or state.rollback or is_stalled:
+            others = list_fallback_sources(self._statuses, message.stage_index, state.step)
+            contacts += random.sample(others, min(len(others), MAX_SOURCE_COUNT))
+            if connection.peer.role != "referee":
+                contacts += self.referees.monitor.list_owners(message.stage_index)
         return messages.Sources(state.stages[message.stage_index].history, contacts)
 
     async def _handle_lease_request(self, connection: Connection, message: messages.RequestLeases) -> messages.Leases:

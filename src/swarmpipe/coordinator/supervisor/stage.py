@@ -286,6 +286,7 @@ class Supervisor:
         member.is_confirmed, member.core_shares = True, message.core_shares or member.core_shares
         member.step = max(-1, min(message.step, self.stage.state.step))
         member.is_drained = member.node_id in self.stage.state.drain_end_steps and not message.has_unsaved_work
+        member.former_stage_indices = message.former_stage_indices
         member.service_s, member.return_s = message.service_s, message.return_s
         member.pipeline, member.max_connection_count = message.pipeline, message.max_connection_count
         self._wiring.handle_report(member.node_id, message.pipeline)

@@ -55,6 +55,7 @@ def describe_replicas(
             stage.offenses.is_allowed(member.node_id, "hold"),
             member.is_confirmed,
             member.is_drained,
+            member.former_stage_indices,
         )
         for member in members
     ]

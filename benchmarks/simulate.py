@@ -1,6 +1,7 @@
 """Runs the seeded simulation. Set TMPDIR to a RAM disk such as /dev/shm, since each node writes real files.
 
 python benchmarks/simulate.py seeds --count 10000 --processes 4
+python benchmarks/simulate.py honest --count 200 --processes 4
 python benchmarks/simulate.py trace --seed 25 --output-directory runs/seed-25
 python benchmarks/simulate.py scenario scenarios/scale/simulated_4000.toml --output-directory runs/4000
 """
@@ -30,7 +31,7 @@ from swarmpipe.testbed.layout import create_empty_directory
 from swarmpipe.testbed.scenario import Scenario, read_scenario
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.run import Simulation, SimulationError, SimulationResult
-from swarmpipe.testbed.simulation.search import create_pool, try_simulation
+from swarmpipe.testbed.simulation.search import create_pool, try_honest_seed, try_simulation
 from swarmpipe.testbed.simulation.settings import SimulationSettings, list_strategies, sample_settings
 
 PRINTED_FAILURE_COUNT = 3
@@ -91,6 +92,17 @@ def run_seeds(arguments: argparse.Namespace) -> int:
     return int(bool(failures))
 
 
+def run_honest_seeds(arguments: argparse.Namespace) -> int:
+    failure_count, seeds = 0, range(arguments.seed, arguments.seed + arguments.count)
+    with create_pool(arguments.processes) as pool:
+        for outcome in pool.imap_unordered(try_honest_seed, seeds):
+            if isinstance(outcome, str):
+                failure_count += 1
+                print(outcome[:800], flush=True)
+    print(f"{arguments.count - failure_count} of {arguments.count} seeds passed")
+    return int(bool(failure_count))
+
+
 def write_trace(seed: int, directory: Path) -> str:
     """Keep the seed's run directory, and merge its events into trace.txt. Return the outcome."""
     settings, outcome = sample_settings(seed), "passed"
@@ -143,7 +155,7 @@ def run_scenario(arguments: argparse.Namespace) -> int:
 
 
 def main() -> int:
-    commands = {"seeds": run_seeds, "trace": trace_seed, "scenario": run_scenario}
+    commands = {"seeds": run_seeds, "honest": run_honest_seeds, "trace": trace_seed, "scenario": run_scenario}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("command", choices=commands)
     parser.add_argument("scenario", type=Path, nargs="?", help="with an [emulation] table, and no events but churn")

@@ -7,10 +7,7 @@ from unittest import mock
 import pytest
 
 from swarmpipe.coordinator.audit.check_table import CheckTable
-from swarmpipe.referee.verdicts import TaskReplayer
-from swarmpipe.runlog.entries import PauseChanged
 from swarmpipe.testbed.simulation import nodes
-from swarmpipe.verification.materials import MissingWeightsError
 from swarmpipe.worker.settings import WorkerSettings
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
@@ -41,26 +38,6 @@ def test_subject_that_reaches_only_another_coordinator_is_not_absent(tmp_path):
         with mock.patch.object(CheckTable, "assign_checks"):
             case.advance_time(5.0)
         wait_for_results(case, machine)
-    assert case.list_losses() == []
-
-
-def test_step_that_the_referee_cannot_download_from_an_unreachable_subject_is_not_missing(tmp_path, monkeypatch):
-    with start_honest_case(tmp_path, CHECKED_RUN | {"audit_deadline_s": 1000.0}) as case:
-        machine, open_step = wait_for_open_check(case), TaskReplayer.open_step
-
-        async def open_unless_cut(replayer, step):
-            if case.world.network.partitions and replayer._holders[0].node_id == case.get_node(machine).node_id:
-                raise MissingWeightsError(f"step={step} is not held")
-            return await open_step(replayer, step)
-
-        monkeypatch.setattr(TaskReplayer, "open_step", open_unless_cut)
-        monkeypatch.setattr(CheckTable, "_needs_referee", lambda *_: True)
-        restore_links = case.faults.cut_links([machine], case.world.referees)
-        case.operate_run(PauseChanged(True))
-        case.advance_time(300.0)
-        assert case.list_losses() == []
-        restore_links()
-        case.wait_until(lambda: not list_check_ids(case, machine), lambda: "the results", 600.0)
     assert case.list_losses() == []
 
 

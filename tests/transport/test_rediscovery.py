@@ -2,6 +2,7 @@
 
 from unittest import mock
 
+import msgspec
 import pytest
 
 from swarmpipe.protocol.contact import Contact
@@ -37,9 +38,21 @@ def test_node_whose_port_closes_is_reached_through_its_relay_until_the_port_open
         assert contacts[-1].reachability == "open"
         with mock.patch.object(node, "_reopen_listener", mock.AsyncMock()):
             node._server.close()
-            await wait_until(lambda: contacts[-1].relay == relay.contact)
+            await wait_until(lambda: contacts[-1].reachability != "open")
             await call_until_success(client, contacts[-1])
         await wait_until(lambda: contacts[-1].reachability == "open")
+
+    network.run(run_case)
+
+
+def test_open_node_whose_private_address_a_peer_cannot_dial_is_reached_through_its_relay(network):
+    async def run_case():
+        relay, node, client = await start_relay(network), await network.start_node(100), await network.start_node(101)
+        contact = await node.discover_contact(node.contact.port, [relay.contact], "")
+        assert await client.call(contact, Echo(b"x"), Echo, 30) == Echo(b"x") and not relay.introduction_counts
+        outsider = await network.start_node(102)
+        unreachable = msgspec.structs.replace(contact, port=outsider.contact.port)  # another machine in its network
+        assert await outsider.call(unreachable, Echo(b"x"), Echo, 30) == Echo(b"x")
 
     network.run(run_case)
 

@@ -51,7 +51,8 @@ def test_open_node_is_recognized_and_reaches_a_hidden_one_in_reverse(network):
         relay, client = await start_relay(network), await network.start_node(100)
         assert await client.discover_contact(5, [], "example") == Contact(100, "example", 5)
         dead_relay = Contact(31, "127.0.0.1", 0)
-        assert await client.discover_contact(client.contact.port, [dead_relay, relay.contact], "") == client.contact
+        contact = await client.discover_contact(client.contact.port, [dead_relay, relay.contact], "")
+        assert contact == msgspec.structs.replace(client.contact, relay=relay.contact), "its address is private"
         fallback = await client.discover_contact(client.contact.port, [dead_relay], "")
         assert fallback == Contact(100, "", client.contact.port, "open", dead_relay)
         server = await start_hidden_node(network, 101, relay)

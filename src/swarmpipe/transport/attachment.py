@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ipaddress
 import logging
 import random
 import time
@@ -85,7 +86,7 @@ class RelayAttachment:
             self._relay_closed.set()
 
     async def _probe_address(self, relay: Contact, listen_port: int, previous: _Discovery | None) -> _Discovery:
-        """An open node behind a router keeps its relay, for the peers behind the same router."""
+        """An open node keeps its relay if only some peers can dial it: behind a router, or at a private address."""
         connection = await self._endpoint.connect(relay, RELAY_CALL_TIMEOUT_S)
         probe, local_host = ProbeReachability(listen_port), connection.stream.local_host
         observed = await connection.call(probe, ObservedAddress, RELAY_CALL_TIMEOUT_S)
@@ -103,7 +104,8 @@ class RelayAttachment:
         reachability: Reachability = "punchable" if observed.port == connection.stream.local_port else "relayed"
         contact = Contact(self._node_id, observed.host, listen_port, reachability, relay)
         if observed.is_dialable:
-            contact = msgspec.structs.replace(contact, reachability="open", relay=relay if is_translated else None)
+            needs_relay = is_translated or not ipaddress.ip_address(observed.host).is_global
+            contact = msgspec.structs.replace(contact, reachability="open", relay=relay if needs_relay else None)
         return _Discovery(contact, relay, connection, time.monotonic())
 
     async def _start_mapping(self, local_host: str, port: int) -> bool:

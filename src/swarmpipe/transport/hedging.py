@@ -13,7 +13,10 @@ HEDGE_DELAY_S = 0.25
 
 
 async def call_first_available(
-    targets: Sequence[Target], call: Callable[[Target], Awaitable[T]], hedge_delay_s: float = HEDGE_DELAY_S
+    targets: Sequence[Target],
+    call: Callable[[Target], Awaitable[T]],
+    hedge_delay_s: float = HEDGE_DELAY_S,
+    target_name: str = "coordinator",
 ) -> T:
     """Call the targets in order, each after its predecessor failed or hedge_delay_s passed. The first reply wins."""
     waiting_targets = list(targets)
@@ -35,4 +38,4 @@ async def call_first_available(
             task.cancel()
     if all(isinstance(error, UserError) for error in errors):  # another wire version, or another run
         raise UserError(str(errors[0]))
-    raise UnavailableError(f"no coordinator answered ({'; '.join(map(str, errors))})")
+    raise UnavailableError(f"no {target_name} answered ({'; '.join(map(str, errors))})")

@@ -18,6 +18,7 @@ from swarmpipe.transport.attachment import RELAY_CALL_TIMEOUT_S, RelayAttachment
 from swarmpipe.transport.circuits import CIRCUIT_MAGIC, CIRCUIT_TIMEOUT_S
 from swarmpipe.transport.connection import Connection
 from swarmpipe.transport.dialer import Dialer
+from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.forwarders import MAX_PAIR_FAILURE_COUNT
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.transport.relay_messages import (
@@ -36,6 +37,7 @@ MAX_ANSWER_COUNT = 256
 DIRECT_RETRY_INTERVAL_S = 600.0
 MAX_RELAYED_PEER_COUNT = 4096
 NEXT_METHOD_DELAY_S = 1.0
+RELAY_FALLBACK_DELAY_S = 2.0  # An open node's address may be private, or that of this node's own router.
 FORWARDER_HANDSHAKE_TIMEOUT_S = 2.5
 GLOBAL_IPV6_NETWORK = ipaddress.ip_network("2000::/3")
 ROUTE_PROBE_ADDRESS = ("2001:db8::1", 9)  # connecting a UDP socket selects a source address, and sends nothing
@@ -73,10 +75,21 @@ class NatTraversal:
 
     async def dial_contact(self, contact: Contact) -> Connection:
         """Try the methods that can work for this pair, cheapest first. The caller applies the overall timeout."""
+        if contact.reachability != "open":
+            return await self._dial_through_relay(contact)
+        if contact.relay is None:
+            return await self._dial_address(contact)
+        dials = self._dial_address, self._dial_through_relay
+        try:
+            return await call_first_available(dials, lambda dial: dial(contact), RELAY_FALLBACK_DELAY_S, "route")
+        except UserError as error:
+            raise IncompatiblePeerError(str(error)) from error
+
+    async def _dial_address(self, contact: Contact) -> Connection:
+        return await self._endpoint.open_connection((contact.host, contact.port), contact.node_id)
+
+    async def _dial_through_relay(self, contact: Contact) -> Connection:
         own_contact, listen_address = self._attachment.contact, self._endpoint.listen_address
-        shares_router = contact.relay is not None and contact.host == own_contact.host
-        if contact.reachability == "open" and not shares_router:
-            return await self._endpoint.open_connection((contact.host, contact.port), contact.node_id)
         if contact.node_id == own_contact.node_id and listen_address is not None:
             host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(listen_address[0], listen_address[0])
             return await self._endpoint.open_connection((host, listen_address[1]), contact.node_id)

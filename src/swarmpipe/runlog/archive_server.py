@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from swarmpipe.protocol.contact import Role
-from swarmpipe.runlog.messages import CountEntries, GetBlobs, GetLogPosition, Page, ReadLog
+from swarmpipe.runlog.messages import GetBlobs, GetLogPosition, Page, ReadLog
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
@@ -53,5 +53,4 @@ def serve_archive(archive: Archive, endpoint: Endpoint) -> None:
 
     endpoint.register(ReadLog, handle_read, LAB_ROLES, Priority.BULK)
     endpoint.register(GetBlobs, handle_get, LAB_ROLES, Priority.BULK)
-    endpoint.register(CountEntries, lambda *_: archive.run_in_thread(archive.count_entries), LAB_ROLES)
     endpoint.register(GetLogPosition, lambda *_: archive.run_in_thread(archive.read_position), LAB_ROLES)

@@ -11,7 +11,7 @@ from swarmpipe.runlog.access import follow_access_list
 from swarmpipe.runlog.archive_client import fetch_page
 from swarmpipe.runlog.archive_server import serve_archive
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.messages import LogAdvanced, ReadCurrentLog
+from swarmpipe.runlog.messages import CountEntries, LogAdvanced, ReadCurrentLog
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import Notifier, TaskSet
@@ -42,6 +42,7 @@ class LogFollower:
         self._replica = await LogReplica.open(archive, CoordinatorClient(endpoint, self._coordinators), self._set_error)
         follow_access_list(self._replica, endpoint)
         serve_archive(archive, endpoint)
+        endpoint.register(CountEntries, lambda *_: self._replica.entry_count, COORDINATORS)
         endpoint.register(LogAdvanced, lambda c, _: self.request_read(c.peer.node_id), COORDINATORS)
         return self._replica
 

@@ -1,6 +1,7 @@
 """A process with an old or empty disk catches up or refuses. It never answers first."""
 
 import shutil
+import signal
 
 import pytest
 
@@ -40,16 +41,17 @@ def test_coordinator_with_an_old_disk_waits_for_the_referee_and_then_refuses(tmp
 
         run.start_command("image", "coordinator", tmp_path / "image")
         run.wait_until(lambda: "waiting for the referee" in run.read_log("image"))
-        assert run.get_status() is None
+        assert "waiting for the referee" in get_error("status", run.lab / "admin")
         run.start_lab("referee")
         assert run.wait_for_exit("image") == 1
         assert "lacks some of them" in run.read_log("image")
 
         # An empty referee cannot object, but the operator's cache does, and so does the referee that returns.
         run.stop_process("referee")
-        shutil.copytree(run.lab / "referee", tmp_path / "empty", ignore=shutil.ignore_patterns("archive.sqlite*"))
-        run.start_command("empty", "referee", tmp_path / "empty")
         run.start_command("image", "coordinator", tmp_path / "image")
+        options = "--index=0", f"--address=127.0.0.1:{run.port + 12}", "--output-directory", tmp_path / "empty"
+        run_command("admin", "add-referee", tmp_path / "image", *options)
+        run.start_command("empty", "referee", tmp_path / "empty")
         run.create_invite("eve")
         assert "If the lab was restored since, move" in get_error("ledger", "export", run.lab / "admin")
         run.stop_process("empty")
@@ -73,3 +75,25 @@ def test_etcd_member_without_its_data_does_not_start(tmp_path, dataset):
             run.stop_process(name)
         run.start_lab("coordinator-2")  # The quorum needs this member, which has its data.
         run.create_invite("bob")
+
+
+def test_coordinator_copies_its_lost_archive_from_the_referee(tmp_path, dataset):
+    with Deployment(tmp_path, dataset) as run:
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        run.start_lab_workers()
+        run.wait_for_steps(2)
+        run_command("admin", "pause", run.lab)
+        for index in range(6):
+            run.stop_process(f"worker-{index}", signal.SIGKILL)
+
+        def get_step(name):
+            return load_state(Archive(run.lab / name / "archive.sqlite", read_only=True)).step
+
+        run.wait_for_status(lambda status: not any(stage["replicas"] for stage in status["stages"]))
+        step = run.wait_until(lambda: get_step("referee") == get_step("coordinator-0") and get_step("referee"))
+        run.stop_process("coordinator-0")
+        for path in (run.lab / "coordinator-0").glob("archive.sqlite*"):
+            path.unlink()
+        run.start_lab("coordinator-0")
+        assert run.wait_for_status(bool)["step"] == step
+        run.check_logs()

@@ -37,6 +37,7 @@ def ask_lagging_leader(message, log_behaviour="readable"):
         state=state,
         is_leader=True,
         on_start=[],
+        on_listen=[],
         stage_statuses={},
         live_indices=[],
         status_times={},

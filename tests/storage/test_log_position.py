@@ -1,6 +1,7 @@
 """Both log backends and the archive verify the chained hash of their entries."""
 
 import asyncio
+import itertools
 import sqlite3
 import uuid
 from contextlib import closing
@@ -9,11 +10,13 @@ from functools import reduce
 import pytest
 
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive, DamagedArchiveError
 from swarmpipe.storage.etcd_log import EtcdLog
 from swarmpipe.storage.log import CompactedError
 from swarmpipe.storage.sqlite_log import SqliteLog
-from tests.storage.support import open_logs, retry_until_available, start_cluster
+from swarmpipe.testbed.etcd.cluster import DEFAULT_FLAGS
+from tests.storage.support import open_etcd_logs, open_logs, retry_until_available, start_cluster
 from tests.storage.test_archive import execute_script
 
 ENTRIES = [b"zero", b"one", b"two", b"three"]
@@ -138,6 +141,22 @@ def test_archive_of_version_1_has_the_same_positions(tmp_path, read_only):
         assert archive.read_entries(1, 2) == ENTRIES[1:3]
         assert all(archive.contains_position(compute_position(ENTRIES[:count])) for count in range(5))
         assert not archive.contains_position(compute_position([b"other", *ENTRIES[1:]]))
+
+
+def test_full_database_can_be_read_and_compacted(tmp_path):
+    async def run_case(urls):
+        async with open_etcd_logs(urls, urls) as (log, restarted_log):
+            await append_entries(log, ENTRIES)
+            with pytest.raises(UnavailableError, match="NOSPACE"):
+                for index in itertools.count(len(ENTRIES)):
+                    await retry_until_available(log.append, index, bytes(1 << 16), timeout_s=10)
+            assert await retry_until_available(restarted_log.read, 0, len(ENTRIES)) == ENTRIES
+            await retry_until_available(restarted_log.compact, 2)
+            with pytest.raises(CompactedError):
+                await retry_until_available(restarted_log.read, 0)
+
+    with start_cluster(tmp_path, flags=[*DEFAULT_FLAGS, f"--quota-backend-bytes={1 << 18}"]) as cluster:
+        asyncio.run(run_case(cluster.client_urls))
 
 
 def test_commits_flush_the_cache_of_the_disk(tmp_path, monkeypatch):

@@ -22,6 +22,7 @@ from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.reachability import Assignment, ReachabilityMonitor
 from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
 from swarmpipe.coordinator.leader.service import LeaderService
+from swarmpipe.coordinator.receipt_check import ReceiptCheck
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
@@ -104,6 +105,7 @@ class Coordinator:
         self.stage_statuses: dict[int, StageStatus] = {}
         self.live_indices: list[int] = []
         self.failed_assignments: list[Assignment] = []  # whose workers could not reach their supervisor
+        self.on_listen: list[Callable[[Endpoint], None]] = []  # before the log is read
         self.on_start: list[Callable[[Coordinator], Coroutine[Any, Any, None]]] = []
         self.log_error = ""  # why this coordinator cannot follow the log, and therefore does not serve
         self.log_read_time = time.monotonic()  # of the latest linearizable read
@@ -159,6 +161,8 @@ class Coordinator:
             self.log = ReplicatedLog(log, self.replica, self.endpoint, peers)
             follow_access_list(self.replica, self.endpoint)
             serve_archive(archive, self.endpoint)
+            for register_handlers in self.on_listen:
+                register_handlers(self.endpoint)
             await self.endpoint.listen(settings.listen_host, description.coordinators[self.index].port)
             await self._join_log(dataset)
             await self._serve(dataset)
@@ -221,6 +225,7 @@ class Coordinator:
         )
         self.endpoint.register(AnnouncePresence, self._handle_presence, COORDINATORS)
         tasks = TaskSet()
+        supervisors.on_receipt = ReceiptCheck(self.log, self.lab.load_secret(), tasks).start_check
         EvidenceService(self.settings.directory, self.endpoint, tasks)
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)

@@ -44,6 +44,10 @@ class OperatorService:
         self.status = StatusService(coordinator)
         self._log_read = CoalescedCall(lambda: coordinator.log.catch_up())  # Anonymous requests cause it too.
         coordinator.on_start.append(self._start)
+        # Until the start, this raises the reason for which the coordinator waits.
+        coordinator.on_listen.append(
+            lambda endpoint: endpoint.register(GetStatus, lambda *_: self.status.create_status(), ["admin"])
+        )
 
     async def _start(self, coordinator: Coordinator) -> None:
         tasks = TaskSet()

@@ -1,9 +1,14 @@
 """Values derived from the run secret, which only coordinators and the referee hold."""
 
+import hmac
+from collections.abc import Sequence
+
 import msgspec
 from blake3 import blake3
 
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.signing import Signed, Signer
 from swarmpipe.protocol.work import Grant, Lease, Ticket
 
@@ -33,6 +38,14 @@ class RunSecret:
     def derive_grant_tag(self, grant: Grant) -> bytes:
         fields = grant.batch_id, grant.version, grant.path, grant.token_digest, grant.substitute_stages
         return self.derive("grant", *fields)[:16]
+
+    def create_save_receipt(self, step: int, record_digests: Sequence[bytes]) -> SaveReceipt:
+        digest = hash_bytes(b"".join(record_digests))
+        return SaveReceipt(step, digest, self.derive("save", step, digest))
+
+    def is_authentic(self, receipt: SaveReceipt) -> bool:
+        """A restored lab has another secret, so it ignores the receipts of its predecessor."""
+        return hmac.compare_digest(receipt.tag, self.derive("save", receipt.step, receipt.records_digest))
 
     def get_probe_index(self, batch_id: int, lease_step: int, probe_rate: float) -> int | None:
         """Return the held-out batch that this lease carries in place of training data, or None."""

@@ -9,6 +9,7 @@ from swarmpipe.config.types import Fraction
 from swarmpipe.protocol.access import AccessList
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message, Seconds
+from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Count, Digest, PathSignatures, Ticket
 
@@ -54,6 +55,7 @@ class Register(Message, frozen=True):
     entry_count: Count = 0  # of the reply that opened the previous session; a supervisor with a shorter log refuses
     # The stored evidence of a process that has had no session yet. An open audit that needs more rejects it.
     evidence_ids: list[bytes] | None = None
+    save_receipt: SaveReceipt | None = None  # the latest that this directory has received
 
 
 class StepSummary(Message, frozen=True):
@@ -82,6 +84,7 @@ class StageView(Message, frozen=True):
     round_trip_s: float = 0.0  # the stage's median of PipelineReport.round_trip_s, or 0
     first_aggregators: list[Contact] = []  # until the run's first round with contributions
     settings_count: int = 0  # of applied changes; when it rises, the receiver registers again to get the configuration
+    save_receipt: SaveReceipt | None = None  # of the latest saved step
 
 
 class Welcome(Message, frozen=True):

@@ -21,7 +21,7 @@ from swarmpipe.protocol.access import AccessList
 from swarmpipe.protocol.contact import Role
 from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
-from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, Welcome
+from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, StageView, Welcome
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.protocol.work import is_arithmetic_allowed
@@ -40,6 +40,7 @@ from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.handover import UNCONFIRMED_WARNING, Handover
 from swarmpipe.worker.identity import open_identity, wait_for_restore
 from swarmpipe.worker.memory import get_heap_budget_bytes
+from swarmpipe.worker.receipt_file import ReceiptFile
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.session import Session
 from swarmpipe.worker.settings import WorkerSettings
@@ -176,6 +177,8 @@ class Worker:
         self.endpoint.register(AccessList, lambda _, message: self.endpoint.set_access_list(message), ["coordinator"])
         self.endpoint.register(ConfirmRunning, lambda *_: None, ["coordinator"])
         self.session = Session(self.endpoint, identity.coordinators, identity.incarnation)
+        self._receipts = ReceiptFile(settings.directory)
+        self.session.get_receipt = lambda: self._receipts.receipt
         self.node_id = self.events.node_id = credentials.peer.node_id
         self._signer = Signer(self.node_id, identity.seed)
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
@@ -216,6 +219,7 @@ class Worker:
         assert self.session.supervisor is not None
         self.events.emit("registered", stage_index=welcome.stage_index, coordinator_id=self.session.supervisor.node_id)
         self.endpoint.set_access_list(welcome.access_list)
+        self._receipts.store_receipt(welcome.view.save_receipt)
         check_wire_version(welcome.config.membership.min_wire_version)
         context = self.replica.context if self.replica else None
         if (
@@ -294,6 +298,8 @@ class Worker:
         is_instruction = peer.role == "coordinator" and not isinstance(message, FetchChunks)
         if is_instruction and (supervisor is None or supervisor.node_id != peer.node_id):
             raise UnavailableError(f"coordinator {peer.node_id} is not this node's supervisor")
+        if isinstance(message, StageView):
+            self._receipts.store_receipt(message.save_receipt)
         if peer.role == "worker" and type(message) in REPLY_PRIORITIES:
             return self.replica.serve_peer(connection, message)
         return self.replica.handlers[type(message)][0](connection, message)

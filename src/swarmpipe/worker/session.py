@@ -11,6 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, Welcome
 from swarmpipe.runtime.averages import DurationAverage
 from swarmpipe.runtime.clock import get_boot_time
@@ -40,6 +41,7 @@ class Session:
         self.round_trips: deque[float] = deque(maxlen=16)  # These are the seconds of the latest heartbeats.
         self.last_error = ""
         self.evidence_ids: list[bytes] | None = None  # for Register, until the first Welcome
+        self.get_receipt: Callable[[], SaveReceipt | None] = lambda: None
         self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
         self._interval_s = HEARTBEAT_INTERVAL_S
         self._expiry_time = math.inf
@@ -141,7 +143,13 @@ class Session:
         backoff_s = MIN_BACKOFF_S
         try:
             while True:
-                message = Register(await get_contact(), self.incarnation, self._entry_count, self.evidence_ids)
+                message = Register(
+                    await get_contact(),
+                    self.incarnation,
+                    self._entry_count,
+                    self.evidence_ids,
+                    save_receipt=self.get_receipt(),
+                )
                 self._is_dialable |= bool(message.contact.host or not message.contact.relay)
                 if not candidates:
                     rotation.sort(key=lambda contact: contact.node_id in attempts)

@@ -34,6 +34,7 @@ from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, RE
 from swarmpipe.protocol.handover_messages import HandoverStatus, RequestHandover
 from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.referee_messages import RefereeStarted
+from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens, redact_accounts
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import AccessEntry, AccessListBuilder
@@ -74,6 +75,7 @@ class SupervisorService:
         self.supervisors: dict[int, Supervisor] = {}
         self.status_times: dict[int, float] = {}  # when the latest status of each stage arrived
         self.redirects: dict[int, int] = {}  # the stage of each worker that was sent elsewhere, until it is announced
+        self.on_receipt: Callable[[SaveReceipt], None] | None = None  # for an authentic one of another step
         self._description = lab.description
         self._node_id = lab.credentials.peer.node_id
         self._secret = lab.load_secret()
@@ -254,7 +256,17 @@ class SupervisorService:
             raise ProtocolError(f"node {node.node_id} was admitted with another key; join again in a new directory")
         return node
 
+    def _check_receipt(self, receipt: SaveReceipt | None) -> None:
+        saved = self._state.last_saved
+        latest = self._secret.create_save_receipt(saved.step, saved.record_digests) if saved else None
+        if receipt and receipt != latest and self._secret.is_authentic(receipt):
+            if self.on_receipt:
+                self.on_receipt(receipt)
+            if receipt.step >= self._state.step:
+                raise UnavailableError(f"this coordinator's log lacks step {receipt.step}")
+
     def _handle_register(self, connection: Connection, message: messages.Register) -> messages.RegisterReply:
+        self._check_receipt(message.save_receipt)
         state, node = self._state, self._get_node(connection)
         if not self._is_serving or not state.supervisor_indices:
             raise UnavailableError("this coordinator has no quorum")

@@ -422,6 +422,7 @@ class Supervisor:
 
     def _create_view(self, node_id: int, flagged_ids: bytes) -> messages.StageView:
         stage, state, status = self.stage, self.stage.state, self._statuses.get(self.stage.stage_index)
+        saved = state.last_saved
         return messages.StageView(
             state.stages[stage.stage_index].history[-RECENT_STEP_COUNT:],
             state.get_resolved_sequence(node_id),
@@ -433,6 +434,7 @@ class Supervisor:
             min_version=state.min_version,
             phase=state.phase,
             settings_step=state.settings_step,
+            save_receipt=stage.secret.create_save_receipt(saved.step, saved.record_digests) if saved else None,
             settings_count=len(state.earlier_configs),
             replica_count=len(stage.members),
             first_aggregators=[member.contact for member in self._custody.first_aggregators],

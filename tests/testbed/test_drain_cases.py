@@ -4,6 +4,8 @@ from unittest import mock
 
 from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.runlog.entries import PauseChanged, SettingsChanged
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.worker import process
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
 
@@ -42,6 +44,22 @@ def test_drain_continues_with_the_replica_of_new_settings(tmp_path):
             case.wait_until(lambda: not machine.worker or machine.worker.replica is not replica, lambda: "a replica")
         wait_for_exit(case, machine)
     assert not case.get_credit(machine).open_audit_count and case.list_losses() == []
+
+
+def test_worker_whose_release_is_too_old_answers_its_audits_before_it_exits(tmp_path):
+    def check_version(min_wire_version):
+        if case.world.get_machine() is machine:
+            raise UserError("upgrade swarmpipe")
+
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        machine, errors = wait_for_open_check(case), []
+        machine.handle_crash = lambda error: (errors.append(error), case.world.kill_machine(machine, is_silent=False))
+        with mock.patch.object(process, "check_wire_version", check_version):
+            with mock.patch.object(CheckTable, "assign_checks"):
+                case.operate_run(SettingsChanged({"microbatch_size": 2}))
+                case.wait_for_steps(2)
+            wait_for_exit(case, machine)
+    assert list(map(str, errors)) == ["upgrade swarmpipe"] and not case.get_credit(machine).open_audit_count
 
 
 def test_drain_during_a_pause_counts_the_hops_that_no_step_has_saved(tmp_path):

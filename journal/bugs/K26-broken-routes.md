@@ -1,0 +1,15 @@
+# Broken routes to a few workers counted against them
+
+**Found by** the design itself, which listed it as a limit.
+
+**How it showed.** In the simulator, a worker that its referee or its supervisor could not reach lost its escrow at the deadline, although it was online.
+
+**Cause.** The lab recognizes its own outage by missing most workers. A check had one route to its subject.
+
+**Fix.** After an unanswered attempt, the referee alternates between its own route and the supervisor's connection to the subject (`ProxyFetch`). A coordinator that redirects a node with open checks gives its contact to the supervisor (`SubjectSeen`), which has the referee check it. Giving the check to more peers was rejected, since a subject could refuse auditors until its partner is chosen.
+
+A worker that reaches no coordinator, or neither its supervisor nor a referee, still looks like one that is offline.
+
+**Cost.** A subject that ignores the referee can make its supervisor carry its evidence, one check at a time. Not measured. Two messages.
+
+**Test.** `tests/testbed/test_audit_route_cases.py`.

@@ -9,8 +9,7 @@
 **Fix.** Once its member has a write-ahead log, the coordinator replaces `initial-cluster` with a value that is no URL and names the remedy. etcd parses it only if it has
 no data, and then exits. A fresh copy of the directory still has the old file, so the positions of durability-2 are the second defence.
 
-**Rejected.** `initial-cluster-state: existing` alone. It was not run here; etcd uses that state to fetch the member list from any peer that answers, which would give the
-member its old id again.
+**Failed attempt.** `initial-cluster-state: existing` alone. With its peers up, the member fetched the member list from them and rejoined under its old id.
 
 **Cost.** A coordinator writes `etcd/etcd.yaml` once.
 

@@ -169,3 +169,14 @@ def test_commits_flush_the_cache_of_the_disk(tmp_path, monkeypatch):
     monkeypatch.setattr(sqlite3, "connect", record_connection)
     with closing(Archive(tmp_path / "archive")):
         assert connections[0].execute("PRAGMA fullfsync").fetchone() == (1,)
+
+
+def test_missing_last_row_of_the_sqlite_log_is_not_its_end(tmp_path):
+    async def run_case():
+        async with open_logs([SqliteLog(tmp_path / "log")]) as (log,):
+            await append_entries(log, ENTRIES)
+            execute_script(tmp_path / "log", "DELETE FROM entries WHERE entry_index = 3")
+            with pytest.raises(CompactedError):
+                await read_after(log, ENTRIES[:2])
+
+    asyncio.run(run_case())

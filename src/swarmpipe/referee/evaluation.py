@@ -19,6 +19,7 @@ from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.runlog.referees import POLL_INTERVAL_S, RefereeMonitor
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.storage.archive import DamagedArchiveError
 from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.transport.endpoint import Endpoint, Priority
 from swarmpipe.verification.materials import MissingWeightsError
@@ -159,7 +160,7 @@ class Evaluator:
         kind = "heldout" if evaluation.split == "report" else "probe"
         try:
             return await self._threads[evaluation.split].run(kind, compute)
-        except DamagedFileError as error:
+        except (DamagedFileError, DamagedArchiveError) as error:
             raise MissingWeightsError(str(error)) from error
 
     async def _compute_remotely(

@@ -86,6 +86,8 @@ class SqliteLog:
             entries = [data for (data,) in connection.execute(query, (start, start + limit))]
             query = "SELECT entry_index, digest FROM digests WHERE entry_index >= ? AND entry_index < ?"
             digests = dict(connection.execute(query, (start - 1, start + limit)))
+        if len(entries) < min(limit, end_index - start):
+            raise CompactedError(start, start + len(entries) + 1)
         if digest:
             verify_page(LogPosition(start, digest), entries, digests, end_index)
         return entries

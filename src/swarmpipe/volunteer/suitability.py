@@ -13,7 +13,7 @@ import numpy as np
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import create_layout
+from swarmpipe.model.layout import create_layout, get_block_indices
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
 from swarmpipe.native.kernels import list_instruction_sets
@@ -160,6 +160,9 @@ def measure_operation_rate(config: RunConfig, thread_count: int, device: str) ->
         )
     configure_process(thread_count)
     verify_kernels()
+    block_count = len(get_block_indices(config, config.model.stage_count // 2))
+    if config.model.block_count is not None:
+        config = config.replace_values(block_count=None, blocks_per_stage=block_count)
     layout = create_layout(config.replace_values(stage_count=3), 1)
     executor = StageExecutor(layout, select_precision(device, config.model.arithmetic), device)
     generator = np.random.default_rng(0)

@@ -12,7 +12,7 @@ makes a command replay the log. Older files get their hashes at the first writab
 
 **Rejected.** Truncating the archive at the damage, which could delete the only copy of later entries.
 
-**Cost.** A start hashes all entries. The first one after the upgrade replays the log, and so does each command on a directory that only an earlier release has written.
-Neither was measured on a long log.
+**Cost.** A start hashes all entries, which took 1.3 s of CPU for 100,000 entries of 2,500 bytes on a busy machine. The first start after the upgrade replays the log, and so
+does each command on a directory that only an earlier release has written. That was not measured.
 
 **Test.** `tests/storage/test_log_position.py` and `tests/runlog/test_archive_copies.py`.

@@ -12,13 +12,7 @@ import pytest
 from swarmpipe.storage.etcd_log import EtcdLog
 from swarmpipe.storage.log import MAX_ENTRY_BYTES, CompactedError
 from swarmpipe.storage.sqlite_log import SqliteLog
-from tests.storage.support import open_logs, retry_until_available, start_cluster
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with start_cluster(tmp_path_factory.mktemp("etcd")) as cluster:
-        yield cluster
+from tests.storage.support import open_logs, retry_until_available
 
 
 @pytest.fixture(params=["sqlite", "etcd"])

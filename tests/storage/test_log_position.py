@@ -26,12 +26,6 @@ def compute_position(entries):
     return reduce(LogPosition.add_entry, entries, LogPosition())
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with start_cluster(tmp_path_factory.mktemp("etcd")) as cluster:
-        yield cluster
-
-
 @pytest.fixture(params=["sqlite", "etcd"])
 def run_with_log(request, tmp_path):
     if request.param == "sqlite":

@@ -101,7 +101,7 @@ def test_run_is_rolled_back_updated_and_finished(tmp_path, dataset):
 
     check_curves(run.lab / "referee/tensorboard")
     assert {hop["state"] for hop in hops} == {"final"}
-    assert len({(hop["epoch"], hop["batch_index"], hop["stage_index"]) for hop in hops}) == len(hops)
+    assert len({(hop["batch_id"], hop["stage_index"]) for hop in hops}) == len(hops)
     archive = locate_run(str(run.lab)).open_stored_archive()
     state = load_state(archive)
     assert (state.flags, state.config.model.sequence_length) == ({}, 256) and state.step > state.settings_step

@@ -43,6 +43,14 @@ def test_backup_below_the_origin_is_no_surviving_log(lab):
     assert [(row.unverified, row.uncertain) for row in list_unverified_rows(lab.state)] == [(2, 2)] * 4
 
 
+def test_later_backup_below_the_origin_supplies_its_flags(lab):
+    backup = lab.write_backup(lab.directory / "backups/first")
+    lab.flag_node(100)
+    lab.write_backup(lab.directory / "backups/second")
+    lose_lab(lab)
+    assert "credit is void" in lab.restore_backup(backup) and list(lab.state.flags) == [100]
+
+
 def test_outdated_log_in_the_origin_covers_no_payout(lab):
     backup, first_directory = lab.write_backup(), lab.directory
     shutil.copytree(lab.coordinator_directory, lab.root / "outdated")

@@ -20,11 +20,12 @@ with create_output_directory(pathlib.Path(sys.argv[1])) as directory:
 
 
 def test_existing_directory_is_filled_and_not_replaced(tmp_path):
+    (tmp_path / "lost+found").mkdir()
     inode = tmp_path.stat().st_ino
     with create_output_directory(tmp_path) as directory:
         assert directory.is_relative_to(tmp_path)
         (directory / "log").touch()
-    assert tmp_path.stat().st_ino == inode and list(tmp_path.iterdir()) == [tmp_path / "log"]
+    assert tmp_path.stat().st_ino == inode and sorted(tmp_path.iterdir()) == [tmp_path / "log", tmp_path / "lost+found"]
 
 
 @pytest.mark.parametrize("name", ["new", "."])

@@ -91,7 +91,11 @@ def restore_run(
     """
     backup_archive = backup.open_archive()
     saved_step = SavedStep.open(backup, backup_archive)
-    named_paths = _find_logs(backup_archive, log_directory)
+    named_paths = [  # A backup that merely lies below log_directory is not the log that the operator vouches for.
+        path
+        for path in _find_logs(backup_archive, log_directory)
+        if path.parent == log_directory or not path.with_name(ORIGIN_FILE_NAME).exists()
+    ]
     if log_directory and not named_paths:
         raise UserError(f"--log {log_directory} holds no log that continues that of {backup.name}")
     other_paths = _find_logs(backup_archive, Path(backup.name)) + _find_logs(backup_archive, _read_origin(backup))
@@ -237,15 +241,14 @@ def _find_authority(
 
 
 def _find_logs(archive: Archive, directory: Path | None) -> list[Path]:
-    """Return the logs in directory that start with archive. A backup that merely lies below directory is not one."""
+    """Return the logs in directory that start with archive."""
     position, paths = archive.read_position(), []
     for name in (ARCHIVE_FILE_NAME, LOG_CACHE_FILE_NAME):
         for path in _find_files(directory, name):
-            if path.parent == directory or not path.with_name(ORIGIN_FILE_NAME).exists():
-                # The failure that made the restore necessary may have damaged it.
-                with contextlib.suppress(UserError), closing(Archive(path, read_only=True)) as log:
-                    if log.contains_position(position):
-                        paths.append(path)
+            # The failure that made the restore necessary may have damaged it.
+            with contextlib.suppress(UserError), closing(Archive(path, read_only=True)) as log:
+                if log.contains_position(position):
+                    paths.append(path)
     return paths
 
 

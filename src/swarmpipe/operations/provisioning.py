@@ -43,7 +43,7 @@ from swarmpipe.runlog.replica import load_state
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.signals import exit_on_hangup
 from swarmpipe.storage.archive import Archive
-from swarmpipe.storage.files import lock_directory, sync_directory, write_durably
+from swarmpipe.storage.files import LOCK_FILE_NAME, lock_directory, sync_directory, write_durably
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 
 STAGING_SUFFIX = ".swarmpipe-partial"
@@ -62,11 +62,13 @@ def create_output_directory(path: Path) -> Iterator[Path]:
     name, path = path, path.resolve()
     is_existing = path.exists()
     staging_path = path / STAGING_SUFFIX if is_existing else path.with_name(f".{path.name}{STAGING_SUFFIX}")
-    if is_existing and (not path.is_dir() or any(child != staging_path for child in path.iterdir())):
+    names = {child.name for child in path.iterdir()} if path.is_dir() else set()
+    if is_existing and (not path.is_dir() or names - {STAGING_SUFFIX, "lost+found"}):
         raise UserError(f"output_directory={name} exists and is not empty; choose another")
-    with lock_directory(staging_path), exit_on_hangup():
-        try:
-            shutil.rmtree(temporary_path := staging_path / "output", ignore_errors=True)
+    temporary_path, lock = staging_path / "output", lock_directory(staging_path)
+    try:
+        with exit_on_hangup():
+            shutil.rmtree(temporary_path, ignore_errors=True)
             temporary_path.mkdir(mode=0o700)
             yield temporary_path
             if is_existing:
@@ -76,8 +78,12 @@ def create_output_directory(path: Path) -> Iterator[Path]:
                     child.rename(path / child.name)
             else:
                 temporary_path.replace(path)
-        finally:
-            shutil.rmtree(staging_path)
+    finally:
+        shutil.rmtree(temporary_path, ignore_errors=True)
+        lock.close()  # NFS and Windows cannot delete the directory of an open file.
+        with suppress(OSError):
+            (staging_path / LOCK_FILE_NAME).unlink()
+            staging_path.rmdir()
     sync_directory(staging_path.parent)
 
 

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import signal
 import sys
-import threading
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
@@ -19,12 +18,12 @@ else:
 @contextlib.contextmanager
 def exit_on_hangup() -> Iterator[None]:
     """Raise SystemExit on SIGHUP or SIGTERM, so that cleanup code runs, unless that signal is ignored or handled."""
-    is_supported = sys.platform != "win32" and threading.current_thread() is threading.main_thread()
     with contextlib.ExitStack() as stack:
-        for signal_number in (signal.SIGHUP, signal.SIGTERM) if is_supported else ():
+        for signal_number in () if sys.platform == "win32" else (signal.SIGHUP, signal.SIGTERM):
             if signal.getsignal(signal_number) == signal.SIG_DFL:
-                signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
-                stack.callback(signal.signal, signal_number, signal.SIG_DFL)
+                with contextlib.suppress(ValueError):  # Only the main thread can set a handler.
+                    signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
+                    stack.callback(signal.signal, signal_number, signal.SIG_DFL)
         yield
 
 

@@ -221,7 +221,7 @@ class CrossCheck:
         forged_updates = {(event["node_id"], event.get("sequence")) for event in self.events["cheated"]}
         forged_hops = {(event["node_id"], event.get("batch_id")) for event in self.events["cheated"]}
         for row in self.read_ledger_rows():
-            key = int(row["epoch"]) * self.entries[0]["batches_per_epoch"] + int(row["batch_index"])
+            key = int(row["batch_id"])
             key = key, int(row["stage_index"])
             hop = unpaid.pop(key, None)
             if not hop or (hop.node_id, hop.step) != (int(row["node_id"]), int(row["step"])):

@@ -18,6 +18,7 @@ from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runlog.replica import Replay
 from swarmpipe.storage.archive import Archive
 from tests.cli.commands import run_command
+from tests.cli.deployment import reserve_ports
 from tests.compatibility.archives import extract_archive, parse_rows
 
 
@@ -32,6 +33,15 @@ def rewrite_snapshot(directory):
         Replay(archive).save_snapshot()
 
 
+def assert_same_rows(directory, exports):
+    """exports has the text for each string of options. Later releases may only append columns."""
+    assert len(exports) > 20
+    for options, text in exports.items():
+        expected_rows = parse_rows(text)
+        rows = parse_rows(run_command("ledger", "export", directory, *options.split()))
+        assert [dict(list(row.items())[: len(expected_rows[0])]) for row in rows] == expected_rows, options
+
+
 @pytest.fixture(params=["backup", "finished"])
 def directory(request, tmp_path):
     return extract_archive("run-7d48098", tmp_path) / request.param
@@ -39,16 +49,11 @@ def directory(request, tmp_path):
 
 @pytest.mark.parametrize("change_snapshot", [None, delete_snapshot, rewrite_snapshot])
 def test_every_export_is_unchanged(directory, change_snapshot, monkeypatch):
-    """Later releases may only append columns."""
     monkeypatch.setattr(statements, "time", SimpleNamespace(time=lambda: math.inf))  # The stored dates have passed.
     if change_snapshot:
         change_snapshot(directory)
     exports = json.loads(directory.with_name(f"{directory.name}-exports.json").read_text())
-    assert len(exports) > 30
-    for options, text in exports.items():
-        expected_rows = parse_rows(text)
-        rows = parse_rows(run_command("ledger", "export", directory, *options.split()))
-        assert [dict(list(row.items())[: len(expected_rows[0])]) for row in rows] == expected_rows, options
+    assert_same_rows(directory, exports)
 
 
 @pytest.mark.parametrize("has_snapshot", [True, False])
@@ -61,3 +66,20 @@ def test_weights_are_unchanged_and_promises_are_kept(directory, has_snapshot, tm
     for path in expected_paths:
         assert (tmp_path / "model" / path.name).read_bytes() == path.read_bytes()
     assert "VIOLATED" not in run_command("check", directory)
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_restore_of_the_backup_keeps_its_closed_periods(tmp_path, has_log):
+    backup, path = extract_archive("run-7d48098", tmp_path) / "backup", tmp_path / "run.toml"
+    with contextlib.ExitStack() as stack:
+        port = reserve_ports(stack)  # The restore dials the stored address.
+        description = json.loads((backup / "run.json").read_text())
+        description["coordinators"][0][2] = port
+        (backup / "run.json").write_text(json.dumps(description))
+        (backup / "origin").write_text(str(tmp_path / "lost"))
+        addresses = f'coordinators = ["127.0.0.1:{port}"]\nreferee = "127.0.0.1:{port + 4}"'
+        path.write_text(f'[lab]\ndataset = "dataset"\n{addresses}\n[run]\nmodel = "tiny"\n')
+        options = "--authority", tmp_path / "authority", "--output-directory", tmp_path / "lab"
+        assert "stay valid" in run_command("admin", "restore", backup, path, *options, *["--log", backup] * has_log)
+    exports = json.loads((tmp_path / "backup-exports.json").read_text())
+    assert_same_rows(tmp_path / "lab/coordinator-0", {key: text for key, text in exports.items() if "--to-step" in key})

@@ -73,6 +73,15 @@ def test_used_directory_keeps_the_account_and_host_of_a_trusted_invite(run, tmp_
     assert open_directory(tmp_path, invite) == node_id
 
 
+def test_excluded_node_rejoins_and_reads_its_ledger(run, tmp_path):
+    node_id = open_directory(tmp_path, invite := run.create_invite("erin"))
+    run_command("invite", "revoke", run.lab, "--account=erin")
+    identity = replace(read_identity(tmp_path), is_admitted=False)  # as after it has found a restored lab
+    (tmp_path / IDENTITY_FILE_NAME).write_bytes(msgspec.json.encode(identity))
+    assert "account 'erin'" in run_command("volunteer", "ledger", "--directory", tmp_path)
+    assert open_directory(tmp_path, invite) == node_id
+
+
 def test_doctor_fails_a_directory_that_join_would_refuse(run, tmp_path):
     def get_run_finding(invite, directory):
         settings = WorkerSettings(directory=directory, invite=parse_invite(invite), listen_host="127.0.0.1")

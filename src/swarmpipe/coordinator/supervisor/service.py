@@ -37,7 +37,7 @@ from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens, redact_accounts
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.access import AccessEntry, AccessListBuilder
+from swarmpipe.runlog.access import AccessEntry
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import (
     AnnouncePresence,
@@ -99,8 +99,6 @@ class SupervisorService:
         self.referees = RefereeRouter(endpoint, lab.description, state, self._retry_referee_tasks)
         self._handovers = HandoverService(RefereeRoutes(endpoint, lab.description.coordinators), self.referees.monitor)
         endpoint.on_close = self._handle_close
-        if leader_service is None:
-            endpoint.set_access_list(AccessListBuilder().create_list(state))
         endpoint.register(messages.Register, self._handle_register, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
         endpoint.register(RequestHandover, self._handle_handover, WORKERS)
@@ -169,8 +167,6 @@ class SupervisorService:
             self._refresh_supervisors()
 
     def handle_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
-        if self._leader_service is None and isinstance(entry, AccessEntry):
-            self._endpoint.set_access_list(AccessListBuilder().create_list(self._state))
         if isinstance(entry, entries.RolesAssigned):
             self._refresh_supervisors()
         elif isinstance(entry, entries.StepSaved):

@@ -232,23 +232,14 @@ def is_flag_proposed(leader, now):
     return bool(proposal) and isinstance(proposal[0], entries.NodesFlagged)
 
 
-def test_verdict_after_the_cutoff_is_logged_directly_after_the_commit():
-    stage, record, leader = start_leader_with_flag()
-    assert is_flag_proposed(leader, 0.9) and not is_flag_proposed(leader, 1.1)
-    records = [msgspec.structs.replace(record, stage_index=index) for index in range(2)]
-    for item in records:
-        leader.handle_prepared(StagePrepared(item.stage_index, item), 1.5)
-    entry, _ = leader.propose_entry(1.5, 0.0)
-    stage.state.apply_entry(entry, records)
-    leader.handle_entry(entry, 1.5)
-    assert stage.state.step == 1 and is_flag_proposed(leader, 1.5)
-
-
-def test_verdict_does_not_wait_for_a_save_that_stalls():
-    stage, _, leader = start_leader_with_flag()
-    assert not is_flag_proposed(leader, 30.0) and is_flag_proposed(leader, 40.0)
-    stage.statuses[1] = msgspec.structs.replace(stage.statuses[1], pause_reason="too few hosts")
-    assert is_flag_proposed(leader, 1.1)
+@pytest.mark.parametrize("now", [0.9, 1.5, 30.0])
+def test_verdict_is_logged_before_a_prepared_step(now):
+    _, record, leader = start_leader_with_flag()
+    for index in range(2):
+        leader.handle_prepared(StagePrepared(index, msgspec.structs.replace(record, stage_index=index)), now)
+    assert is_flag_proposed(leader, now)
+    leader.pending_flags.clear()
+    assert isinstance(leader.propose_entry(now, 0.0)[0], entries.StepSaved)
 
 
 def test_step_interval_follows_the_first_round_trips_at_once():

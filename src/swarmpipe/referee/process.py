@@ -165,6 +165,7 @@ class Referee:
         self._storage.start_services(self._tasks, self.lab.description.coordinators)
         self._tasks.spawn_service(monitor.run())
         self._tasks.spawn(service.resend_flags())
+        self._tasks.spawn_service(service.repeat_save_delays())
         self._tasks.spawn_service(self._evaluate_steps())
         self._tasks.spawn_service(self._score_steps())
         while True:

@@ -184,6 +184,7 @@ class VerdictService:
         self._tile_slots = asyncio.Semaphore(TASK_SLOT_COUNT)
         self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine tasks never displace disputes
         self._flag_lock = asyncio.Lock()
+        self._convicted_ids: list[int] = []  # Their evidence is being stored, so pending_flags lacks them.
         self._copied_ids: set[bytes] = set()  # of the evidence of pending_flags that has a second copy
         create_directory(evidence_directory := get_evidence_path(directory, 0).parent)
         # These flags may not be in the log yet. Each has a file until it is, so that no crash loses a conviction.
@@ -199,6 +200,11 @@ class VerdictService:
             if self.state.awaits_referees and not (self.pending_flags or self.task_counts.total()):
                 with contextlib.suppress(UnavailableError):
                     await self._client.call(ConfirmVerdicts(self._client.endpoint.credentials.peer.node_id), type(None))
+            await asyncio.sleep(RESEND_INTERVAL_S)
+
+    async def repeat_save_delays(self) -> None:
+        while True:
+            self._delay_saves()
             await asyncio.sleep(RESEND_INTERVAL_S)
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
@@ -264,17 +270,22 @@ class VerdictService:
         verdict = await self._subjects.observe_attempt(assignment, fetcher, attempt)
         materials, flags = dataclasses.replace(materials, layout=replayer.layout), list[Flag]()
         task, seed, attestations = assignment.task, assignment.seed, assignment.attestations
-        for node_id, reason in list_convictions(task, attestations, verdict).items():
+        reasons = list_convictions(task, attestations, verdict)
+        for node_id in reasons:
+            self._convicted_ids.append(node_id)
+            slots.callback(self._convicted_ids.remove, node_id)
+        if reasons:
+            self._delay_saves()
+        for node_id, reason in reasons.items():
             async with self._flag_lock:
                 if node_id in self.state.flags:
                     continue
                 if node_id not in self.pending_flags or not self.state.accepts_flag(self.pending_flags[node_id]):
                     path = get_evidence_path(self._directory, node_id)
                     try:
-                        async with self._delay_saves(node_id):
-                            arguments = task, seed, attestations, node_id, reason, materials, replayer.steps
-                            evidence_id = await asyncio.to_thread(write_evidence, path, *arguments)
-                            await asyncio.to_thread(_verify_inputs, path, stage)
+                        arguments = task, seed, attestations, node_id, reason, materials, replayer.steps
+                        evidence_id = await asyncio.to_thread(write_evidence, path, *arguments)
+                        await asyncio.to_thread(_verify_inputs, path, stage)
                     except (UserError, UnavailableError) as error:
                         return Verdict("deferred", reason=f"the inputs of the replay are damaged: {error}"[:500]), flags
                     sequence = assignment.update_sequence if node_id == task.node_id else -1
@@ -288,8 +299,7 @@ class VerdictService:
 
     async def _commit_flag(self, flag: Flag) -> None:
         if self.state.accepts_flag(flag):
-            async with self._delay_saves(flag.node_id):
-                await self._copy_evidence(flag)
+            await self._copy_evidence(flag)
             await self._client.call(FlagNode(flag), type(None))
         if await self.changes.wait_until(lambda: not self.state.accepts_flag(flag), LOG_WAIT_S):
             async with self._flag_lock:
@@ -313,18 +323,9 @@ class VerdictService:
                 return self._copied_ids.add(flag.evidence_id)
         return self._events.emit("evidence_copy_failed", flagged_id=flag.node_id)
 
-    @contextlib.asynccontextmanager
-    async def _delay_saves(self, node_id: int) -> AsyncIterator[None]:
-        """Enclose the time from a verdict to its flag, in which a step could save the convicted node's work."""
-
-        async def repeat_request() -> None:
-            while True:
-                with contextlib.suppress(UnavailableError):
-                    await self._client.call(DelaySaves(node_id), type(None))
-                await asyncio.sleep(RESEND_INTERVAL_S)
-
-        task = asyncio.create_task(repeat_request())
-        try:
-            yield
-        finally:
-            task.cancel()
+    def _delay_saves(self) -> None:
+        """Between a verdict and its flag, a step could save the convicted node's work."""
+        pending_ids = (node_id for node_id, flag in self.pending_flags.items() if self.state.accepts_flag(flag))
+        if node_ids := sorted({*self._convicted_ids, *pending_ids}):
+            for contact in self._client.contacts:
+                self._client.endpoint.send(contact, DelaySaves(node_ids))

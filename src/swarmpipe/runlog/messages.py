@@ -149,9 +149,9 @@ class CopyEvidence(Message, frozen=True):
 
 
 class DelaySaves(Message, frozen=True):
-    """From a referee to the leader, repeated while it stores the evidence of a flag that follows. Reply: None."""
+    """From a referee to every coordinator, repeated from the conviction of node_ids until the log has their flags."""
 
-    node_id: int
+    node_ids: list[int]
 
 
 class FlagNode(Message, frozen=True):

@@ -23,8 +23,6 @@ MAX_STEP_UPLOAD_SHARE = 0.5  # Steps lengthen until their own uploads leave the 
 INTERVAL_SMOOTHING = 0.3
 STARTUP_STEPS = 3
 PLACEMENT_INTERVAL_STEPS = 0.2
-MAX_VERDICT_DELAY_STEPS = 3  # with the next one, bounds how long a verdict waits for a commit
-MAX_VERDICT_DELAY_HEARTBEATS = 8  # in units of heartbeat_timeout_s, which the timeouts of a round's phases include
 LAST_STEP_TIMEOUT_STEPS = 5
 MIN_LAST_STEP_TIMEOUT_S = 20.0
 RECORD_LIFETIME_S = 5.0  # a supervisor repeats its record every second, for as long as its holders are online
@@ -46,7 +44,6 @@ class Leader:
         self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
         self._cutoff_time = now
         self._commit_times: deque[float] = deque(maxlen=state.config.pipeline.max_staleness)
-        self._verdict_time = now
         self._finish_time = now
         self._rebalancer = Rebalancer(state, statuses, now)
         self._placement_time = now
@@ -71,8 +68,6 @@ class Leader:
             self._prepared = {}
             self._commit_times.append(now)
             self._cutoff_time, self._placement_time = now + entry.cutoff_delay_s, now
-        elif isinstance(entry, entries.NodesFlagged):
-            self._verdict_time = now
         elif isinstance(entry, entries.FinishRequested):
             self._finish_time = now
         self._rebalancer.handle_entry(entry, now)
@@ -80,7 +75,7 @@ class Leader:
     def propose_entry(self, now: float, unix_time: float) -> Proposal | None:
         if self.state.needs_upgrade:
             return entries.LogUpgraded(entries.LOG_FORMAT_VERSION), []
-        if flags := self._propose_flags(now):
+        if flags := self._propose_flags():
             return flags, []
         if proposal := self._propose_step(now, unix_time):
             return proposal
@@ -154,22 +149,9 @@ class Leader:
         # The operator may have paused at total_steps in order to raise it.
         return entries.TrainingEnded() if (state.has_last_step and not state.is_paused) or is_forgone else None
 
-    def _propose_flags(self, now: float) -> entries.NodesFlagged | None:
+    def _propose_flags(self) -> entries.NodesFlagged | None:
         self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if self.state.accepts_flag(flag)}
-        if self.pending_flags and not self._is_saving(now):
-            return entries.NodesFlagged(list(self.pending_flags.values()))
-        return None
-
-    def _is_saving(self, now: float) -> bool:
-        """Return whether a step is between its cutoff and its commit. A verdict would invalidate its rounds."""
-        state = self.state
-        max_delay_s = MAX_VERDICT_DELAY_STEPS * state.step_interval_s
-        max_delay_s += MAX_VERDICT_DELAY_HEARTBEATS * state.config.membership.heartbeat_timeout_s
-        if state.stop_reason or is_step_empty(state, self._statuses):
-            return False
-        if self._verdict_time <= self._cutoff_time and any(status.pause_reason for status in self._statuses.values()):
-            return False
-        return self._cutoff_time <= now < max(self._cutoff_time, self._verdict_time) + max_delay_s
+        return entries.NodesFlagged(list(self.pending_flags.values())) if self.pending_flags else None
 
     def _propose_step(self, now: float, unix_time: float) -> Proposal | None:
         state, config = self.state, self.state.config

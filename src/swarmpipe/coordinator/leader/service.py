@@ -93,9 +93,9 @@ class LeaderService:
         )
         endpoint.register(LeaseBatches, lambda _, message: self.lease_batches(message), ["coordinator"])
         endpoint.register(RecordAudits, lambda c, message: self.handle_audits(c.peer.node_id, message), ["coordinator"])
+        endpoint.register(DelaySaves, self._handle_save_delay, ["referee", "coordinator"])
         self._register_forwarded(JoinRequest, self._handle_join, "anonymous", JoinReply)
         self._register_forwarded(FlagNode, self._handle_flag_request, "referee", type(None))
-        self._register_forwarded(DelaySaves, self._handle_save_delay, "referee", type(None))
         self._register_forwarded(ConfirmVerdicts, self._handle_confirmation, "referee", type(None))
         self._register_forwarded(AddReferee, self._handle_new_referee, "referee", OperateReply)
         self._register_forwarded(ReportLoss, self._handle_loss, "referee", type(None))
@@ -192,9 +192,13 @@ class LeaderService:
     async def _handle_confirmation(self, message: ConfirmVerdicts) -> None:
         self._get_leader().awaited_ids.discard(message.referee_id)
 
-    async def _handle_save_delay(self, message: DelaySaves) -> None:
-        self._get_leader()
-        self.copies.delay_saves(message.node_id)
+    def _handle_save_delay(self, connection: Connection, message: DelaySaves) -> None:
+        """Every coordinator records the delay, since it may be the leader before the next repetition."""
+        for node_id in message.node_ids:
+            self.copies.delay_saves(node_id)
+        contacts, index = self._lab.description.coordinators, self._state.leader_index
+        if self.leader is None and connection.peer.role == "referee" and index in range(len(contacts)):
+            self._endpoint.send(contacts[index], message)  # The referee may not reach the leader.
 
     def _get_leader(self) -> Leader:
         if self.leader is None:

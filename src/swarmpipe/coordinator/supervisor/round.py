@@ -122,6 +122,12 @@ class Round:
         indices = self.statements if isinstance(self.phase, Prepared) else range(len(self.assignments))
         return merge_ids([*paths, pack_ids({*self.admitted, *map(self._get_owner_id, indices)})])
 
+    def has_flagged_input(self) -> bool:
+        """Return whether the round uses a flagged node's work, or optimizer states that a flag has discarded."""
+        state = self.stage.state
+        tiles = state.stages[self.stage.stage_index].optimizer.list_tiles(len(self._previous_tiles))
+        return tiles != self._previous_tiles or state.depends_on_flagged(self.list_dependencies())
+
     def resend_documents(self, node_id: int) -> None:
         """Serve a replica whose relays failed, or whose connection was replaced. It ignores duplicates."""
         if node_id in self.replicas:

@@ -191,9 +191,9 @@ class Supervisor:
             self.audits.follow_log()
         if isinstance(entry, entries.NodesFlagged):
             self.admission.refuse_flagged_updates()
-        if isinstance(entry, entries.NodesFlagged) and self.round and not state.imposed_roots:
-            self._abandon_round("a flag was logged during the round")  # only in a race with the cutoff, or in a stall
-        elif isinstance(entry, entries.NodesFlagged) and state.last_saved:
+            if self.round and not state.imposed_roots and self.round.has_flagged_input():
+                self._abandon_round("the round depends on a flagged node")
+        if isinstance(entry, entries.NodesFlagged) and state.last_saved:
             start_time = min(stage.now, self._commit_time + state.last_saved.cutoff_delay_s)
             self._cutoff_time = max(self._cutoff_time, start_time + SALVAGE_STEPS * state.step_interval_s)
         if isinstance(entry, entries.RollbackRequested | entries.RollbackCancelled | entries.TrainingEnded):

@@ -403,6 +403,9 @@ def test_check_that_the_lab_can_never_replay_pays_nothing_and_costs_no_duty(harn
         harness.advance(100)
     harness.save_step()
     assert harness.get_credit().void == harness.stage.state.ledger.get_unverified_credit(SUBJECT_ID) == 3
+    for _ in range(harness.stage.config.pipeline.max_staleness * is_disputed):
+        assert harness.audits.suspect_ids == {SUBJECT_ID}, "its unjudged values are not stale yet"
+        harness.save_step()
     assert harness.is_allowed("wire") and not (harness.get_retention().checked_ids or harness.audits.excluded_ids)
 
 

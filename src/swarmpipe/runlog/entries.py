@@ -93,6 +93,7 @@ class CheckClosed(Record, frozen=True, tag=2):
     auditor_ids: list[int] = []
     audit_amount: int = 0  # What each auditor of a passed check earns, in units of 1 / PRICE_SCALE.
     last_sequence: int = -1  # If the escrow is voided, so are the unsaved updates up to this sequence.
+    suspicion_step: int = -1  # A dispute ends without a verdict, so its subject stays a suspect up to this saved step.
 
 
 CheckEvent = CheckOpened | CheckProgress | CheckClosed
@@ -244,6 +245,7 @@ class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}
     worker_count: int = 0  # connected; for the dashboard, like round_trip_s
     round_trip_s: float = 0.0  # of a microbatch
     training_loss: float = 0.0  # as the last stage reports it, smoothed; 0 if unknown
+    suspect_ids: list[int] = []  # The step has no work, and is saved so that the values of these nodes become stale.
 
 
 class NodesFlagged(BaseEntry, frozen=True):

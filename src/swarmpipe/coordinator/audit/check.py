@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from swarmpipe.protocol.audit_messages import Attestation, CheckTask, Outcome
 from swarmpipe.protocol.contact import REFEREE_ID
@@ -11,6 +12,7 @@ from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog.credit.balance import OpenCheck
 from swarmpipe.runlog.entries import CheckOpened
+from swarmpipe.runlog.state import RunState
 
 EARLIER_INCARNATION = 0  # No process has this number.
 
@@ -47,6 +49,17 @@ class Progress(msgspec.Struct, array_like=True):
     was_delayed: bool = False  # The referee failed to judge it while the subject was connected.
     unanswered_s: float = 0.0  # The subject was absent or silent for this long while the lab was reachable.
     settlement_s: float = 0.0  # The part of unanswered_s since training ended, without that of uploads in progress.
+    is_alarm_repeated: bool = False  # Only an alarm disputes it, and an earlier alarm on its subject was false.
+    screener_id: int = 0  # This node raised an alarm on the statement.
+    # Check.create_progress sets the other fields.
+    is_overdue: bool = False
+    attestations: list[Signed] = []  # Only the referee can decide between these.
+    entry_count: int = 0  # The log's length at the time of this state.
+
+    @property
+    def defers_consumers(self) -> bool:
+        """A node that provokes false alarms could otherwise make its consumers' updates stale again and again."""
+        return self.is_disputed and not self.is_alarm_repeated
 
 
 class Origin(msgspec.Struct, frozen=True, array_like=True):
@@ -64,7 +77,6 @@ class Check:
     phase: Phase = field(default_factory=Queued)
     attestations: list[Signed] = field(default_factory=list)
     failures: list[tuple[int, Outcome]] = field(default_factory=list)  # These verifiers left the check undecided.
-    screener_id: int = 0  # This node raised an alarm on the statement.
     is_durable: bool = False  # Routine checks of unpaid statements are too many to log, and hold no credit.
 
     @classmethod
@@ -74,8 +86,17 @@ class Check:
         return cls(opened, origin, is_durable=origin.incarnation is None)
 
     @classmethod
-    def restore(cls, logged: OpenCheck) -> "Check":
-        return cls(logged.opened, decode(logged.opened.task, Origin), read_progress(logged), is_durable=True)
+    def restore(cls, logged: OpenCheck, state: RunState) -> "Check":
+        """An attestation does not outlast a flag of its signer, even one that was overturned."""
+        progress = read_progress(logged)
+        check = cls(logged.opened, decode(logged.opened.task, Origin), progress, is_durable=True)
+        for signed in progress.attestations:
+            balance = state.ledger.get_balance(signed.signer_id)
+            if not balance.is_flagged and balance.overturn_entry_count <= progress.entry_count:
+                check.attestations.append(signed)
+        if progress.is_overdue:
+            check.failures.append((REFEREE_ID, "unanswered"))
+        return check
 
     @property
     def check_id(self) -> bytes:
@@ -97,6 +118,16 @@ class Check:
     def is_overdue(self) -> bool:
         return self.failures[-1:] == [(REFEREE_ID, "unanswered")]
 
+    @property
+    def is_contested(self) -> bool:
+        """Whether an attestation contradicts the statement or another attestation."""
+        witnesses = set(self.read_witnesses().values())
+        return b"" in witnesses or len(witnesses) > 1
+
+    def create_progress(self, entry_count: int) -> Progress:
+        attestations = list(self.attestations) if self.is_contested else []
+        return replace(self.progress, is_overdue=self.is_overdue, attestations=attestations, entry_count=entry_count)
+
     def read_witnesses(self) -> dict[int, bytes]:
         """Return the attested witness of each auditor."""
         return {signed.signer_id: signed.read(Attestation).witness for signed in self.attestations}
@@ -104,3 +135,10 @@ class Check:
 
 def read_progress(logged: OpenCheck | None) -> Progress:
     return decode(logged.state, Progress) if logged and logged.state else Progress()
+
+
+def list_logged_suspects(state: RunState) -> set[int]:
+    """Return the nodes of all stages whose consumers must wait, as far as the log shows."""
+    checks = (logged for logged in state.ledger.iterate_open_checks() if logged.state)
+    suspect_ids = {logged.opened.node_id for logged in checks if read_progress(logged).defers_consumers}
+    return suspect_ids.union(state.ledger.suspicion_steps)

@@ -11,6 +11,8 @@ silence. Only _close_unserved voids credit, after the subject's own reply to the
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator
 
+from msgspec.structs import replace
+
 from swarmpipe.coordinator.audit.check import Check, Origin, Queued, WithPeer, WithReferee, read_progress
 from swarmpipe.coordinator.audit.edges import EdgeTable
 from swarmpipe.coordinator.audit.sampling import Sampler
@@ -68,6 +70,7 @@ class CheckTable:
         self.checks: dict[bytes, Check] = {}
         self.changed_ids: set[int] = set()
         self.suspect_ids: set[int] = set()
+        self.unjudged_ids: set[int] = set()  # These are suspects until a saved step, after a dispute without a verdict.
         self.excluded_ids: set[int] = set()
         self.party_ids: set[int] = set()  # The subjects and reporters of open disputes get no tasks.
         self.admitted_sequences: dict[int, int] = {}  # By node id, this is the highest of all its sessions.
@@ -79,12 +82,11 @@ class CheckTable:
         self._checks_by_node: defaultdict[int, list[Check]] = defaultdict(list)
         self._results: defaultdict[int, dict[bytes, tuple[Check, CheckClosed]]] = defaultdict(dict)  # until logged
         self._waiting_s: dict[int, float] = {}  # The referee's next verdict on a node attributes this time.
-        self._suspicion_steps: dict[int, int] = {}  # After an unserved dispute, its values are stale beyond this step.
         self._lost_steps: dict[int, int] = {}  # At this step, the check of an absent node was cancelled.
         self._proxied_ids: set[int] = set()  # The referee's latest attempt on its own route to these got no answer.
         self._tick_time = stage.now
 
-    def open_check(self, origin: Origin, sequence: int = -1, screener_id: int = 0) -> None:
+    def open_check(self, origin: Origin, sequence: int = -1, screener_id: int = 0, is_repeated: bool = False) -> None:
         """Check a statement, unless it has a result. A screener_id disputes it, even if its check is already open."""
         state = self._stage.state
         origin = Origin(origin.task, origin.incarnation, self._edges.find_sequence(origin.task))
@@ -95,8 +97,8 @@ class CheckTable:
         if origin.incarnation is None:
             check.origin, check.is_durable = origin, True
         if screener_id and not check.progress.is_disputed:
-            check.screener_id = screener_id
-            self._open_dispute(check)
+            check.progress.screener_id = screener_id
+            self._open_dispute(check, is_repeated)
             if isinstance(check.phase, WithPeer):
                 self._end_attempt(check, None)
 
@@ -178,7 +180,6 @@ class CheckTable:
             for node_id in [key for key, items in table.items() if not items]:
                 del table[node_id]
         self._proxied_ids &= self._checks_by_node.keys()
-        self._suspicion_steps = {key: step for key, step in self._suspicion_steps.items() if step >= state.step}
         self._lost_steps = {
             key: step for key, step in self._lost_steps.items() if step + FORGIVENESS_STEPS > state.step
         }
@@ -193,7 +194,7 @@ class CheckTable:
             check_id, node_id = logged.opened.check_id, logged.opened.node_id
             is_known = check_id in self.checks or check_id in self._results.get(node_id, ())
             if not is_known and state.nodes[node_id].stage_index == stage_index:
-                self._add_check(Check.restore(logged))
+                self._add_check(Check.restore(logged, state))
         self._update_exclusions()
 
     def iterate_unlogged_events(self) -> Iterator[CheckEvent]:
@@ -210,9 +211,9 @@ class CheckTable:
             if check.is_durable:
                 yield from self._list_unlogged_openings(check)
                 old = read_progress(state.ledger.get_balance(check.node_id).open_checks.get(check.check_id))
-                new = check.progress
-                has_new_flag = (old.is_disputed, old.was_delayed) != (new.is_disputed, new.was_delayed)
-                if has_new_flag or new.unanswered_s >= old.unanswered_s + min_change_s:
+                new = check.create_progress(state.entry_count)
+                counters = {name: getattr(old, name) for name in ("unanswered_s", "settlement_s", "entry_count")}
+                if replace(new, **counters) != old or new.unanswered_s >= old.unanswered_s + min_change_s:
                     yield CheckProgress(check.check_id, check.node_id, encode(new))
 
     # Attempts
@@ -295,6 +296,7 @@ class CheckTable:
             return
         check.attestations.append(attestation)
         hop_count = _count_paid_hops(check)
+        check.is_durable |= check.is_contested
         if verdict.outcome == "failed":
             self._open_dispute(check)
         elif len(check.attestations) == 1 and self._sampler.sample_attestation(attestation, check.node_id, hop_count):
@@ -318,7 +320,7 @@ class CheckTable:
             start_s = phase.start_s if verdict.outcome == "unanswered" else self._stage.now
             check.phase, check.is_durable = Queued(start_s + RETRY_DELAY_S * (1 << doubling_count)), True
             if verdict.outcome == "failed":  # The check stays open until the flag is in the log.
-                check.progress.is_disputed = True
+                self._open_dispute(check)
             elif verdict.outcome != "unanswered":
                 check.progress.was_delayed |= self._is_subject_connected(check)
             else:
@@ -328,8 +330,9 @@ class CheckTable:
                 self._advance_deadlines(check.node_id, waiting_s, can_end_settlement=not verdict.has_progress)
         self._update_exclusions()
 
-    def _open_dispute(self, check: Check) -> None:
+    def _open_dispute(self, check: Check, is_alarm_repeated: bool = False) -> None:
         check.progress.is_disputed = check.is_durable = True
+        check.progress.is_alarm_repeated = is_alarm_repeated
         self._update_exclusions()
 
     # Deadlines
@@ -385,8 +388,14 @@ class CheckTable:
             return node_ids if len(node_ids) <= MAX_EXCLUDED_SHARE * len(stage.members) else set()
 
         disputes = [check for check in checks if check.progress.is_disputed]
-        self.suspect_ids = {check.node_id for check in disputes} | self._suspicion_steps.keys()
-        self.party_ids = self.suspect_ids.union(*((check.screener_id, *check.read_witnesses()) for check in disputes))
+        closures = [closed for results in self._results.values() for _, closed in results.values()]
+        self.unjudged_ids = {closed.node_id for closed in closures if closed.suspicion_step >= stage.state.step}
+        self.unjudged_ids.update(
+            key for key in stage.state.ledger.suspicion_steps if stage.state.nodes[key].stage_index == stage.stage_index
+        )
+        self.suspect_ids = self.unjudged_ids.union(c.node_id for c in disputes if c.progress.defers_consumers)
+        disputed_ids = self.unjudged_ids.union(check.node_id for check in disputes)
+        self.party_ids = disputed_ids.union(*((c.progress.screener_id, *c.read_witnesses()) for c in disputes))
         overdue_ids = limit_ids({check.node_id for check in checks if check.is_overdue})
         counts = Counter(check.node_id for check in checks if isinstance(check.task, UpdateTask | ReceiptTask))
         probation_ids = limit_ids({c.node_id for c in checks if c.opened.sequence >= 0 and self._needs_pass(c.node_id)})
@@ -398,9 +407,8 @@ class CheckTable:
         probation_ids |= limit_ids(
             {key for key in subject_ids if len(self._list_unserved_ids(key)) >= PEER_ATTEMPT_COUNT}
         )
-        closures = (closed for results in self._results.values() for _, closed in results.values())
         expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}
-        self.excluded_ids = self.suspect_ids | overdue_ids | probation_ids | expired_ids
+        self.excluded_ids = disputed_ids | overdue_ids | probation_ids | expired_ids
 
     # Results
 
@@ -421,8 +429,6 @@ class CheckTable:
         A crash loses evidence that was only in memory, so then the node is suspended but keeps its credit.
         """
         stage, node_id, member = self._stage, check.node_id, self._stage.get_subject(check.node_id)
-        if check.progress.is_disputed and outcome == "expired":
-            self._suspicion_steps[node_id] = check.opened.step + stage.config.pipeline.max_staleness
         if check.origin.incarnation not in (None, member.incarnation if member else None):
             return self._cancel_check(check, is_lost=outcome == "expired")
         if outcome == "expired":
@@ -454,6 +460,8 @@ class CheckTable:
 
     def _close_check(self, check: Check, closed: CheckClosed) -> None:
         self._remove_check(check)
+        if check.progress.is_disputed and closed.outcome != "passed":  # The node's values are stale after this step.
+            closed = replace(closed, suspicion_step=self._stage.state.step + self._stage.config.pipeline.max_staleness)
         if check.is_durable:
             self._results[check.node_id][check.check_id] = check, closed
         if check.node_id in self.excluded_ids:

@@ -82,11 +82,13 @@ class AuditScheduler:
 
     @property
     def suspect_ids(self) -> set[int]:
-        """The excluded nodes with a disputed statement. In every stage, the updates that depend on them wait.
+        """The excluded nodes with a disputed statement. In every stage, the updates that depend on them wait."""
+        return self._checks.suspect_ids
 
-        A node that has had a false alarm is left out, or it could make those updates stale again and again.
-        """
-        return self._checks.suspect_ids - self._screens.false_alarms.keys()
+    @property
+    def unjudged_ids(self) -> set[int]:
+        """The suspects whose dispute has ended without a verdict. Only saved steps end their suspicion."""
+        return self._checks.unjudged_ids
 
     def handle(self, sender_id: int, message: Message) -> None:
         match message:

@@ -83,9 +83,9 @@ class ScreenTable:
 
     def handle_passed_check(self, check: Check) -> None:
         """An alarm on a true pass suggests forged local weights, which only the checks of more updates reveal."""
-        if check.screener_id:
+        if screener_id := check.progress.screener_id:
             self._sampler.raise_rate(check.node_id, self._stage.config.revertible_step_count)
-            self.false_alarms[check.node_id] = FalseAlarm(check.screener_id, self._stage.state.step)
+            self.false_alarms[check.node_id] = FalseAlarm(screener_id, self._stage.state.step)
 
     def tick(self) -> None:
         stage, min_step = self._stage, self._stage.state.step - FALSE_ALARM_STEPS
@@ -141,7 +141,8 @@ class ScreenTable:
         origin = Origin(self._select_task(screen.task, verdict), screen.incarnation)
         if verdict.outcome == "failed" and not self._is_drift(node_id, verdict):
             is_party = screen.screener_id in self._checks.party_ids  # One screener makes one suspect at a time.
-            self._checks.open_check(origin, screener_id=0 if is_party else screen.screener_id)
+            screener_id = 0 if is_party else screen.screener_id
+            self._checks.open_check(origin, screener_id=screener_id, is_repeated=node_id in self.false_alarms)
         else:
             self._checks.open_check(origin)
         member = self._stage.members.get(node_id)

@@ -29,7 +29,7 @@ RECORD_LIFETIME_S = 5.0  # a supervisor repeats its record every second, for as 
 
 
 def is_step_empty(state: RunState, statuses: Mapping[int, StageStatus]) -> bool:
-    """Return whether every stage has prepared the next step without work. Such a step is never saved."""
+    """Return whether every stage has prepared the next step without work."""
     return sum(status.empty_step == state.next_step for status in statuses.values()) == state.config.model.stage_count
 
 
@@ -165,7 +165,9 @@ class Leader:
         if len(self._prepared) < config.model.stage_count:
             return None
         is_training_step = state.step >= 0 and not state.rollback
-        if is_training_step and not any(record.has_work for record, _ in self._prepared.values()):
+        is_empty = is_training_step and not any(record.has_work for record, _ in self._prepared.values())
+        suspect_ids = self._list_blocking_suspects(now) if is_empty else []
+        if is_empty and not suspect_ids:
             return None
         blobs = [encode(self._prepared[index][0]) for index in range(config.model.stage_count)]
         interval_s, cutoff_delay_s = self._schedule_cutoff(now)
@@ -180,7 +182,15 @@ class Leader:
         schedule = unix_time, interval_s, cutoff_delay_s, learning_rate
         last_status = self._statuses.get(config.model.stage_count - 1)
         figures = worker_count, round_trip_s, last_status.training_loss if last_status else 0.0
-        return entries.StepSaved(state.next_step, digests, *schedule, *figures), blobs
+        return entries.StepSaved(state.next_step, digests, *schedule, *figures, suspect_ids), blobs
+
+    def _list_blocking_suspects(self, now: float) -> list[int]:
+        """Only saved steps make deferred updates stale, so an empty one is saved if no verdict comes in an interval."""
+        state = self.state
+        if state.stop_reason or now < self._cutoff_time + state.step_interval_s:
+            return []
+        statuses = (status for status in self._statuses.values() if status.empty_step == state.next_step)
+        return sorted({node_id for status in statuses for node_id in status.blocking_ids})
 
     def _schedule_cutoff(self, now: float) -> tuple[float, float]:
         """Return the smoothed step interval, and the delay from a commit at now to the next cutoff.

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 
+from swarmpipe.coordinator.audit.check import list_logged_suspects
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.grants import GrantTable
@@ -73,8 +74,7 @@ class AdmissionControl:
     def select_updates(self, replicas: Iterable[Member]) -> dict[int, NodeAdmission]:
         """Return by node id what a cutoff resolves. The other updates stay submitted for a later step."""
         state, stage_index = self._stage.state, self._stage.stage_index
-        other_statuses = (status for index, status in self._statuses.items() if index != stage_index)
-        suspect_ids = self._audits.suspect_ids.union(*(status.suspect_ids for status in other_statuses))
+        suspect_ids = self._list_suspects()
 
         def is_deferred(update: SubmittedUpdate) -> bool:
             """A routine screen never makes an update stale."""
@@ -85,6 +85,22 @@ class AdmissionControl:
 
         members = (member for member in replicas if member.node_id not in self._audits.excluded_ids)
         return admit_updates(state, stage_index, members, is_deferred)
+
+    def list_blocking_suspects(self) -> set[int]:
+        """Return the suspects that hold back work of this stage until more steps are saved."""
+        stage, dependency_ids = self._stage, set[int]()
+        if suspect_ids := self._list_suspects():
+            for update in (update for member in stage.members.values() for update in member.submitted.values()):
+                if not find_refusal(stage.state, stage.stage_index, update, set()):
+                    dependency_ids.update(unpack_ids(update.header.dependencies))
+        return suspect_ids & dependency_ids | self._audits.unjudged_ids
+
+    def _list_suspects(self) -> set[int]:
+        """A status is earlier than the log, but is missing after a restart, and old if its link is down."""
+        state, stage_index = self._stage.state, self._stage.stage_index
+        logged_ids = {key for key in list_logged_suspects(state) if state.nodes[key].stage_index != stage_index}
+        other_statuses = (status for index, status in self._statuses.items() if index != stage_index)
+        return logged_ids.union(self._audits.suspect_ids, *(status.suspect_ids for status in other_statuses))
 
 
 def find_refusal(

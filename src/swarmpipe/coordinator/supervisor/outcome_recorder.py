@@ -1,5 +1,6 @@
 """Sends the leader the audit outcomes that cannot wait for a stage record, or that follow the last one."""
 
+from swarmpipe.coordinator.audit.check import read_progress
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
@@ -37,11 +38,16 @@ class OutcomeRecorder:
             if all(event.check_id in waiting_ids for event in outcomes.checks):
                 self._logged_time = stage.now
             delay_s = max(MIN_CHECK_DELAY_S, CHECK_DELAY_STEPS * state.step_interval_s)
-            has_progress = any(isinstance(event, CheckProgress) for event in outcomes.checks)  # such as a new dispute
+            has_progress = any(map(self._is_urgent, outcomes.checks))
             is_due = has_progress or bool(outcomes.penalties) or stage.now >= self._logged_time + delay_s
         if is_due:
             entry = AuditsRecorded(stage.stage_index, outcomes, is_settled)
             stage.send(FIRST_COORDINATOR_ID + state.leader_index, RecordAudits(entry, state.entry_count))
+
+    def _is_urgent(self, event: CheckEvent) -> bool:
+        """The other stages defer updates from the opening of a dispute in the log to its result there."""
+        logged = self._stage.state.ledger.get_balance(event.node_id).open_checks.get(event.check_id)
+        return isinstance(event, CheckProgress) or read_progress(logged).is_disputed
 
     def _can_wait_for_step(self, event: CheckEvent) -> bool:
         """A failover reopens a check whose pass is not in the log, so its subject must be able to serve it again."""

@@ -458,6 +458,7 @@ class Supervisor:
             self._training_loss.compute_median(self.stage.state.step, len(members)),
             empty_step=self.stage.state.next_step if self._is_record_empty() else -1,
             suspect_ids=sorted(self.audits.suspect_ids),
+            blocking_ids=sorted(self.admission.list_blocking_suspects()) if self._is_record_empty() else [],
             prepared_step=self._record.step if self._record else -1,
             traffic=describe_traffic([member for member in members if self._is_working(member)]),
             hop_failures=self._wiring.list_failures(),

@@ -59,10 +59,12 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     entry_ids: set[int] = set()  # changed by the latest entry; RunState clears it
     entry_passes: list[tuple[int, int]] = []  # likewise: the node id and sequence of each update that passed
     is_settled: bool = False
+    suspicion_steps: dict[int, int] = {}  # by node id; see CheckClosed
 
     def apply_step(self, step: int, records: Sequence[StageRecord]) -> None:
         for record in records:
             self.apply_outcomes(step, record.stage_index, record.audits)
+        self.suspicion_steps = {key: value for key, value in self.suspicion_steps.items() if value >= step}
         for record in records:
             for work, price in list_hop_prices(record):
                 self._apply_work(step, record.stage_index, price, work)
@@ -222,6 +224,8 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     def _close_check(self, step: int, balance: Balance, closed: CheckClosed) -> None:
         sequence = balance.open_checks.pop(closed.check_id).opened.sequence
         balance.closed_checks[closed.check_id] = step
+        if closed.suspicion_step >= max(step, self.suspicion_steps.get(closed.node_id, 0)):
+            self.suspicion_steps[closed.node_id] = closed.suspicion_step
         match closed.outcome:
             case "passed":
                 if sequence >= 0:

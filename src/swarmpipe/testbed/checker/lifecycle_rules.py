@@ -20,7 +20,7 @@ class LifecycleRules:
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         match entry:
             case entries.StepSaved():
-                self._check_step(entry.step, records)
+                self._check_step(entry, records)
             case entries.RollbackRequested():
                 self._requested_step = entry.step
             case entries.RollbackCancelled():
@@ -42,7 +42,8 @@ class LifecycleRules:
             case entries.TrainingEnded() | entries.RunFinished():
                 self._remaining_counts["the end of training"] = 0
 
-    def _check_step(self, step: int, records: Sequence[StageRecord]) -> None:
+    def _check_step(self, entry: entries.StepSaved, records: Sequence[StageRecord]) -> None:
+        step = entry.step
         if step < self._next_step:
             self._findings.add_violation(Promise.PARTITIONS, f"step {step} is saved again after step {self.step}")
         elif step > self._next_step:
@@ -52,7 +53,7 @@ class LifecycleRules:
         if self._requested_step is not None:
             self._check_rollback(self._requested_step, records)
         elif step:
-            self._check_training_step(records)
+            self._check_training_step(records, entry.suspect_ids)
 
     def _check_rollback(self, requested_step: int, records: Sequence[StageRecord]) -> None:
         self._findings.coverage["rollbacks"] += 1
@@ -66,11 +67,11 @@ class LifecycleRules:
                     f"the rollback in step {self.step} keeps work or optimizer state of stage {record.stage_index}"
                 )
 
-    def _check_training_step(self, records: Sequence[StageRecord]) -> None:
+    def _check_training_step(self, records: Sequence[StageRecord], suspect_ids: Sequence[int]) -> None:
         if not all(record.update_root for record in records):
             self._report(f"step {self.step} replaces the weights without a request for a rollback")
         if any(record.audits.is_priced for record in records):  # 0.2.0 saved empty steps, and never ended.
-            if not any(record.has_work for record in records):
+            if not (suspect_ids or any(record.has_work for record in records)):
                 self._report(f"step {self.step} has no work")
             if 0 < self._total_steps < self.step - self._skipped_count:
                 self._report(f"step {self.step} is saved after total_steps={self._total_steps}")

@@ -23,11 +23,11 @@ def test_private_pages_beyond_loopback_need_the_password(tmp_path, path, passwor
     run = SyntheticRun(tmp_path, stage_count=2, replica_count=8)
 
     async def request_page():
-        login = password and aiohttp.BasicAuth(server.USER_NAME, password)
+        login = f"{server.USER_NAME}:{password}@" if password else ""
         async with (
             server.serve_dashboard(run, "0.0.0.0", 0, password="correct") as port,
             aiohttp.ClientSession() as session,
         ):
-            return (await session.get(f"http://127.0.0.1:{port}/{path}", auth=login)).status
+            return (await session.get(f"http://{login}127.0.0.1:{port}/{path}")).status
 
     assert asyncio.run(request_page()) == expected_status

@@ -14,6 +14,7 @@ from swarmpipe.transport.circuits import READ_BYTES
 from swarmpipe.transport.connection import Connection, NodeState
 from swarmpipe.transport.handshake import open_stream
 from swarmpipe.transport.input_scheduler import ClassLimits, TimeLimit
+from swarmpipe.transport.relay_messages import Introduction, RequestIntroduction
 from swarmpipe.transport.scheduler import Scheduler
 from swarmpipe.transport.stream import Stream
 from tests.transport.network import Echo, Note, add_subflows, wait_until
@@ -193,5 +194,20 @@ def test_circuit_forwards_within_the_share_of_its_sender(network, monkeypatch):
         message = Echo(os.urandom(MESSAGE_COUNT * READ_BYTES))
         assert await connection.call(message, Echo, 60) == message
         assert_strict_share(records)
+
+    network.run(run_case)
+
+
+def test_relay_limits_the_introductions_of_one_worker_to_another(network, monkeypatch):
+    monkeypatch.setattr("swarmpipe.transport.relay.INTRODUCTION_LIMIT", TimeLimit(1e-6, 0.01))
+
+    async def run_case():
+        relay = await start_relay(network)
+        flooder, other, target = [await start_hidden_node(network, node_id, relay) for node_id in (100, 101, 102)]
+        request = RequestIntroduction(102, "circuit")
+        with pytest.raises(UnavailableError, match="too many introductions"):
+            for _ in range(20):
+                await flooder.call(relay.contact, request, Introduction, 30)
+        assert await other.call(target.contact, Echo(), Echo, 30) == Echo()
 
     network.run(run_case)

@@ -53,6 +53,7 @@ DialWaiters = list[asyncio.Future[Connection] | tuple[msgspec.Struct, Priority]]
 SWEEP_INTERVAL_S = 1.0
 DIAL_TIMEOUT_S = 10.0
 HANDSHAKE_TIMEOUT_S = 15.0
+MAX_HANDSHAKE_COUNT = 8192  # Idle sockets must not take a coordinator's file descriptors.
 HANDSHAKE_EVICTION_DIVISOR = 64
 CLOSE_TIMEOUT_S = 1.0
 LISTEN_BACKLOG = 4096
@@ -305,7 +306,7 @@ class Endpoint:
         stream = self._create_stream(False, self._finish_inbound_handshake)
         stream.accept_subflow = self._subflows.accept_subflow
         stream.input_queue.scheduler = self.input_schedulers["anonymous"]
-        if len(self._inbound_handshakes) >= self.max_connections + 64:
+        if len(self._inbound_handshakes) >= min(self.max_connections + 64, MAX_HANDSHAKE_COUNT):
             self._evict_handshakes()
         self._inbound_handshakes[stream] = None
         return stream

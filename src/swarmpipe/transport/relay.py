@@ -13,6 +13,7 @@ from swarmpipe.transport.certificates import Credentials
 from swarmpipe.transport.circuits import CircuitSwitch
 from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.forwarders import ForwarderTable, Pair
+from swarmpipe.transport.input_scheduler import TimeBudget, TimeLimit
 from swarmpipe.transport.link import Link, convert_mbps
 from swarmpipe.transport.relay_messages import (
     DIRECT_ATTEMPT_TIMEOUT_S,
@@ -36,6 +37,9 @@ PROBE_TIMEOUT_S = 2.0
 FORWARDER_TIMEOUT_S = 1.0
 MAX_FORWARDER_ATTEMPT_COUNT = 2
 LOG_INTERVAL_S = 60.0
+# The target dials and shakes hands for each introduction, but can charge that time only to the relay.
+INTRODUCTION_COST_S = 0.0025
+INTRODUCTION_LIMIT = TimeLimit(0.05, 0.1)  # of a target's time, for each requester
 # The relay carries one circuit for each CIRCUIT_MBPS of its rate, and gives the others to volunteers.
 CIRCUIT_MBPS = 1.0
 UNCAPPED_RATE_MBPS = 100.0
@@ -57,6 +61,7 @@ class Relay:
         self.endpoint.switch = self.switch
         self.forwarders = ForwarderTable(random.SystemRandom())
         self.introduction_counts: Counter[str] = Counter()  # by method
+        self._introduction_budgets: dict[tuple[int, int], TimeBudget] = {}  # by requester and target
         self._own_circuit_count = int((rate_mbps or UNCAPPED_RATE_MBPS) / CIRCUIT_MBPS)
         self.endpoint.register(AccessList, self._apply_access_list, ["coordinator"])
         self.endpoint.register(KeepAttached, self._record_offer, NODE_ROLES)
@@ -102,6 +107,7 @@ class Relay:
         target = self.endpoint.get_connection(request.node_id)
         if target is None:
             raise UnavailableError(f"node {request.node_id} is not attached to this relay")
+        self._charge_introduction(requester.peer.node_id, request.node_id)
         method, is_ipv6 = request.method, request.method == "punch_ipv6"
         tokens, forwarder = await self._open_circuit(requester, target) if method == "circuit" else ((b"", b""), None)
         host = request.ipv6_host if is_ipv6 else requester.remote_host
@@ -110,6 +116,13 @@ class Relay:
         answer = await target.call(introduction, IntroductionAnswer, DIRECT_ATTEMPT_TIMEOUT_S + 1)
         host = answer.ipv6_host if is_ipv6 else target.remote_host
         return Introduction(request.node_id, method, host, answer.port, tokens[0], forwarder)
+
+    def _charge_introduction(self, requester_id: int, target_id: int) -> None:
+        now = time.monotonic()
+        budget = self._introduction_budgets.setdefault((requester_id, target_id), TimeBudget(INTRODUCTION_LIMIT))
+        if budget.ready_time > now:
+            raise UnavailableError(f"node {requester_id} has requested too many introductions to node {target_id}")
+        budget.charge_time(now, INTRODUCTION_COST_S)
 
     async def _open_circuit(
         self, requester: Connection, target: Connection
@@ -133,6 +146,8 @@ class Relay:
     async def _log_usage(self) -> None:
         while True:
             await asyncio.sleep(LOG_INTERVAL_S)
+            now, budgets = time.monotonic(), self._introduction_budgets
+            self._introduction_budgets = {pair: budget for pair, budget in budgets.items() if not budget.is_full(now)}
             logger.info(
                 "connection_count=%d circuit_count=%d relayed_byte_count=%d forwarder_count=%d",
                 self.endpoint.connection_count,

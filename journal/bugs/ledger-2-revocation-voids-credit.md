@@ -6,7 +6,7 @@
 
 **Cause.** The supervisor refused the node, and counted that as its absence.
 
-**Fix.** While it has checks, the node's `Register` records its contact and tells it to wait. It gets no `Welcome`, and only the referee verifies it. The rejection follows once the results are in the log. A revoked node that leaves loses its escrow like any other.
+**Fix.** While it has checks, the node's `Register` records its contact and tells it to wait. It gets no `Welcome`, and only the referee verifies it. The rejection follows once the results are in the log. A revoked node that leaves loses its escrow like any other. A worker that a raised `min_wire_version` excludes now drains before it exits.
 
 Dismissing the checks was rejected: it would void the audited updates of honest nodes, and pay the rest of a cheater's escrow.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The lab recognizes its own outage by missing most workers. A check had one route to its subject.
 
-**Fix.** After an unanswered attempt, the referee alternates between its own route and the supervisor's connection to the subject (`ProxyFetch`). A coordinator that redirects a node with open checks gives its contact to the supervisor (`SubjectSeen`), which has the referee check it. Giving the check to more peers was rejected, since a subject could refuse auditors until its partner is chosen.
+**Fix.** After an unanswered attempt, the referee alternates between its own route and the supervisor's connection to the subject (`ProxyFetch`). A coordinator that redirects a node with open checks gives its contact to the supervisor (`SubjectSeen`), which continues its checks. Giving the check to more peers was rejected, since a subject could refuse auditors until its partner is chosen.
 
 A worker that reaches no coordinator, or neither its supervisor nor a referee, still looks like one that is offline.
 

@@ -38,10 +38,13 @@ def test_revoked_node_may_answer_its_open_checks_and_must_do_so(tmp_path, behavi
                 world.kill_machine(machine, is_silent=False)
             case.operate_run(InviteRevoked(case.get_node(machine).invite_id))
             case.advance_time(1.0)
-        registration_count = machine.event_counts["registered"]
+        registration_count, worker = machine.event_counts["registered"], machine.worker
         if behavior == "restarts":
             world.start_machine(machine)
+        case.advance_time(1.0)
+        worker = worker or machine.worker
         case.advance_time(2 * DEADLINE_S)
+    assert behavior == "leaves" or not worker.get_progress().may_have_audits
     assert case.list_losses() == [case.get_node(machine).node_id] * (behavior == "leaves")
     assert machine.event_counts["registered"] == registration_count and not case.get_credit(machine).open_audit_count
     assert [(type(error), "was revoked" in str(error)) for error in errors] == [(UserError, True)] * (

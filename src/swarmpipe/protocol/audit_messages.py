@@ -124,6 +124,7 @@ class SubjectSeen(Message, frozen=True):
     """To a supervisor, from a coordinator that has redirected a node with open checks, which may not get through."""
 
     contact: Contact
+    host_id: str
     incarnation: int
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import gc
 import itertools
 import time
@@ -129,6 +130,13 @@ class Worker:
         self._refresh_enabled()
 
     def get_progress(self) -> WorkerProgress:
+        """A rejected node has no audit that this directory can answer, although nothing has released its evidence."""
+        progress = self._describe_replica()
+        if self.node_id and self.session.is_rejected:
+            return dataclasses.replace(progress, open_audit_count=0, may_have_audits=False)
+        return progress
+
+    def _describe_replica(self) -> WorkerProgress:
         replica = self.replica
         if replica is None:
             return WorkerProgress(

@@ -40,6 +40,7 @@ class Session:
         self.round_trip = DurationAverage(0.15, 0.2)
         self.round_trips: deque[float] = deque(maxlen=16)  # These are the seconds of the latest heartbeats.
         self.last_error = ""
+        self.is_rejected = False
         self.evidence_ids: list[bytes] | None = None  # for Register, until the first Welcome
         self.get_receipt: Callable[[], SaveReceipt | None] = lambda: None
         self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
@@ -185,5 +186,6 @@ class Session:
             self.last_error = str(error)
             return RegisterReply()
         if reply.rejection:
+            self.is_rejected = True
             raise UserError(f"the run refuses this machine: {reply.rejection}")
         return reply

@@ -249,7 +249,7 @@ class CheckTable:
             or check.is_overdue
             or (bool(failed_ids) and len(self._list_unserved_ids(check.node_id)) >= PEER_ATTEMPT_COUNT)
             or "failed" in check.referee_outcomes
-            or check.node_id not in stage.members  # Workers may refuse a node without a session.
+            or bool(stage.state.get_rejection(check.node_id))  # Workers refuse a revoked node.
             # In these two cases no replica has the weights.
             or check.task.stage_index != stage.stage_index
             or stage.state.step - check.opened.step > stage.config.revertible_step_count

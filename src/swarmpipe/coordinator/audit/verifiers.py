@@ -45,7 +45,8 @@ class Verifiers:
     def select_verifier(self, subject_id: int, unusable_ids: Collection[int]) -> int:
         """Return a random replica on another host and account, or the referee if none is eligible."""
         stage = self._stage
-        subject, subject_account = stage.members[subject_id], stage.state.nodes[subject_id].account
+        subject, subject_account = stage.get_subject(subject_id), stage.state.nodes[subject_id].account
+        assert subject is not None
 
         def is_eligible(node_id: int) -> bool:
             member = stage.members[node_id]
@@ -64,7 +65,8 @@ class Verifiers:
         def is_slow(node_id: int) -> bool:
             return 0 < SLOW_SERVICE_RATIO * stage.typical_service_s < stage.members[node_id].service_s
 
-        node_ids = list(stage.members)
+        if not (node_ids := list(stage.members)):
+            return REFEREE_ID
         if sampled_ids := list(filter(is_eligible, stage.random.choices(node_ids, k=RANDOM_ATTEMPT_COUNT))):
             return min(sampled_ids, key=is_slow)
         return stage.random.choice(list(filter(is_eligible, node_ids)) or [REFEREE_ID])

@@ -278,12 +278,13 @@ class SupervisorService:
         )
         if len(contact.host) > 255 or contact.relay not in (None, *self._description.relays):
             raise ProtocolError(f"node {node.node_id} has an invalid address or relay")
+        host_id = node.host_id or get_network(connection.remote_host)
         if node.stage_index not in self.supervisors:
             redirect = state.find_supervisor(node.stage_index, self._description.coordinators)
             if not exclusion:
                 self.redirects[node.node_id] = node.stage_index
             if redirect and state.ledger.get_balance(node.node_id).open_checks:
-                self._send(redirect.node_id, SubjectSeen(contact, message.incarnation))
+                self._send(redirect.node_id, SubjectSeen(contact, host_id, message.incarnation))
             return messages.RegisterReply(redirect=redirect)
         supervisor, evidence_ids = self._get_supervisor(node.stage_index), message.evidence_ids
         # An older copy of the directory must not supersede the one that can answer.
@@ -291,10 +292,10 @@ class SupervisorService:
         if rejection := rejection or self._incarnations.register_incarnation(node.node_id, message.incarnation):
             return messages.RegisterReply(rejection=rejection)
         if exclusion:
-            if supervisor.register_subject(contact, message.incarnation):
+            if supervisor.register_subject(contact, host_id, message.incarnation):
                 raise UnavailableError(f"{exclusion}; keep it running until it has answered its open audits")
             return messages.RegisterReply(rejection=exclusion)
-        view = supervisor.register(contact, node.host_id or get_network(connection.remote_host), message.incarnation)
+        view = supervisor.register(contact, host_id, message.incarnation)
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
         config, access_list = redact_accounts(state.config, node.account), self._endpoint.access.access_list
         return messages.RegisterReply(
@@ -312,7 +313,9 @@ class SupervisorService:
     def _handle_subject(self, connection: Connection, message: SubjectSeen) -> None:
         node = self._state.nodes.get(message.contact.node_id)
         if node and not self._incarnations.is_superseded(node.node_id, message.incarnation):
-            self._get_supervisor(node.stage_index).register_subject(message.contact, message.incarnation)
+            self._get_supervisor(node.stage_index).register_subject(
+                message.contact, message.host_id, message.incarnation
+            )
 
     def _handle_close(self, connection: Connection) -> None:
         if connection.peer.role == "referee" and not connection.is_retiring:  # it may have lost tasks or reports

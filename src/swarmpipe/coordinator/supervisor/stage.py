@@ -116,12 +116,12 @@ class Supervisor:
         self._is_roster_changed = True
         return self._create_view(node_id, pack_ids(stage.state.recent_flag_steps))
 
-    def register_subject(self, contact: Contact, incarnation: int) -> bool:
-        """Return whether the node has checks to answer. It gets no session, since only the referee dials it."""
+    def register_subject(self, contact: Contact, host_id: str, incarnation: int) -> bool:
+        """Return whether the node has checks to answer. It gets no session, since its verifiers dial it."""
         stage, node_id = self.stage, contact.node_id
         stage.detached_subjects.pop(node_id, None)
         if has_checks := stage.state.phase != "finished" and self.audits.has_checks(node_id, incarnation):
-            stage.detached_subjects[node_id] = Member(contact, "", "", incarnation, stage.now)
+            stage.detached_subjects[node_id] = Member(contact, host_id, "", incarnation, stage.now)
         return has_checks
 
     def remove_member(self, node_id: int, reason: str) -> None:

@@ -130,7 +130,8 @@ def admit_updates(
     for member in members:
         for sequence, update in sorted(member.submitted.items()):
             reason = find_refusal(state, stage_index, update, planned_ids)
-            if not reason and is_deferred(update):
+            # A fresh grant proves a lease, so this log is behind. The update waits for the entry, or becomes stale.
+            if reason == "unleased_batch" or (not reason and is_deferred(update)):
                 break
             admission = admissions.setdefault(member.node_id, NodeAdmission(sequence))
             admission.resolved_sequence = sequence

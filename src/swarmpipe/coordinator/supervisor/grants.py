@@ -70,12 +70,13 @@ class GrantTable:
             raise UnavailableError(str(error)) from error
         original = stage.members.get(hop_rules.get_assigned_id(grant, stage_index) or 0)
         substitute_stages = grant.substitute_stages
+        refusal = stage.state.find_refusal(stage_index, min(grant.version, stage.state.step), [grant.batch_id], set())
         if (
             (original and not original.is_silent)
             or grant.batch_id in self._owners
             or stage_index in substitute_stages
             or node_id in unpack_ids(grant.path)
-            or stage.state.find_refusal(stage_index, min(grant.version, stage.state.step), [grant.batch_id], set())
+            or refusal not in (None, "unleased_batch")  # This log may still lack the lease.
         ):
             return ClaimReply()
         self._owners[grant.batch_id] = Owner(node_id, grant.version)

@@ -71,7 +71,7 @@ def list_alerts(
         state, stages, goodputs
     )
     referee_alerts = list(_iterate_referee_alerts(state.config.model.stage_count, observations.referee_silences_s))
-    alerts += referee_alerts or _iterate_heldout_alerts(state)
+    alerts += referee_alerts or list(_iterate_copy_alerts(observations)) or _iterate_heldout_alerts(state)
     if observations.running_s > MIN_OVERDUE_S or state.stop_reason:
         alerts += _iterate_lab_alerts(observations)
     for disk in [disk for disk in observations.disks if disk.free_bytes < MIN_FREE_FRACTION * disk.total_bytes]:
@@ -156,6 +156,13 @@ def _iterate_referee_alerts(stage_count: int, silences_s: Mapping[Contact, float
         subject = f"The referee at {contact.host}:{contact.port}" if len(referees) > 1 else "The referee"
         summary = f"{subject} has not answered for {format_duration(silences_s[contact])}"
         yield Alert("referee", summary, TAKEOVER_ACTION if is_covered else REFEREE_ACTION)
+
+
+def _iterate_copy_alerts(observations: Observations) -> Iterator[Alert]:
+    if indices := [index for index, lag_s in sorted(observations.referee_lags_s.items()) if lag_s > REFEREE_TIMEOUT_S]:
+        summary = f"No referee has the latest steps of {describe_stages(indices)}, so they are only on workers"
+        action = "Unless a referee is still catching up, check its disk, its link to the workers and its events.jsonl."
+        yield Alert("referee", summary, action, indices)
 
 
 def _iterate_stage_alerts(state: RunState, observations: Observations, stages: Sequence[StageRow]) -> Iterator[Alert]:

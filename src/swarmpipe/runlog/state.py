@@ -163,7 +163,7 @@ class RunState(msgspec.Struct):
         if self.rollback:
             return f"rolling back to the weights of step {self.rollback.step}"
         if self.awaits_referees:
-            return f"training ended at step {self.step}; every referee must confirm that it has no further verdict"
+            return f"training ended at step {self.step}; the referees must confirm their verdicts and their copy of it"
         if self.has_training_ended or (self.has_last_step and not self.is_paused):
             task = "the last audits are in progress" if self.is_step_evaluated else "the referee must copy that step"
             return f"training ended at step {self.step}; {task}"

@@ -9,6 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.operations import provisioning
+from swarmpipe.operations.invites import INVITE_ID_DIGITS
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.protocol.session_messages import JoinReply
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -80,6 +82,27 @@ def test_excluded_node_rejoins_and_reads_its_ledger(run, tmp_path):
     (tmp_path / IDENTITY_FILE_NAME).write_bytes(msgspec.json.encode(identity))
     assert "account 'erin'" in run_command("volunteer", "ledger", "--directory", tmp_path)
     assert open_directory(tmp_path, invite) == node_id
+
+
+def test_node_belongs_to_the_invite_that_it_used_last(run, tmp_path):
+    def revoke_invite(invite):
+        run_command(
+            "invite", "revoke", run.lab, "--id", hash_bytes(parse_invite(invite).token).hex()[:INVITE_ID_DIGITS]
+        )
+
+    def get_run_finding():
+        settings = WorkerSettings(directory=tmp_path, invite=parse_invite(unused), listen_host="127.0.0.1")
+        return run_event_loop(probe_run(settings))[1][0].text
+
+    old, new, unused = (run.create_invite("fred") for _ in range(3))
+    assert open_directory(tmp_path, old) == open_directory(tmp_path, new)
+    revoke_invite(old)
+    assert "revoked" not in get_run_finding()
+    with pytest.raises(UserError, match="this invite was revoked"):
+        open_directory(tmp_path, old)
+    revoke_invite(new)
+    open_directory(tmp_path, unused)
+    assert "was revoked" in get_run_finding()
 
 
 def test_doctor_fails_a_directory_that_join_would_refuse(run, tmp_path):

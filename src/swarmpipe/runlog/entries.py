@@ -291,6 +291,13 @@ class AppealAnswered(BaseEntry, frozen=True):
     answer: str
 
 
+class InviteChanged(BaseEntry, frozen=True):
+    """The node has joined again with this invite of its account, whose revocation now excludes it."""
+
+    node_id: int
+    invite_id: bytes
+
+
 class InviteRevoked(BaseEntry, frozen=True):
     """The invite admits no more nodes, and its nodes are disconnected. Their credit stands."""
 
@@ -408,6 +415,7 @@ Entry = (
     | RolesAssigned
     | RunStarted
     | NodesAdmitted
+    | InviteChanged
     | NodesDraining
     | NodesMoved
     | BatchesLeased

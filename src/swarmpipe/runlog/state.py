@@ -378,6 +378,10 @@ class RunState(msgspec.Struct):
                 self.open_appeal_ids.add(entry.appeal.node_id)
             case entries.AppealAnswered():
                 self._answer_appeal(entry.node_id, entry.answer)
+            case entries.InviteChanged():
+                self.nodes[entry.node_id] = msgspec.structs.replace(
+                    self.nodes[entry.node_id], invite_id=entry.invite_id
+                )
             case entries.InviteRevoked():
                 self.revoked_invite_ids.add(entry.invite_id)
             case entries.PauseChanged():

@@ -3,7 +3,7 @@
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.identity_messages import verify_join_request
 from swarmpipe.protocol.session_messages import JoinRequest
-from swarmpipe.runlog.entries import InviteRecord, NodeRecord
+from swarmpipe.runlog.entries import InviteChanged, InviteRecord, NodeRecord
 from swarmpipe.runlog.state import RunState
 
 NEW_DIRECTORY_ADVICE = "join with an empty --directory"
@@ -13,6 +13,8 @@ def find_rejoin_rejection(state: RunState, node: NodeRecord, request: JoinReques
     """Return why node cannot work for the account and host that request names, or "". Neither can change."""
     if (invite := state.invites.get(hash_bytes(request.token))) is None:
         return "the invite is unknown; ask the operator for a new one"
+    if invite.invite_id in state.revoked_invite_ids and not state.get_rejection(node.node_id):
+        return f"this invite was revoked; start node {node.node_id} with the one that it used last"
     default_account = node.account if invite.invite_id == node.invite_id else invite.account
     if (account := request.account or default_account) != node.account:
         return (
@@ -25,6 +27,14 @@ def find_rejoin_rejection(state: RunState, node: NodeRecord, request: JoinReques
             f"for host_id={request.host_id!r}, {NEW_DIRECTORY_ADVICE}"
         )
     return ""
+
+
+def propose_invite_change(state: RunState, node_id: int, request: JoinRequest) -> InviteChanged | None:
+    """Return the entry that gives the node the invite of request. An excluded node keeps its own."""
+    node, invite_id = state.nodes[node_id], hash_bytes(request.token)
+    if invite_id == node.invite_id or state.get_rejection(node_id) or find_rejoin_rejection(state, node, request):
+        return None
+    return InviteChanged(node_id, invite_id)
 
 
 def find_directory_rejection(state: RunState, invite: InviteRecord, request: JoinRequest) -> str:

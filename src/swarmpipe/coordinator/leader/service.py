@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -12,7 +12,7 @@ import msgspec
 
 from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.entry_size import find_size_rejection, shorten_entry
-from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection
+from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection, propose_invite_change
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
 from swarmpipe.coordinator.referee_routes import serve_relays
@@ -54,6 +54,7 @@ POLL_INTERVAL_S = 0.1
 REQUEST_TIMEOUT_S = 2.5
 REFEREE_TIMEOUT_S = 2.0
 MAX_PENDING_JOINS = 1000
+MAX_INVITE_CHANGE_COUNT = 16  # of one node, so that two invites of an account cannot fill the log
 
 M = TypeVar("M", bound=msgspec.Struct)
 T = TypeVar("T")
@@ -84,6 +85,7 @@ class LeaderService:
         self._get_unix_time = get_unix_time
         self._pending_joins: dict[bytes, JoinRequest] = {}
         self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.pipeline.max_staleness)
+        self._invite_change_counts: Counter[int] = Counter()  # by node id
         self._join_log_read = CoalescedCall(log.catch_up)
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
@@ -249,6 +251,18 @@ class LeaderService:
                 return JoinReply(rejection)
         if (node := leader.find_node(request.public_key)) is None:
             raise UnavailableError("the admission is not in the log yet")
+        if propose_invite_change(self._state, node_id := node.node_id, request):
+            if self._invite_change_counts[node_id] >= MAX_INVITE_CHANGE_COUNT:
+                return JoinReply(
+                    f"node {node_id} has changed its invite {MAX_INVITE_CHANGE_COUNT} times; use the last one"
+                )
+
+            def propose(leader: Leader) -> Proposal | None:
+                entry = propose_invite_change(self._state, node_id, request)
+                return (entry, []) if entry else None
+
+            self._invite_change_counts[node_id] += 1
+            await self._append(propose)
         # An excluded node also gets its certificate, which it needs to answer its open audits.
         certificate_pem = self._authority.issue(node.public_key, node.node_id, "worker")
         return JoinReply("", certificate_pem, self._lab.description.relays, self._lab.description.coordinators)

@@ -6,20 +6,27 @@ from swarmpipe.testbed.scenario import CheaterGroup
 from tests.testbed.copy_cases import start_copy_case
 
 
+CHEATERS = [
+    CheaterGroup(strategy="noise_activation", stage=0, start_s=15.0),
+    CheaterGroup(strategy="flip_gradient", stage=1, start_s=15.0),
+]
+
+
 def test_training_continues_although_every_waiting_update_depends_on_a_suspect(tmp_path):
-    cheaters = [CheaterGroup(strategy="flip_gradient", stage=1, start_s=8.0)]
-    with start_copy_case(tmp_path, 4, 1, cheaters, screen_interval_hops=1, step_interval_s=6.0) as case:
+    run = {"screen_interval_hops": 1, "step_interval_s": 10.0, "local_steps": 1, "max_window_size": 8}
+    with start_copy_case(tmp_path, 4, 1, CHEATERS, **run) as case:
         world, records = case.world, []
         case.remove_machines(world.referees)
 
-        def has_dispute():
-            return any(read_progress(check).is_disputed for check in case.state.ledger.iterate_open_checks())
+        def list_disputed_ids():
+            checks = case.state.ledger.iterate_open_checks()
+            return {check.opened.node_id for check in checks if read_progress(check).is_disputed}
 
-        case.wait_until(has_dispute, lambda: "a dispute", 60.0)
-        (cheater_id,), step = case.list_cheater_ids(), case.oracle.step
+        case.wait_until(lambda: list_disputed_ids() >= set(case.list_cheater_ids()), lambda: "two disputes", 60.0)
+        suspect_ids, step = list_disputed_ids(), case.oracle.step
         case.remove_machines([machine for machine in world.workers if machine.node.cheat])
         case.restart_machines(world.referees)
         case.oracle.listeners.append(lambda entry, saved: records.extend(saved))
-        case.wait_until(lambda: case.oracle.step >= step + 6, lambda: "six steps", 120.0)
+        case.wait_until(lambda: case.oracle.step >= step + 5, lambda: "five steps", 120.0)
         assert all(record.has_work for record in records[-2:])
-        assert not any(cheater_id in unpack_ids(record.dependencies) for record in records[2:])
+        assert all(suspect_ids.isdisjoint(unpack_ids(record.dependencies)) for record in records[2:])

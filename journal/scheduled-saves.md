@@ -55,7 +55,7 @@ A verdict that arrives between a cutoff and its commit has two possible answers.
 
 - **Defer the flag.** The leader logs it directly after the commit.
 - **Publish again.** The leader logs the first verdict at once. Aggregators drop the dependent contributions, and aggregate the others again from the
-  inputs that they have (`benchmarks/alternatives/republished_rounds.py`). Later verdicts must still be deferred, or the delay would have no bound.
+  inputs that they have (`benchmarks/alternatives/republished_rounds.py` in release 0.4.0). Later verdicts must still be deferred, or the delay would have no bound.
 
 Simulated: `scenarios/flags_during_saves.toml` with the seeds 1, 2 and 3. Times are emulated seconds. The first column also differs in its passes and its verification.
 
@@ -70,7 +70,7 @@ Simulated: `scenarios/flags_during_saves.toml` with the seeds 1, 2 and 3. Times 
 | Saved hops with a forgery that only a replay finds | 411; 478; 255 | 0; 792; 618 | 1,580; 728; 618 |
 
 Publishing again keeps no more forgeries out, because few verdicts fall into a round, and a cutoff already defers the work of disputed nodes. It also needs the other mechanism
-as well, so deferring was kept.
+as well, so deferring was kept. It broke promise 4, and [was removed](bugs/K8-step-after-verdict.md).
 
 **Neither meets the condition that no more falsified hops are saved than in 0.3.0.** That release screened every replica at each cutoff and held the save for the
 answers. Now a cheater's first few microbatches can be saved before its first alarm. The last row depends on when a random audit happens to select the cheater. Its zero is

@@ -63,7 +63,7 @@ class RunLog:
             updates.append(entries.SavedUpdate(sequence, update_id, 0, batch_ids, sequence in sampled_sequences))
         return entries.NodeWork(node_id, self.sequences.get(node_id, 0), updates, delivered_share, refused_hops or {})
 
-    def save_step(self, *work, unix_time=None, weights_roots=None, **fields):
+    def save_step(self, *work, unix_time=None, weights_roots=None, dependencies=b"", **fields):
         """fields are of stage 0's outcomes or of the entry."""
         outcomes = {name: fields.pop(name) for name in entries.AuditOutcomes.__struct_fields__ if name in fields}
         step = self.state.next_step
@@ -73,7 +73,9 @@ class RunLog:
             audits = entries.AuditOutcomes(**outcomes if index == 0 else {})
             holders = [entries.Holder(100 + index + i * self.config.model.stage_count, f"host-{i}") for i in range(3)]
             root = weights_roots[index] if weights_roots else b""
-            records.append(entries.StageRecord(index, step, b"", b"", root, holders, stage_work, b"", [], audits))
+            records.append(
+                entries.StageRecord(index, step, b"", b"", root, holders, stage_work, dependencies, [], audits)
+            )
         blobs = [encode(record) for record in records]
         self.archive.put_blobs(blobs)
         unix_time = unix_time or START_TIME + step * 86400

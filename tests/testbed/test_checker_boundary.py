@@ -479,12 +479,13 @@ def test_credit_that_is_voided_while_the_lab_is_cut_off(run):
     assert_clean(run)
 
 
-def test_dispute_that_is_forgotten_at_the_end_of_the_run(run):
+@pytest.mark.parametrize("event", ["audit_verdict", "dispute_judged", "flagged"])
+def test_dispute_that_is_forgotten_at_the_end_of_the_run(run, event):
     verdict = {"task": "UpdateTask", "check_id": "01", "subject_id": run.cheater_id}
     run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=run.path[0], outcome="failed")
     run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=run.holder_ids[0][1], outcome="passed")
     assert_clean(run)
     run.log += [entries.TrainingEnded(), entries.RunFinished()]
     assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "no referee judged")
-    run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=REFEREE_ID, outcome="passed")
+    run.emit("coordinator-0", event, **verdict, verifier_id=REFEREE_ID, outcome="passed", flagged_id=run.cheater_id)
     assert_clean(run)

@@ -5,7 +5,6 @@ from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.testbed.scenario import CheaterGroup
 from tests.testbed.copy_cases import start_copy_case
 
-
 CHEATERS = [
     CheaterGroup(strategy="noise_activation", stage=0, start_s=15.0),
     CheaterGroup(strategy="flip_gradient", stage=1, start_s=15.0),

@@ -56,12 +56,14 @@ def create_flag_row(state: RunState, node_id: int) -> FlagRow:
         ),
         *([] if appeal and appeal.actions else _list_review_actions(node_id)),
     ]
-    if balance.saved_steps:
-        # A passed audit vouches for one update only. Others can save its activations K steps before its own update.
-        first_step = min(first for first, _ in balance.saved_steps.values())
-        clean_step = max(0, first_step - 1 - state.config.pipeline.max_staleness)
+    # A passed audit vouches for one update only. Others can save its activations K steps before its own update.
+    first_steps = [first - state.config.pipeline.max_staleness for first, _ in balance.saved_steps.values()]
+    if node_id in state.ledger.first_dependent_steps:
+        first_steps.append(state.ledger.first_dependent_steps[node_id])
+    if first_steps:
+        clean_step = max(0, min(first_steps) - 1)
         actions.append(
-            f"To undo its updates, roll back to step {clean_step} or an earlier one of `swarmpipe admin steps RUN`."
+            f"To undo its work, roll back to step {clean_step} or an earlier one of `swarmpipe admin steps RUN`."
         )
     return FlagRow(
         node_id=node_id,

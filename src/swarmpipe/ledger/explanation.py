@@ -92,7 +92,7 @@ def _describe_step(state: RunState, step: int) -> str:
 
 
 def describe_flag(state: RunState, node_id: int) -> list[str]:
-    """Return the time, reason and evidence of a node's flag, and the saved steps that contain its updates."""
+    """Return the time, reason and evidence of a node's flag, and the saved steps that contain its work."""
     if (flag := state.flags.get(node_id)) is None:
         return []
     balance = state.ledger.get_balance(node_id)
@@ -100,6 +100,10 @@ def describe_flag(state: RunState, node_id: int) -> list[str]:
     lines = [f"flagged after step {balance.flag_step} ({time}): {flag.reason} (evidence {flag.evidence_id.hex()[:16]})"]
     for stage_index, (first_step, last_step) in balance.saved_steps.items():
         lines.append(f"its updates are in stage {stage_index} of saved steps {first_step} to {last_step}")
+    if (step := state.ledger.first_dependent_steps.get(node_id)) is not None:
+        lines.append(
+            f"its activations, gradients or tiles can be in every stage of saved steps {step} to {balance.flag_step}"
+        )
     if balance.last_pass_step is not None:
         lines.append(f"its last passed audit was recorded in step {balance.last_pass_step}, for one earlier update")
     return lines

@@ -276,6 +276,8 @@ class VerdictService:
             slots.callback(self._convicted_ids.remove, node_id)
         if reasons:
             self._delay_saves()
+            fields = {"task": type(task).__name__, "check_id": task.statement.compute_id(), "outcome": verdict.outcome}
+            self._events.emit("dispute_judged", subject_id=task.node_id, **fields)
         for node_id, reason in reasons.items():
             async with self._flag_lock:
                 if node_id in self.state.flags:

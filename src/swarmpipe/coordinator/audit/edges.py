@@ -143,7 +143,11 @@ class EdgeTable:
                     signed.verify_signature(stage.state.nodes[signed.signer_id].public_key)
                 receipts.remove(consumed)
                 for signed in sources:
-                    self._outgoing[stage.state.nodes[signed.signer_id].stage_index].append(signed)
+                    self.report_receipt(signed)
+
+    def report_receipt(self, signed: Signed) -> None:
+        """Send an authentic receipt to its signer's supervisor."""
+        self._outgoing[self._stage.state.nodes[signed.signer_id].stage_index].append(signed)
 
     def _get_commitment(self, consumed: ConsumedReceipt) -> Commitment:
         return self._commitments.get((consumed.signed.signer_id, consumed.receipt.batch_id)) or Commitment(-1, set())

@@ -176,6 +176,12 @@ class AuditScheduler:
         self._send_retention(update.node_id, [update.admission])
         self._checks.assign_checks(update.node_id)
 
+    def on_receipts_rejected(self, receipts: Sequence[Signed]) -> None:
+        """No update names a rejected receipt, but it can still contradict the one that its signer submits."""
+        for signed in receipts:
+            if signed.signer_id in self._stage.state.nodes and self._is_authentic(signed):
+                self._edges.report_receipt(signed)
+
     def is_screen_open(self, update: SubmittedUpdate) -> bool:
         return update.update_id in self._screens.list_evidence_ids(update.node_id)
 

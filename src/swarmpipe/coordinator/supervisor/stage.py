@@ -290,6 +290,7 @@ class Supervisor:
         member.service_s, member.return_s = message.service_s, message.return_s
         member.pipeline, member.max_connection_count = message.pipeline, message.max_connection_count
         self._wiring.handle_report(member.node_id, message.pipeline)
+        self.audits.on_receipts_rejected(message.pipeline.false_receipts)
         if flow_control := self.flow.get_message(member.node_id):
             self.stage.send(member.node_id, flow_control)
         self._is_roster_changed |= was_working != self._is_working(member)

@@ -8,6 +8,7 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
+from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.session_messages import Credit
 from swarmpipe.runlog.credit.balance import (
     UNVERIFIED_REASONS,
@@ -60,10 +61,15 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     entry_passes: list[tuple[int, int]] = []  # likewise: the node id and sequence of each update that passed
     is_settled: bool = False
     suspicion_steps: dict[int, int] = {}  # by node id; see CheckClosed
+    # By node id, the first saved step with a tile of the node, or with an update that used one of its passes.
+    first_dependent_steps: Table[int, int] = msgspec.field(default_factory=Table)
 
     def apply_step(self, step: int, records: Sequence[StageRecord]) -> None:
         for record in records:
             self.apply_outcomes(step, record.stage_index, record.audits)
+        dependency_ids = set[int]().union(*(unpack_ids(record.dependencies) for record in records))
+        for node_id in sorted(key for key in dependency_ids if key not in self.first_dependent_steps):
+            self.first_dependent_steps[node_id] = step
         self.suspicion_steps = {key: value for key, value in self.suspicion_steps.items() if value >= step}
         for record in records:
             for work, price in list_hop_prices(record):

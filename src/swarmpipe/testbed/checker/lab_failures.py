@@ -29,7 +29,9 @@ def check_lab_failures(directories: Iterable[Path], log: LogRules, findings: Fin
             _follow_verdict(disputes, event)
             if event.outcome == "withheld":  # The subject has answered, so no deadline voids its credit.
                 lost_ids[event.stage_index].clear()
-        elif event.event == "convicted":  # Its flag may have been overturned since.
+        elif event.event == "dispute_judged":  # The referee emits it, since a supervisor may miss the verdict.
+            _follow_verdict(disputes, event)
+        elif event.event in ("convicted", "flagged"):  # Its flag may have been overturned since.
             disputes.pop(event.flagged_id, None)
         elif event.event in VOIDING_EVENTS:
             disputes.pop(event.subject_id, None)

@@ -121,12 +121,11 @@ class PipelineMachine:
         return self._advance()
 
     def _keep_false_receipts(self, sender_id: int, message: Forward | Backward | Repair) -> None:
-        """Keep a receipt that proves an offense of its sender. The supervisor verifies the signature."""
+        """Keep a receipt that proves an offense, or that of a gradient, which its signer's update can contradict."""
         for part in (message.forward, message.backward) if isinstance(message, Repair) else (message,):
             signed = part.receipt
-            if signed.signer_id == sender_id and not hop_rules.is_receipt_possible(
-                signed, self.state.config.model.stage_count
-            ):
+            is_possible = hop_rules.is_receipt_possible(signed, self.state.config.model.stage_count)
+            if signed.signer_id == sender_id and (isinstance(message, Backward) or not is_possible):
                 self._rejections.add_false_receipt(signed)
 
     def _record_rejection(self, sender_id: int, reason: str) -> None:

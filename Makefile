@@ -7,7 +7,7 @@ UNIT_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 16 ? $(CORE_COUNT) : 16 )))
 SWARM_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? 0 : $(CORE_COUNT) / 4 )))
 DEMO_DIRECTORY ?= runs/demo-$(shell date +%Y%m%d-%H%M%S)
 
-.PHONY: demo test lint unit-tests swarm-tests sanitize system-packages
+.PHONY: demo test lint unit-tests swarm-tests known-bugs sanitize system-packages
 .NOTPARALLEL:
 
 demo: .venv/.installed
@@ -23,10 +23,14 @@ lint: .venv/.installed-test
 	$(BIN)/lint-imports
 
 unit-tests: .venv/.installed-test system-packages
-	$(BIN)/pytest -q -n $(UNIT_JOBS) --dist worksteal -m "not swarm"
+	$(BIN)/pytest -q -n $(UNIT_JOBS) --dist worksteal -m "not swarm and not known_bug"
 
 swarm-tests: .venv/.installed-test system-packages
-	$(BIN)/pytest -q -n $(SWARM_JOBS) -m swarm
+	$(BIN)/pytest -q -n $(SWARM_JOBS) -m "swarm and not known_bug"
+
+# The expected failures that take minutes. The quick ones are among the unit tests.
+known-bugs: .venv/.installed-test system-packages
+	$(BIN)/pytest -q -rxX -n $(SWARM_JOBS) tests/known_bugs
 
 # The tests of the native modules under ASan and UBSan, with gcc on Linux. The build takes minutes, so `test` omits it.
 sanitize: .venv/.installed-test

@@ -1,17 +1,16 @@
-# A tile's first optimizer state had no backup at its commit
+# A tile's first optimizer state has no backup at its commit (open)
 
 **Found by** a run of `scale_model_churn.toml`.
 
-**How it showed.** An aggregator failed in the step after a start or a flag, and its tiles restarted from zero.
+**How it shows.** An aggregator fails in the step after a start or a flag, and its tiles restart from zero. Weights and credit are not affected.
 
 **Cause.** Backups follow the round, and a first state has no earlier backup to fall back on.
 
-**Fix.** A round is prepared only once each first state is reported by its backup holder. The wait is bounded by twice the transfer time at the median uplink, and by one
-step interval, so a replica that withholds or refuses a backup delays one save.
+**Failed attempt.** A round was prepared only once each first state had been reported by its backup holder, for at most twice the transfer time at the median uplink,
+and one step interval. With scripted replicas, that prevented the reset. In the `20b` emulation of `tests/testbed/test_simulated_cutoff.py`, step 1 was saved at 20.1 s instead of
+11.7 s, and steps 3 and 4 had one local update instead of two. One of its stages ran into the bound, so that wait protected nothing. The same wait would follow every flag, so each
+cheater would double a step and make honest hops stale, to protect one step's momentum. The change was reverted.
 
-**What remains.** A first state is still reset if its aggregator or its backup holder fails within that round, and any state if all of its two or three holders fail
-within a step or two. No number of copies on volunteers' machines excludes that. A copy at the referee would add 1.5 bytes a parameter, 30 GB at `20b`, to every step.
+No number of copies on volunteers' machines excludes a reset. A copy at the referee would add 1.5 bytes a parameter, 30 GB at `20b`, to each such step.
 
-**Cost.** The first save after a start or a flag waits for that transfer: about 3 s with 167 replicas of `20b` and 30 s with eight (arithmetic).
-
-**Test.** `tests/coordinator/test_first_state_backups.py`.
+**Test.** `test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit` in `tests/known_bugs/test_copies.py`, an expected failure.

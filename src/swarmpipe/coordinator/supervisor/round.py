@@ -16,7 +16,7 @@ from swarmpipe.coordinator.supervisor.aggregators import MIN_UPLOAD_RATIO, TileA
 from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_stored_tiles
 from swarmpipe.coordinator.supervisor.round_plan import DocumentSender, create_plan
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
-from swarmpipe.coordinator.supervisor.state_records import create_tile_records, list_unprotected_indices
+from swarmpipe.coordinator.supervisor.state_records import create_tile_records
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids, unpack_ids
@@ -39,8 +39,6 @@ from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
 
 COLLECTING_RATIO = 4.0  # of the time until the result; by then, even a replica without any tile has reported
 LOSS_NOTICE_INTERVAL_PER_REPLICA_S = 0.001  # a partition would otherwise cost a message for each pair of replicas
-BACKUP_UPLINK_SHARE = 0.5  # Hops and deferred tiles take the rest.
-BACKUP_REPORT_STEPS = 0.1  # A replica reports the backups that arrive together at once.
 DISHONEST_SHARE = 0.05  # of the replicas
 SCORED_PARTNER_COUNT = 16  # aggregators for each contributor; scoring every pair would be quadratic in the stage
 
@@ -62,7 +60,6 @@ class Storing:
     tally: HolderTally
     end_time: float
     review_time: float = math.inf  # when the result is compared with the tiles that the replicas hold
-    backup_end_time: float = math.inf  # Until then, a proven step waits for the backups of first optimizer states.
 
 
 @dataclass
@@ -283,8 +280,7 @@ class Round:
     def _advance_storing(self, phase: Storing) -> None:
         stage, tally = self.stage, phase.tally
         if tally.is_proven:
-            if not self._is_backup_awaited(phase):
-                self.phase, self.phase_times["proven_s"] = Prepared(tally), stage.now - self._start_time
+            self.phase, self.phase_times["proven_s"] = Prepared(tally), stage.now - self._start_time
         elif stage.now >= phase.end_time:
             tally.attribute_timeout()
             self._fail_round(f"fewer than {MIN_HOLDER_COUNT} hosts stored step {self.step} in time")
@@ -294,19 +290,6 @@ class Round:
             tally.send_challenges()
             if tally.weights_root:
                 self.phase_times.setdefault("stored_s", stage.now - self._start_time)
-
-    def _is_backup_awaited(self, phase: Storing) -> bool:
-        """A tile's first state has no earlier backup to fall back on, so a crash of its aggregator would reset it."""
-        stage, indices = self.stage, list_unprotected_indices(self.assignments, self.statements, self.replicas)
-        if indices and phase.backup_end_time == math.inf:
-            sizes: Counter[Member] = Counter()
-            for index in indices:
-                sizes[self.assignments[index].owner] += get_state_size(stage.layout.tiles[index])
-            rate = get_reported_median([member.pipeline.upload_rate for member in self.replicas.values()]) or math.inf
-            interval_s = stage.state.step_interval_s
-            transfer_s = max(sizes.values()) / (BACKUP_UPLINK_SHARE * rate) + BACKUP_REPORT_STEPS * interval_s
-            phase.backup_end_time = stage.now + GRACE_S + min(transfer_s, interval_s)
-        return bool(indices) and stage.now < phase.backup_end_time
 
     def _schedule_review(self) -> None:
         """The other replicas get GRACE_S to report too, since the review assumes that a silent one lacks nothing."""

@@ -24,21 +24,6 @@ def create_tile_records(
     ]
 
 
-def list_unprotected_indices(
-    assignments: Sequence[TileAssignment], statements: Statements, replicas: Mapping[int, Member]
-) -> list[int]:
-    """Return the tiles whose first state has no copy yet, although its owner and its backup target are present."""
-    return [
-        index
-        for index, statement in statements.items()
-        if not (item := assignments[index]).parent_root
-        and (target := item.backup_target)
-        and statement.state_root not in target.state_roots
-        and item.owner.node_id in replicas
-        and target.node_id in replicas
-    ]
-
-
 def _create_tile_record(
     previous: TileRecord,
     assignment: TileAssignment,

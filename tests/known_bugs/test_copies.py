@@ -1,0 +1,72 @@
+"""Open bugs of the copies of saved steps and of optimizer states."""
+
+import pytest
+
+from swarmpipe.runlog.entries import StepSaved
+from swarmpipe.testbed.cheaters.base import Dishonest
+from swarmpipe.testbed.cheaters.factory import COMPONENTS
+from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT, drop_unsynced_writes
+from swarmpipe.testbed.scenario import CheaterGroup
+from swarmpipe.worker.saver import Saver
+from tests.coordinator.scripted_stage import ScriptedMember, ScriptedStage
+from tests.testbed.copy_cases import start_copy_case
+
+
+class UnsyncedStorage(Dishonest, Saver):
+    """Stores each update without fsync, and answers every challenge correctly."""
+
+    def persist_update(self, result, update):
+        super().persist_update(result, update)
+        for path in self.checkpoints.directory.glob(f"*/{update.root.hex()}.blob"):
+            path.chmod(path.stat().st_mode | UNSYNCED_MODE_BIT)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K5: a storage proof does not show an fsync")
+def test_each_holder_has_its_step_after_a_power_cut(tmp_path, monkeypatch):
+    monkeypatch.setitem(COMPONENTS, "false_storage", (UnsyncedStorage,))
+    monkeypatch.setattr("swarmpipe.testbed.simulation.oracle.Oracle._check_holders", lambda *_: None)
+    with start_copy_case(tmp_path, cheaters=[CheaterGroup(strategy="false_storage", stage=1)]) as case:
+        case.wait_for_steps(2)
+        holders = [case.world.machines[case.state.nodes[item.node_id].account] for item in case.state.stages[1].holders]
+        case.remove_machines(holders)
+        for machine in holders:
+            drop_unsynced_writes(machine.directory)
+        copy_count = sum(case.has_latest_step(machine, 1) for machine in holders)
+    assert copy_count >= 3
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="K1, K2: while no referee is available, a step is only on workers"
+)
+def test_lab_has_each_step_that_is_saved_while_its_referee_is_down(tmp_path):
+    with start_copy_case(tmp_path) as case:
+        (referee,), has_copies = case.world.referees, []
+        case.wait_for_steps(1)
+        case.remove_machines([referee])
+        case.oracle.listeners.append(
+            lambda entry, _: isinstance(entry, StepSaved) and has_copies.append(case.has_latest_step(referee, 0))
+        )
+        case.advance_time(15.0)
+    assert all(has_copies)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K7: a tile's first optimizer state has no backup")
+def test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit(monkeypatch):
+    stage, pending_backups, create_heartbeat = ScriptedStage(), [], ScriptedMember.create_heartbeat
+
+    def send_backup_slowly(member, target, root):
+        pending_backups.append((stage.context.now + 0.4, member, target, root))
+
+    def deliver_due_backups(member):
+        while pending_backups and pending_backups[0][0] <= stage.context.now:
+            _, sender, target, root = pending_backups.pop(0)
+            if sender.node_id in stage.context.members:
+                target.hold_backup(root)
+        return create_heartbeat(member)
+
+    monkeypatch.setattr(ScriptedMember, "send_backup", send_backup_slowly)
+    monkeypatch.setattr(ScriptedMember, "create_heartbeat", deliver_due_backups)
+    _, record = stage.save_steps(2)
+    stage.supervisor.remove_member(record.tiles[0].aggregator_id, "disconnected")
+    stage.save_steps(2)
+    assert stage.state.stages[1].optimizer.reset_count == 0

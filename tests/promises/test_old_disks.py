@@ -60,6 +60,20 @@ def test_coordinator_with_an_old_disk_waits_for_the_referee_and_then_refuses(tmp
         run.check_logs()
 
 
+def test_referee_at_a_new_address_confirms_the_log_of_a_waiting_coordinator(tmp_path, dataset):
+    with Deployment(tmp_path, dataset) as run:
+        run.start_lab("coordinator-0")
+        run.create_invite("ada")
+        run.stop_process("coordinator-0")
+        run.start_lab("coordinator-0")
+        run.wait_until(lambda: "waiting for the referee" in run.read_log("coordinator-0"))
+        options = "--index=1", f"--address=127.0.0.1:{run.port + 14}", "--output-directory", run.lab / "referee-1"
+        run_command("admin", "add-referee", run.lab / "coordinator-0", *options)
+        run.start_lab("referee-1")
+        run.create_invite("bob")
+        run.check_logs()
+
+
 def test_etcd_member_without_its_data_does_not_start(tmp_path, dataset):
     with Deployment(tmp_path, dataset, coordinator_count=3) as run:
         run.start_lab("coordinator-0", "coordinator-1", "coordinator-2", "referee")
@@ -79,7 +93,9 @@ def test_etcd_member_without_its_data_does_not_start(tmp_path, dataset):
 
 def test_coordinator_copies_its_lost_archive_from_the_referee(tmp_path, dataset):
     with Deployment(tmp_path, dataset) as run:
-        run.start_lab("coordinator-0", "referee", "relay-0")
+        options = "--index=1", f"--address=127.0.0.1:{run.port + 14}", "--output-directory", run.lab / "referee-1"
+        run_command("admin", "add-referee", run.lab / "coordinator-0", *options)  # Only the log names this referee.
+        run.start_lab("coordinator-0", "referee-1", "relay-0")
         run.start_lab_workers()
         run.wait_for_steps(2)
         run_command("admin", "pause", run.lab)
@@ -90,7 +106,7 @@ def test_coordinator_copies_its_lost_archive_from_the_referee(tmp_path, dataset)
             return load_state(Archive(run.lab / name / "archive.sqlite", read_only=True)).step
 
         run.wait_for_status(lambda status: not any(stage["replicas"] for stage in status["stages"]))
-        step = run.wait_until(lambda: get_step("referee") == get_step("coordinator-0") and get_step("referee"))
+        step = run.wait_until(lambda: get_step("referee-1") == get_step("coordinator-0") and get_step("referee-1"))
         run.stop_process("coordinator-0")
         for path in (run.lab / "coordinator-0").glob("archive.sqlite*"):
             path.unlink()

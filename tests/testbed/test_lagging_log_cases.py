@@ -135,3 +135,15 @@ def test_majority_of_the_coordinators_restarts_without_a_referee(tmp_path):
         for machine in world.coordinators[:2]:
             world.start_machine(machine)
         wait_for_steps(simulation, 2)
+
+
+def test_coordinator_of_a_finished_run_restarts_without_a_referee(tmp_path):
+    with start_simulation(tmp_path) as simulation:
+        world, state, (coordinator,) = simulation.world, simulation.oracle.state, simulation.world.coordinators
+        submit_entry(simulation, entries.FinishRequested())
+        simulation.wait_until(lambda: state.phase == "finished", lambda: "the finish")
+        world.scheduler.run_until(world.scheduler.now + 1)
+        for machine in (coordinator, *world.referees):
+            world.kill_machine(machine, is_silent=False)
+        world.start_machine(coordinator)
+        simulation.wait_until(lambda: coordinator.event_counts["caught_up"] == 2, lambda: "the restart")

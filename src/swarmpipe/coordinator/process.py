@@ -35,7 +35,7 @@ from swarmpipe.runlog.archive_server import read_log_page, serve_archive
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AnnouncePresence, LogAdvanced, Page, ReadCurrentLog, StageStatus
+from swarmpipe.runlog.messages import AnnouncePresence, AnnounceReferee, LogAdvanced, Page, ReadCurrentLog, StageStatus
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runlog.state import RunState
@@ -157,13 +157,15 @@ class Coordinator:
             stack.push_async_callback(self.endpoint.close)
             peers = [contact for index, contact in enumerate(description.coordinators) if index != self.index]
             self._peers, self._sources = peers, CoordinatorClient(self.endpoint, [*peers, *description.referees])
+            # The other handlers follow the access list, which needs the replica.
+            self.endpoint.register(AnnounceReferee, self._handle_referee, ["referee"])
+            for register_handlers in self.on_listen:
+                register_handlers(self.endpoint)
+            await self.endpoint.listen(settings.listen_host, description.coordinators[self.index].port)
             self.replica = await LogReplica.open(archive, self._sources, self._set_log_error, log)
             self.log = ReplicatedLog(log, self.replica, self.endpoint, peers)
             follow_access_list(self.replica, self.endpoint)
             serve_archive(archive, self.endpoint)
-            for register_handlers in self.on_listen:
-                register_handlers(self.endpoint)
-            await self.endpoint.listen(settings.listen_host, description.coordinators[self.index].port)
             await self._join_log(dataset)
             await self._serve(dataset)
 
@@ -200,11 +202,18 @@ class Coordinator:
         self.events.emit("caught_up", step=self.state.step)
 
     def _update_referees(self) -> list[Contact]:
-        """Return the referees that the log names so far, and make them sources of the archive."""
-        description, state = self.lab.description, self.replica.state
-        referees = list_referees(description, state) if state else description.referees
-        self._sources.contacts = [*self._peers, *referees]
-        return referees
+        """Return the referees that the log names so far or that have announced themselves."""
+        if state := self.replica.state:
+            self._add_sources(state.added_referees)
+        return [contact for contact in self._sources.contacts if contact not in self._peers]
+
+    def _handle_referee(self, connection: Connection, message: AnnounceReferee) -> None:
+        if message.contact.node_id == connection.peer.node_id:
+            self._add_sources([message.contact])
+
+    def _add_sources(self, referees: Sequence[Contact]) -> None:
+        """Each replaces an earlier contact with its node id."""
+        self._sources.contacts = list({item.node_id: item for item in (*self._sources.contacts, *referees)}.values())
 
     async def _serve(self, dataset: Dataset) -> None:
         statuses, state = self.stage_statuses, self.state

@@ -54,6 +54,7 @@ class ReplicatedLog:
         """Return once the log includes each archive that answers, and one of them is on another disk than the log.
 
         That is a referee's or a serving coordinator's. After REFEREE_WAIT_S, a majority of the coordinators suffices.
+        A finished run saves no step, so it waits for nobody.
         """
         answering: list[Contact] = []
 
@@ -70,11 +71,12 @@ class ReplicatedLog:
 
         if not self._is_confirmed and not any(await asyncio.gather(*map(compare_archive, [*self._peers, *referees]))):
             has_majority = answering and 1 + len(answering) >= self._majority
-            if not has_majority or time.monotonic() < self._start_time + REFEREE_WAIT_S:
+            is_finished = self.replica.state is not None and self.replica.state.phase == "finished"
+            if not is_finished and not (has_majority and time.monotonic() >= self._start_time + REFEREE_WAIT_S):
                 addresses = " or ".join(f"{contact.host}:{contact.port}" for contact in referees)
                 raise UnavailableError(
                     f"waiting for the referee at {addresses} to confirm that this disk has the whole log; start it, "
-                    "or replace it with `swarmpipe admin add-referee`"
+                    "or start another that `swarmpipe admin add-referee` has created"
                 )
         self._is_confirmed = True
 

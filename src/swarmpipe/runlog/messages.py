@@ -18,6 +18,12 @@ class GetLogPosition(Message, frozen=True):
     """To a coordinator or a referee. Reply: the LogPosition at the end of its archive."""
 
 
+class AnnounceReferee(Message, frozen=True):
+    """From an added referee to each coordinator, while it cannot follow the log."""
+
+    contact: Contact
+
+
 class ReadLog(Message, frozen=True):
     """Any archive with min_count entries answers. Reply: a Page of the entries after position."""
 

@@ -1,12 +1,15 @@
 """The checker folds the updates of a long log, forgets its leases, and resumes. It must still find each violation."""
 
+import contextlib
+import sqlite3
+
 import pytest
 from msgspec.structs import replace
 
 from swarmpipe.ledger.statements import compute_node_rows
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.runlog import entries
-from swarmpipe.testbed.checker import check, credit, log_rules
+from swarmpipe.testbed.checker import check, credit, log_rules, real_run
 from swarmpipe.testbed.checker.real_run import examine_log
 from tests.testbed.synthetic_run import SyntheticRun
 
@@ -46,6 +49,15 @@ def test_log_with_another_past_is_read_again(run):
     findings = examine(run)
     assert RESUMED_KEY not in findings.coverage
     assert "step 5 of stage 0 has the unflagged holders []" in findings.list_violations()[0]
+
+
+def test_record_that_was_damaged_after_a_check_is_found_by_the_next(run, monkeypatch):
+    examine(run)
+    monkeypatch.setattr(real_run, "check_ledger", lambda *_: None)  # With a snapshot, it reads no old record.
+    for path in (location := locate_run(str(run.directory))).archive_paths:
+        with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+            connection.execute("UPDATE blobs SET data = x'00' WHERE rowid = 1")
+    assert "in step 0 is on 0 of" in examine_log(location).list_violations()[0]
 
 
 def test_truncated_state_file_is_ignored(run):

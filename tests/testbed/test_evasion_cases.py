@@ -1,5 +1,9 @@
 """Cheats that choose a field or a delay to evade their checks; journal/trust-review.md."""
 
+import pytest
+
+from swarmpipe.protocol.peer_messages import Chunks
+from swarmpipe.testbed.cheaters.evasion import DecoyCheck
 from tests.testbed.trust_cases import start_case
 
 RARE_SAMPLES = {"audit_rate": 1e-6, "probation_audit_rate": 1e-6, "screen_interval_hops": 1}
@@ -21,13 +25,32 @@ def test_step_that_the_subject_chose_is_not_a_failure_of_the_lab(tmp_path, monke
         assert case.state.ledger.get_unverified_credit(cheater_id) == 0
 
 
-def test_open_check_does_not_excuse_unserved_screens(tmp_path):
+@pytest.mark.parametrize("is_forgery_served", [False, True])
+def test_open_check_does_not_excuse_unserved_screens(tmp_path, monkeypatch, is_forgery_served):
+    """A referee that gets the evidence of a forged update can flag the node before any penalty."""
+
+    async def withhold_from_referee(self, connection, request):
+        is_forged = request.is_bulk and request.root in forged_roots and connection.peer.role == "referee"
+        return Chunks([]) if is_forged else await handle_fetch(self, connection, request)
+
+    def record_update(self, update):
+        submit_update(self, update)
+        forged_roots.update({update.header.hops_root} - self._honest_roots)
+
+    forged_roots, handle_fetch, submit_update = set(), DecoyCheck.handle_fetch, DecoyCheck.submit_update
+    if not is_forgery_served:
+        monkeypatch.setattr(DecoyCheck, "handle_fetch", withhold_from_referee)
+        monkeypatch.setattr(DecoyCheck, "submit_update", record_update)
     with start_case(tmp_path, "decoy_check", RARE_SAMPLES, stage=0) as case:
-        (cheater_id,) = case.list_cheater_ids()
-        state = case.state
+        (cheater_id,), state = case.list_cheater_ids(), case.state
         case.wait_until(lambda: state.ledger.get_credit(cheater_id).void, lambda: "void credit", 60)
-        is_penalized = cheater_id in state.penalties.nodes and "failed" in list_outcomes(case, "UpdateTask")
-        assert is_penalized or state.flags[cheater_id].reason.startswith("update")  # The referee may replay it first.
+        assert state.ledger.get_credit(cheater_id).final == 0
+        is_penalized = cheater_id in state.penalties.nodes
+        if is_forgery_served:
+            has_failed = "failed" in list_outcomes(case, "UpdateTask")
+            assert (is_penalized and has_failed) or state.flags[cheater_id].reason.startswith("update")
+        else:
+            assert is_penalized and "withheld" in list_outcomes(case, "UpdateTask")
 
 
 def test_aggregator_of_empty_tiles_loses_its_duty(tmp_path):

@@ -12,6 +12,8 @@ from pathlib import Path
 from blake3 import blake3
 
 from swarmpipe.protocol.blobs import DIGEST_SIZE
+from swarmpipe.runlog.entries import StepSaved
+from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.archives import READ_LIMIT
 
@@ -53,10 +55,12 @@ def _get_path(archive: Archive) -> Path:
 
 
 def _hash_log(archive: Archive, entry_count: int) -> bytes:
-    """Entries name their records by hash. The rules are hashed too, so that other rules start again."""
+    """A record that was damaged since changes the result, and so do other rules. Entries name records by hash."""
     digest = blake3(version("swarmpipe").encode())
     for path in sorted(Path(__file__).parent.glob("*.py")):
         digest.update(path.read_bytes())
     for start in range(0, entry_count, READ_LIMIT):
-        digest.update(b"".join(archive.read_entries(start, min(READ_LIMIT, entry_count - start))))
+        for data in archive.read_entries(start, min(READ_LIMIT, entry_count - start)):
+            record_digests = entry.record_digests if isinstance(entry := decode_entry(data), StepSaved) else []
+            digest.update(data + bytes(archive.get_blob(key) is None for key in record_digests))
     return digest.digest()

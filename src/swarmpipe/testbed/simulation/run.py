@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import math
 import tempfile
 import warnings
 from collections import Counter
@@ -145,7 +144,7 @@ class Simulation:
         counts, state = self.oracle.entry_counts, self.oracle.state
         assert state is not None
         if has_fault := self.settings.fault_interval_s is not None:
-            self.boundary.recovery_time = math.inf
+            self.boundary.recovery_time = self.world.scheduler.now  # The command comes with one more fault.
         self.faults.start_command(FinishRequested(), has_fault)
         self.wait_until(lambda: counts["TrainingEnded"], lambda: "the end of training")
         deadline = self.world.scheduler.now + get_settlement_deadline_s(state.step_interval_s)

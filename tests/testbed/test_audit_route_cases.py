@@ -7,7 +7,9 @@ from unittest import mock
 import pytest
 
 from swarmpipe.coordinator.audit.check_table import CheckTable
+from swarmpipe.runlog.entries import InviteRevoked
 from swarmpipe.testbed.simulation import nodes
+from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.settings import WorkerSettings
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
@@ -38,6 +40,45 @@ def test_subject_that_reaches_only_another_coordinator_is_not_absent(tmp_path):
         with mock.patch.object(CheckTable, "assign_checks"):
             case.advance_time(5.0)
         wait_for_results(case, machine)
+    assert case.list_losses() == []
+
+
+def test_revoked_node_that_restarts_serves_the_steps_that_the_referee_missed(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN | {"snapshot_steps": 2}, has_trusted_invite=False) as case:
+        world, (referee,) = case.world, case.world.referees
+        world.kill_machine(referee, is_silent=False)
+        case.wait_for_steps(4)
+        machine = wait_for_open_check(case)
+        world.kill_machine(machine, is_silent=False)
+        with mock.patch.object(EvidenceStore, "list_pinned_steps", lambda *_: set()):  # No other node keeps its steps.
+            case.wait_for_steps(12)
+        machine.is_revoked = True
+        case.operate_run(InviteRevoked(case.get_node(machine).invite_id))
+        for target in (referee, machine):
+            world.start_machine(target)
+        wait_for_results(case, machine)
+    assert not case.get_credit(machine).void
+
+
+def test_copy_that_starts_first_after_a_failover_does_not_displace_the_original(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN | {"audit_deadline_s": 1000.0}) as case:
+        world, errors = case.world, []
+        original = wait_for_open_check(case)
+        spare = next(machine for machine in world.workers if machine is not original)
+        restore_links = case.faults.cut_links(
+            [original], [item for item in world.machines.values() if item != original]
+        )
+        for machine in (spare, *world.coordinators):
+            world.kill_machine(machine, is_silent=False)
+        spare.node, spare.directory = original.node, tmp_path / "copy"
+        shutil.copytree(original.directory, spare.directory, ignore=shutil.ignore_patterns("evidence"))
+        spare.handle_crash = lambda error: (errors.append(error), world.kill_machine(spare, is_silent=False))
+        for machine in (*world.coordinators, spare):
+            world.start_machine(machine)
+        case.advance_time(20.0)
+        assert case.list_losses() == [] and ["older copy" in str(error) for error in errors] == [True]
+        restore_links()
+        wait_for_results(case, original)
     assert case.list_losses() == []
 
 

@@ -35,6 +35,12 @@ def get_checkpoint_directory(node_directory: Path, stage_index: int) -> Path:
     return node_directory / f"stage-{stage_index}" / "checkpoints"
 
 
+def find_stored_blob(node_directory: Path, root: bytes) -> Blob | None:
+    """Return a step or an update of any stage, unverified. It needs no layout, and so no session. Blocking."""
+    segments = map(CheckedBlobDirectory, sorted(node_directory.glob("stage-*/checkpoints/[0-9]*")))
+    return next(filter(None, (segment.read_unverified(root) for segment in segments)), None)
+
+
 class Checkpoints:
     """Blocking; usable from any thread. retained_steps extends the minimum retention of two snapshots."""
 

@@ -26,6 +26,7 @@ from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Le
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.protocol.work import is_arithmetic_allowed
+from swarmpipe.replication.checkpoints import find_stored_blob
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -214,12 +215,16 @@ class Worker:
             self._compute.stop()
             await self.endpoint.close()
 
-    def _serve_evidence(self, connection: Connection, request: FetchChunks) -> Chunks:
+    async def _serve_evidence(self, connection: Connection, request: FetchChunks) -> Chunks:
         """Answer until the first replica does. An audit can overtake the Welcome, and a revoked node gets none.
 
-        An empty reply would void the escrow, although this directory may be an older copy.
+        An empty reply to anything but a probe would void the escrow, although this directory may be an older copy.
         """
-        return select_chunks(self._evidence.get(request.root), replace(request, is_evidence=False))
+        blob, request = self._evidence.get(request.root), replace(request, is_evidence=not request.root)
+        if blob is None and connection.peer.role == "referee":  # It may have missed a step that an audit needs.
+            directory = self.settings.directory
+            return await asyncio.to_thread(lambda: select_chunks(find_stored_blob(directory, request.root), request))
+        return select_chunks(blob, request)
 
     def _record_start_error(self, error: str) -> None:
         self._start_error = error

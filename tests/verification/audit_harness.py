@@ -128,11 +128,20 @@ class Harness:
             self.sent.clear()
         return samples
 
+    def log_openings(self):
+        """Log the checks that have opened, and nothing else. No check is assigned before that."""
+        events = self.audits.get_outcomes().checks
+        if openings := [event for event in events if isinstance(event, entries.CheckOpened)]:
+            self.stage.state.apply_entry(entries.AuditsRecorded(1, entries.AuditOutcomes(openings), False))
+            self.audits.follow_log()
+
     def pop_task(self):
+        self.log_openings()
         index = next(index for index, (_, message) in enumerate(self.sent) if isinstance(message, AuditAssignment))
         return self.sent.pop(index)
 
     def count_tasks(self):
+        self.log_openings()
         return sum(isinstance(message, AuditAssignment) for _, message in self.sent)
 
     def report(self, outcome, assignment=None, witness=WITNESS, **fields):

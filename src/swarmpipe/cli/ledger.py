@@ -61,6 +61,8 @@ def add_compensate_command(commands: Subparsers) -> None:
     add_owner_arguments(parser).add_argument("--all", action="store_true", help="all unverified credit, but no expired")
     help_text = "with --all, also pay the credit that the lab before a restore may have paid"
     parser.add_argument("--include-uncertain", action="store_true", help=help_text)
+    help_text = "with --all, also pay the nodes that are flagged, or were disputed or did not answer an audit"
+    parser.add_argument("--skip-review", action="store_true", help=help_text)
     parser.add_argument("--reason", metavar="TEXT", required=True, help="kept in the log")
     parser.set_defaults(run=run_compensate)
 
@@ -202,13 +204,19 @@ def run_unverified(arguments: argparse.Namespace) -> None:
 def run_compensate(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.explanation import select_node_ids
     from swarmpipe.ledger.statements import require_state
-    from swarmpipe.ledger.unverified import compute_compensation
+    from swarmpipe.ledger.unverified import compute_compensation, list_review_ids
     from swarmpipe.operations.client import AdminClient
     from swarmpipe.runlog.entries import CreditCompensated
 
     location = get_run_location(arguments)
     live, state = location.require_live(), require_state(location.open_archive())
     node_ids = list(state.nodes) if arguments.all else select_node_ids(state, arguments.account, arguments.node)
+    if arguments.all and not arguments.skip_review and (review_ids := list_review_ids(state)):
+        node_ids = [node_id for node_id in node_ids if node_id not in review_ids]
+        print(
+            f"{len(review_ids)} nodes are flagged, or were disputed or did not answer an audit, so their work may be "
+            "forged; only --skip-review, --account or --node pays them."
+        )
     omits_uncertain = arguments.all and not arguments.include_uncertain
     excused_ids = set() if arguments.all else {arguments.node, *state.appeals}
     totals = compute_compensation(state, node_ids, excused_ids, omits_uncertain)

@@ -18,6 +18,7 @@ class UnverifiedRow(msgspec.Struct):
     pass_count: int  # the node's passed audits, which tell the operator how far to trust it
     is_flagged: bool
     uncertain: int  # the part without compensation that the lab before a restore may have paid
+    needs_review: bool  # The node may have forged this work and avoided its audit.
 
 
 def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
@@ -29,8 +30,16 @@ def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
             step = max((notice.step for notice in balance.notices if notice.kind in UNVERIFIED_REASONS), default=None)
             compensation = amount - balance.sum_uncompensated_credit()
             details = compensation, reasons, step, balance.pass_count, balance.is_flagged, balance.uncertain_credit
-            rows.append(UnverifiedRow(state.nodes[node_id].account, node_id, amount, *details))
+            needs_review = balance.needs_review or balance.is_flagged
+            rows.append(UnverifiedRow(state.nodes[node_id].account, node_id, amount, *details, needs_review))
     return sorted(rows, key=lambda row: (row.account, row.node_id))
+
+
+def list_review_ids(state: RunState) -> set[int]:
+    """Return the nodes whose unverified credit a decision for all nodes leaves out."""
+    return {
+        row.node_id for row in list_unverified_rows(state) if row.needs_review and row.unverified > row.compensation
+    }
 
 
 def compute_compensation(

@@ -74,14 +74,17 @@ class CheckOpened(Record, frozen=True, tag=0):
     step: int  # The latest saved step when the statement was admitted.
     sequence: int  # The update that the statement commits to, or -1 for another statement.
     task: bytes  # What a new supervisor needs to assign the check; the ledger does not read it.
+    # Unless it has a CheckProgress, a restore or the end of the run drops it, and its node keeps the escrow.
+    is_routine: bool = False
 
 
 class CheckProgress(Record, frozen=True, tag=1):
-    """Replaces the state from which a new supervisor continues an open check; the ledger does not read it."""
+    """Replaces the state from which a new supervisor continues an open check."""
 
     check_id: bytes
     node_id: int
-    state: bytes
+    state: bytes  # The ledger does not read it.
+    needs_review: bool = False  # The check is disputed, or waits for its subject; see Balance.
 
 
 class CheckClosed(Record, frozen=True, tag=2):
@@ -94,6 +97,7 @@ class CheckClosed(Record, frozen=True, tag=2):
     audit_amount: int = 0  # What each auditor of a passed check earns, in units of 1 / PRICE_SCALE.
     last_sequence: int = -1  # If the escrow is voided, so are the unsaved updates up to this sequence.
     suspicion_step: int = -1  # A dispute ends without a verdict, so its subject stays a suspect up to this saved step.
+    needs_review: bool = False  # This applied to one of the node's open checks; see CheckProgress.
 
 
 CheckEvent = CheckOpened | CheckProgress | CheckClosed

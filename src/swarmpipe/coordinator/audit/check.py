@@ -55,6 +55,7 @@ class Progress(msgspec.Struct, array_like=True):
     is_overdue: bool = False
     attestations: list[Signed] = []  # Only the referee can decide between these.
     entry_count: int = 0  # The log's length at the time of this state.
+    is_excusable: bool = True  # False replaces Origin.incarnation with None.
 
     @property
     def defers_consumers(self) -> bool:
@@ -67,6 +68,7 @@ class Origin(msgspec.Struct, frozen=True, array_like=True):
     # The process that held the evidence in memory. None means that the subject had to store it before submitting.
     incarnation: int | None
     update_sequence: int = -1  # The update that is paid for the statement, if one was admitted when the check opened.
+    update_id: bytes = b""  # The evidence is part of this update's, which the subject synced before its submission.
 
 
 @dataclass(eq=False)
@@ -77,19 +79,21 @@ class Check:
     phase: Phase = field(default_factory=Queued)
     attestations: list[Signed] = field(default_factory=list)
     failures: list[tuple[int, Outcome]] = field(default_factory=list)  # These verifiers left the check undecided.
-    is_durable: bool = False  # Routine checks of unpaid statements are too many to log, and hold no credit.
+    is_durable: bool = False  # It awaits an absent subject. Routine checks start without that.
 
     @classmethod
     def create(cls, origin: Origin, step: int, sequence: int) -> "Check":
         statement = origin.task.statement
-        opened = CheckOpened(statement.compute_id(), statement.signer_id, step, sequence, encode(origin))
-        return cls(opened, origin, is_durable=origin.incarnation is None)
+        is_routine = origin.incarnation is not None
+        opened = CheckOpened(statement.compute_id(), statement.signer_id, step, sequence, encode(origin), is_routine)
+        return cls(opened, origin, is_durable=not is_routine)
 
     @classmethod
     def restore(cls, logged: OpenCheck, state: RunState) -> "Check":
         """An attestation does not outlast a flag of its signer, even one that was overturned."""
-        progress = read_progress(logged)
-        check = cls(logged.opened, decode(logged.opened.task, Origin), progress, is_durable=True)
+        progress, origin = read_progress(logged), decode(logged.opened.task, Origin)
+        origin = origin if progress.is_excusable else replace(origin, incarnation=None)
+        check = cls(logged.opened, origin, progress, is_durable=bool(logged.state) or not logged.opened.is_routine)
         for signed in progress.attestations:
             balance = state.ledger.get_balance(signed.signer_id)
             if not balance.is_flagged and balance.overturn_entry_count <= progress.entry_count:
@@ -123,6 +127,17 @@ class Check:
         """Whether an attestation contradicts the statement or another attestation."""
         witnesses = set(self.read_witnesses().values())
         return b"" in witnesses or len(witnesses) > 1
+
+    @property
+    def evidence_id(self) -> bytes:
+        """The key under which the subject must keep the evidence."""
+        return self.origin.update_id or self.task.get_evidence_id()
+
+    @property
+    def needs_review(self) -> bool:
+        """Whether the subject, and not the lab, can be why the check has no result."""
+        progress = self.progress
+        return progress.is_disputed or ((self.is_overdue or progress.unanswered_s > 0) and not progress.was_delayed)
 
     def create_progress(self, entry_count: int) -> Progress:
         attestations = list(self.attestations) if self.is_contested else []

@@ -1,5 +1,6 @@
 """The open checks of one stage, from their assignment to their result in the log.
 
+    Queued                 until the log has the check, so that no crash of the lab loses one that has a result
     Queued -> WithPeer     a pass closes the check, unless a second auditor is sampled; all else returns to Queued
     Queued -> WithReferee  a pass or withheld evidence closes it, and a flag does so in the log; all else returns
 
@@ -33,6 +34,7 @@ from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader, get_checked_steps
+from swarmpipe.runlog.credit.balance import OpenCheck
 from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckOutcome, CheckProgress
 from swarmpipe.runlog.penalties import FORGIVENESS_STEPS
 from swarmpipe.runtime.errors import ProtocolError
@@ -89,13 +91,14 @@ class CheckTable:
     def open_check(self, origin: Origin, sequence: int = -1, screener_id: int = 0, is_repeated: bool = False) -> None:
         """Check a statement, unless it has a result. A screener_id disputes it, even if its check is already open."""
         state = self._stage.state
-        origin = Origin(origin.task, origin.incarnation, self._edges.find_sequence(origin.task))
+        origin = replace(origin, update_sequence=self._edges.find_sequence(origin.task))
         check = Check.create(origin, state.step, sequence)
         if check.check_id in self._results[check.node_id] or self._is_closed_in_log(check):
             return
         check = self.checks.get(check.check_id) or self._add_check(check)
-        if origin.incarnation is None:
-            check.origin, check.is_durable = origin, True
+        if origin.incarnation is None and check.origin.incarnation is not None:
+            check.origin, check.is_durable = replace(check.origin, incarnation=None), True
+            check.progress.is_excusable = False
         if screener_id and not check.progress.is_disputed:
             check.progress.screener_id = screener_id
             self._open_dispute(check, is_repeated)
@@ -125,7 +128,7 @@ class CheckTable:
             (type(check.task), isinstance(check.phase, WithReferee) and self._needs_referee(check)) for check in running
         )
         for check in checks:
-            if isinstance(check.phase, Queued) and check.phase.due_s <= self._stage.now:
+            if isinstance(check.phase, Queued) and check.phase.due_s <= self._stage.now and self._find_logged(check):
                 key = type(check.task), self._needs_referee(check)
                 is_exempt = check.progress.is_disputed or isinstance(check.task, ContributionTask)  # It reads one tile.
                 if is_exempt or running_counts[key] < slot_count:
@@ -187,8 +190,8 @@ class CheckTable:
             # They would flag their signer again after an overturn.
             check.attestations = [signed for signed in check.attestations if signed.signer_id not in state.flags]
             has_moved = state.nodes[check.node_id].stage_index != stage_index
-            awaits_log = check.is_durable and self._list_unlogged_openings(check)  # Its new supervisor reads it there.
-            if self._is_closed_in_log(check) or (has_moved and not awaits_log):
+            # The new supervisor of a moved node reads its checks from the log.
+            if self._is_closed_in_log(check) or (has_moved and not any(self._iterate_open_events(check))):
                 self._remove_check(check)
         for logged in state.ledger.iterate_open_checks():
             check_id, node_id = logged.opened.check_id, logged.opened.node_id
@@ -199,22 +202,30 @@ class CheckTable:
 
     def iterate_unlogged_events(self) -> Iterator[CheckEvent]:
         """Results come first, because a forfeiture closes every check of its node that is open before it."""
-        state = self._stage.state
         for results in self._results.values():
             for check, closed in results.values():
-                yield from self._list_unlogged_openings(check)
+                if not self._find_logged(check):
+                    yield check.opened
                 yield closed
+        for check in self.checks.values():
+            yield from self._iterate_open_events(check)
+
+    def _iterate_open_events(self, check: Check) -> Iterator[CheckOpened | CheckProgress]:
+        state, logged = self._stage.state, self._find_logged(check)
+        if logged is None:
+            logged = OpenCheck(check.opened, 0, 0)
+            yield check.opened
+        if not check.is_durable:
+            return
         min_change_s = PROGRESS_SHARE * state.config.verification.audit_deadline_s
         if state.has_training_ended:
             min_change_s = min(min_change_s, PROGRESS_SHARE * get_settlement_deadline_s(state.step_interval_s))
-        for check in self.checks.values():
-            if check.is_durable:
-                yield from self._list_unlogged_openings(check)
-                old = read_progress(state.ledger.get_balance(check.node_id).open_checks.get(check.check_id))
-                new = check.create_progress(state.entry_count)
-                counters = {name: getattr(old, name) for name in ("unanswered_s", "settlement_s", "entry_count")}
-                if replace(new, **counters) != old or new.unanswered_s >= old.unanswered_s + min_change_s:
-                    yield CheckProgress(check.check_id, check.node_id, encode(new))
+        old, new = read_progress(logged), check.create_progress(state.entry_count)
+        counters = {name: getattr(old, name) for name in ("unanswered_s", "settlement_s", "entry_count")}
+        has_changed = replace(new, **counters) != old or logged.needs_review != check.needs_review
+        is_escalated = check.opened.is_routine and not logged.state
+        if has_changed or is_escalated or new.unanswered_s >= old.unanswered_s + min_change_s:
+            yield CheckProgress(check.check_id, check.node_id, encode(new), check.needs_review)
 
     # Attempts
 
@@ -376,7 +387,7 @@ class CheckTable:
             elif progress.settlement_s > get_settlement_deadline_s(state.step_interval_s):
                 is_evasion = progress.is_disputed and self._is_subject_connected(check)
                 self._close_unserved(check, "expired" if is_evasion else "unverified", "the settlement has ended")
-            elif is_old and not (check.is_durable or self._is_subject_connected(check)):
+            elif is_old and not (check.is_durable or check.origin.update_id or self._is_subject_connected(check)):
                 self._cancel_check(check, is_lost=True)
 
     def _update_exclusions(self) -> None:
@@ -415,7 +426,8 @@ class CheckTable:
     def _pass_check(self, check: Check, verdict: Verdict) -> None:
         self._on_passed(check, verdict)
         auditor_ids = [key for key, witness in check.read_witnesses().items() if witness == verdict.witness]
-        auditor_ids = [key for key in auditor_ids if not self._needs_pass(key)]  # A forfeiture covers open audits too.
+        # A forfeiture covers open audits too.
+        auditor_ids = [key for key in auditor_ids if check.is_durable and not self._needs_pass(key)]
         hop_price = compute_hop_price(self._stage.state, check.task.stage_index, check.opened.step)
         # A subject can give its witness to a partner, so it must not gain by raising its rate or refusing auditors.
         refused_ids = {key for key, outcome in check.failures if outcome in UNSERVED_OUTCOMES}.difference(auditor_ids)
@@ -426,20 +438,23 @@ class CheckTable:
     def _close_unserved(self, check: Check, outcome: CheckOutcome, reason: str) -> None:
         """Apply the consequence of evidence that was not served, whatever the statement and whoever asked.
 
-        A crash loses evidence that was only in memory, so then the node is suspended but keeps its credit.
+        A crash loses evidence that was only in memory, so then the node is suspended but keeps its credit. So does a
+        node that never returns, unless an update of it was sampled.
         """
         stage, node_id, member = self._stage, check.node_id, self._stage.get_subject(check.node_id)
-        if check.origin.incarnation not in (None, member.incarnation if member else None):
+        has_evidence = member is not None and (member.incarnation == check.origin.incarnation or check.origin.update_id)
+        if check.origin.incarnation is not None and not has_evidence:
             return self._cancel_check(check, is_lost=outcome == "expired")
         if outcome == "expired":
             stage.offenses.suspend_node("serving_evidence", node_id, reason)
         stage.emit("audit_forfeited" if outcome == "expired" else "audit_unverified", subject_id=node_id, reason=reason)
-        check.is_durable = True
+        needs_review = any(other.needs_review for other in self._checks_by_node[node_id])
         last_sequence = max([self.admitted_sequences.get(node_id, -1), *(member.submitted if member else ())])
         for other in [other for other in self._checks_by_node[node_id] if other is not check]:
             self._close_check(other, CheckClosed(other.check_id, node_id, "cancelled"))
             last_sequence = max(last_sequence, other.opened.sequence)
-        return self._close_check(check, CheckClosed(check.check_id, node_id, outcome, last_sequence=last_sequence))
+        closed = CheckClosed(check.check_id, node_id, outcome, last_sequence=last_sequence, needs_review=needs_review)
+        return self._close_check(check, closed)
 
     def _cancel_check(self, check: Check, is_lost: bool) -> None:
         if is_lost:
@@ -462,8 +477,7 @@ class CheckTable:
         self._remove_check(check)
         if check.progress.is_disputed and closed.outcome != "passed":  # The node's values are stale after this step.
             closed = replace(closed, suspicion_step=self._stage.state.step + self._stage.config.pipeline.max_staleness)
-        if check.is_durable:
-            self._results[check.node_id][check.check_id] = check, closed
+        self._results[check.node_id][check.check_id] = check, closed
         if check.node_id in self.excluded_ids:
             self._update_exclusions()
 
@@ -490,9 +504,8 @@ class CheckTable:
         state = self._stage.state
         return check.node_id in state.flags or check.check_id in state.ledger.get_balance(check.node_id).closed_checks
 
-    def _list_unlogged_openings(self, check: Check) -> list[CheckOpened]:
-        is_logged = check.check_id in self._stage.state.ledger.get_balance(check.node_id).open_checks
-        return [] if is_logged else [check.opened]
+    def _find_logged(self, check: Check) -> OpenCheck | None:
+        return self._stage.state.ledger.get_balance(check.node_id).open_checks.get(check.check_id)
 
 
 def _count_paid_hops(check: Check) -> int:

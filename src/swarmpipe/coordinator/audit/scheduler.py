@@ -30,7 +30,15 @@ from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import PathLoss, PathLosses, RetainSteps, RiskScores
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Admission, AggregateStatement, ContributionStatement, HopRecord, Receipt, Ticket
+from swarmpipe.protocol.work import (
+    Admission,
+    AggregateStatement,
+    ContributionStatement,
+    HopRecord,
+    Receipt,
+    Ticket,
+    UpdateHeader,
+)
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -53,6 +61,7 @@ class Process:
     start_step: int
     arrival_step: int  # After this step, the node has worked in no other stage.
     connected_step: int  # This is the latest saved step at which it had a session.
+    unchecked_header: Signed | None = None  # Of its latest update, which is checked if training ends while it is fresh.
 
 
 class AuditScheduler:
@@ -132,17 +141,17 @@ class AuditScheduler:
     def has_checks(self, node_id: int, incarnation: int) -> bool:
         """Return whether this process of the node may still have to serve evidence, here or after a failover."""
         checks = self._checks.list_retained_checks(node_id)
-        return any(check.origin.incarnation in (None, incarnation) for check in checks)
+        return any(check.origin.update_id or check.origin.incarnation in (None, incarnation) for check in checks)
 
     def find_missing_evidence(self, node_id: int, evidence_ids: Collection[bytes]) -> str:
         """Return why a process that starts with only evidence_ids would lose the node's escrow, or ""."""
         state, checks = self._stage.state, self._checks.checks
-        tasks = [
-            check.task
+        required_ids = {
+            check.evidence_id
             for check in self._checks.list_retained_checks(node_id)
-            if check.check_id in checks and check.origin.incarnation is None and isinstance(check.task, UpdateTask)
-        ]
-        if not (missing_ids := {task.get_evidence_id() for task in tasks}.difference(evidence_ids)):
+            if check.check_id in checks and (check.origin.update_id or check.opened.sequence >= 0)
+        }
+        if not (missing_ids := required_ids.difference(evidence_ids)):
             return ""
         return (
             f"the directory lacks the evidence of {len(missing_ids)} open audits of node {node_id}, so it is an older "
@@ -170,11 +179,23 @@ class AuditScheduler:
             self._checks.open_check(Origin(UpdateTask(stage.stage_index, signed), None), update.header.sequence)
         elif earlier is None and (receipt := self.sampler.sample_receipt(signed, records)):
             task = select_pass_task(stage, signed, receipt, stage.state.step)
-            self._checks.open_check(Origin(task, stage.members[update.node_id].incarnation))
+            self._checks.open_check(Origin(task, stage.members[update.node_id].incarnation, update_id=update.update_id))
+        if earlier is None and process and stage.config.verification.audit_rate:
+            process.unchecked_header = None if update.is_sampled else signed
         if earlier is None:
             self._screens.offer_update(signed, update.header, records)
         self._send_retention(update.node_id, [update.admission])
         self._checks.assign_checks(update.node_id)
+
+    def on_training_ended(self) -> None:
+        """No later sample can reveal a node that has begun to forge, so the latest update of each member is checked."""
+        stage = self._stage
+        for node_id, process in self._processes.items():
+            signed, process.unchecked_header = process.unchecked_header, None
+            if signed and node_id in stage.members:
+                task = UpdateTask(stage.stage_index, signed)
+                self._checks.open_check(Origin(task, process.incarnation, update_id=signed.compute_id()))
+        self._notify_subjects()
 
     def on_receipts_rejected(self, receipts: Sequence[Signed]) -> None:
         """No update names a rejected receipt, but it can still contradict the one that its signer submits."""
@@ -215,6 +236,10 @@ class AuditScheduler:
         for node_id in self._processes.keys() & stage.members.keys():
             self._processes[node_id].connected_step = stage.state.step
         self._processes = {key: item for key, item in self._processes.items() if item.connected_step >= min_step}
+        min_version = max(stage.state.min_version, stage.state.step - 1 - stage.config.pipeline.max_staleness)
+        for process in self._processes.values():
+            if process.unchecked_header and process.unchecked_header.read(UpdateHeader).version < min_version:
+                process.unchecked_header = None
         if stage.state.step_interval_s < DISCLOSURE_TIMEOUT_S:
             self._check_unmatched_receipts()
         self._checks.changed_ids.update(stage.members)
@@ -235,7 +260,7 @@ class AuditScheduler:
         for node_id in self._checks.admitted_sequences.keys() - self._processes.keys():
             del self._checks.admitted_sequences[node_id]
         self._checks.follow_log()
-        self._notify_subjects()
+        self._notify_subjects(check.node_id for check in self._checks.checks.values())
 
     def is_settled(self) -> bool:
         """Return whether nothing remains that could change this stage's credit."""
@@ -342,17 +367,18 @@ class AuditScheduler:
         stage.send(REFEREE_ID, RetainSteps(stage.stage_index, sorted(steps)))
 
     def _send_retention(self, node_id: int, admissions: Sequence[Signed] = ()) -> None:
-        state, tasks = self._stage.state, [check.task for check in self._checks.list_retained_checks(node_id)]
+        state, checks = self._stage.state, self._checks.list_retained_checks(node_id)
+        header = process.unchecked_header if (process := self._processes.get(node_id)) else None
         self._checks.changed_ids.discard(node_id)
         tiles = dict(self._checked_tiles.values())
-        for task in tasks:
+        for task in (check.task for check in checks):
             if isinstance(task, ContributionTask):
                 tiles[task.get_evidence_id()] = task.statement.read(ContributionStatement).tile_index
         message = RetainEvidence(
             state.step,
             state.get_resolved_sequence(node_id),
-            [task.get_evidence_id() for task in tasks],
-            self._screens.list_evidence_ids(node_id),
+            [check.evidence_id for check in checks],
+            self._screens.list_evidence_ids(node_id) + ([header.compute_id()] if header else []),
             tiles,
             list(admissions),
             self._edges.list_requested_ids(node_id),

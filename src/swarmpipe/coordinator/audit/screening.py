@@ -138,7 +138,8 @@ class ScreenTable:
             self._stage.offenses.record_outcome("auditing", screen.reporter_id, verdict.outcome == "passed", node_id)
         if verdict.outcome in ("passed", "deferred"):
             return
-        origin = Origin(self._select_task(screen.task, verdict), screen.incarnation)
+        update_id = screen.evidence_ids[0] if screen.task.tiles_root else b""
+        origin = Origin(self._select_task(screen.task, verdict), screen.incarnation, update_id=update_id)
         if verdict.outcome == "failed" and not self._is_drift(node_id, verdict):
             is_party = screen.screener_id in self._checks.party_ids  # One screener makes one suspect at a time.
             screener_id = 0 if is_party else screen.screener_id

@@ -199,6 +199,8 @@ class Supervisor:
         if isinstance(entry, entries.RollbackRequested | entries.RollbackCancelled | entries.TrainingEnded):
             self.round, self._failure, self._cutoff_time = None, "", stage.now
             self._withdraw_record()
+        if isinstance(entry, entries.TrainingEnded):
+            self.audits.on_training_ended()
         if isinstance(entry, entries.StepSaved) and entry.step in state.rollbacks:
             self._training_loss.clear()
         if isinstance(entry, entries.AuditsRecorded) and entry.stage_index == stage.stage_index:

@@ -121,13 +121,14 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         balance = self._open_balance(node_id)
         if total > balance.compensation:
             balance.add_notice(step, "compensated", total - balance.compensation)
-            balance.compensation = total
+            balance.compensation, balance.needs_review = total, False
             if not omits_uncertain:
                 balance.expired_compensation = max(0, total - self.get_unverified_credit(node_id))
             balance.uncertain_credit = min(balance.uncertain_credit, balance.sum_uncompensated_credit())
 
     def apply_restore(self, step: int, covers_payouts: bool) -> None:
         """No audit survives a restore. Unless covers_payouts, the former lab may have paid pending or void credit."""
+        self._drop_routine_checks(step)
         for node_id in self.list_unsettled_ids():
             balance = self.balances[node_id]
             if not balance.is_flagged and (balance.open_checks or (balance.pending_lots and not covers_payouts)):
@@ -141,6 +142,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     def apply_settlement(self, step: int, node_ids: Iterable[int]) -> None:
         """Make the pending credit of node_ids final, except that of nodes with an open audit."""
         self.is_settled = True
+        self._drop_routine_checks(step)
         for node_id in node_ids:
             if self.balances[node_id].pending_lots:
                 self._settle_balance(step, node_id)
@@ -188,6 +190,11 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     def _release_credit(self, config: RunConfig, balance: Balance, step: int) -> None:
         release_credit(config, balance, step)
 
+    def _drop_routine_checks(self, step: int) -> None:
+        for check in list(self.iterate_open_checks()):
+            if check.opened.is_routine and not check.state:
+                self._apply_check_event(step, 0, CheckClosed(check.opened.check_id, check.opened.node_id, "cancelled"))
+
     def _dismiss_checks(self, step: int, node_id: int) -> None:
         """Close the node's checks without a result. Its escrow stays, except for the updates that they concern."""
         balance = self._open_balance(node_id)
@@ -218,7 +225,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
             case CheckOpened() if not (check or balance.is_flagged or event.check_id in balance.closed_checks):
                 self._open_check(stage_index, balance, event)
             case CheckProgress() if check:
-                check.state = event.state
+                check.state, check.needs_review = event.state, event.needs_review
             case CheckClosed() if check:
                 self._close_check(step, balance, event)
 
@@ -239,6 +246,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
                 for auditor_id in closed.auditor_ids:
                     self._pay_auditor(step, auditor_id, closed.audit_amount)
             case "expired" | "unverified" as reason:
+                balance.needs_review |= closed.needs_review and reason == "unverified"
                 if reason == "expired":
                     balance.needs_pass, balance.expiry_step = True, step
                 sequences = [sequence, *(check.opened.sequence for check in balance.open_checks.values())]
@@ -259,6 +267,9 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         lots = balance.void_lots.pop("flagged", []) + balance.take_pending_lots()
         balance.void_lots.setdefault(reason, []).extend(lots)
         balance.add_notice(step, reason, sum_credit(lots))
+        balance.needs_review |= reason in UNVERIFIED_REASONS and any(
+            c.needs_review for c in balance.open_checks.values()
+        )
         balance.close_checks(step)
         if last_sequence is not None:
             balance.forfeiture = max(last_sequence, balance.forfeiture[0] if balance.forfeiture else -1), reason

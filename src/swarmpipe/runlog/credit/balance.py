@@ -21,7 +21,8 @@ class OpenCheck(msgspec.Struct, array_like=True):
     opened: CheckOpened
     stage_index: int  # The stage whose supervisor opened it, even if the node has moved since.
     first_held_index: int  # The oldest lot that was in escrow at the opening, counted from the node's first lot.
-    state: bytes = b""  # From the latest CheckProgress.
+    state: bytes = b""  # From the latest CheckProgress, like needs_review.
+    needs_review: bool = False
 
 
 class Notice(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -84,6 +85,8 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     expiry_step: int = -1  # The latest in which a check expired. Updates up to this version are refused.
     uncertain_credit: int = 0  # The unverified credit without compensation that a former lab may have paid.
     is_flag_uncertain: bool = False  # A former lab may have overturned the flag, and paid the credit that it voided.
+    # Since its latest compensation, credit became unverified while the node was disputed or did not answer.
+    needs_review: bool = False
 
     def apply_flag(self, step: int, unix_time: float) -> None:
         self.is_flagged, self.flag_step, self.flag_unix_time = True, step, unix_time

@@ -49,6 +49,7 @@ class NodeHistory(msgspec.Struct, array_like=True):
     dismissed_sequences: set[int] = set()  # those whose audits a flag closed
     checked_sequences: dict[bytes, int] = {}  # by the id of every check that was opened
     open_steps: dict[bytes, int] = {}  # the step that recorded each open check
+    routine_ids: set[bytes] = set()  # of the open checks that a restore or the end of the run drops
     # The next three count units of 1 / PRICE_SCALE.
     hop_amount: int = 0
     audit_amount: int = 0
@@ -140,8 +141,9 @@ class CreditRules:
             is_forfeited = isinstance(entry, entries.RunRestored) and not entry.covers_payouts
             self._has_forfeited_all |= is_forfeited
             for node in self._nodes.values():
-                if node.open_steps or is_forfeited:
-                    node.expiry_step, node.open_steps = self._step + 0.5, {}
+                if node.open_steps.keys() - node.routine_ids or is_forfeited:
+                    node.expiry_step = self._step + 0.5
+                node.open_steps = {}
 
     def check_export(self, hop_rows: Iterable[HopRow], node_rows: Iterable[NodeRow]) -> None:
         """Verify the ledger that was exported after the last entry. Call it once, and only if has_all_updates."""
@@ -246,10 +248,14 @@ class CreditRules:
         for event in audits.checks:
             node = self._nodes[event.node_id]
             node.last_step = self._step
+            if not isinstance(event, entries.CheckOpened):
+                node.routine_ids.discard(event.check_id)
             if isinstance(event, entries.CheckClosed) and event.check_id in node.open_steps:
                 self._close_check(step, node, event)
             elif isinstance(event, entries.CheckOpened) and event.check_id not in node.checked_sequences:
                 node.checked_sequences[event.check_id] = event.sequence
+                if event.is_routine:
+                    node.routine_ids.add(event.check_id)
                 if node.flag_step is None or audits.is_migrated:
                     node.open_steps[event.check_id] = self._step + (step > self._step)
 

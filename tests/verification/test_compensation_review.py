@@ -1,0 +1,47 @@
+"""A compensation of all nodes leaves out those that may have avoided the audit of a forgery."""
+
+import pytest
+
+from swarmpipe.ledger.unverified import list_review_ids
+from swarmpipe.runlog.entries import Flag, NodesFlagged, RunFinished, RunRestored, TrainingEnded
+from tests.verification.audit_harness import SUBJECT_ID, Harness
+
+
+@pytest.fixture
+def harness():
+    """The referee has the check of the subject's saved update."""
+    harness = Harness(node_count=3, audit_rate=1.0, audit_deadline_s=1000.0)
+    harness.submit()
+    harness.save_step()
+    return harness
+
+
+def is_under_review(harness):
+    assert harness.stage.state.ledger.get_unverified_credit(SUBJECT_ID) == 1
+    return list_review_ids(harness.stage.state) == {SUBJECT_ID}
+
+
+@pytest.mark.parametrize("outcome", ["unanswered", "deferred"])
+def test_absent_subject_needs_a_review_after_the_settlement_unless_the_lab_delayed_it(harness, outcome):
+    harness.report(outcome)
+    harness.stage.state.apply_entry(TrainingEnded())
+    del harness.stage.members[SUBJECT_ID]
+    harness.advance(100)
+    harness.record_outcomes()
+    assert is_under_review(harness) == (outcome == "unanswered")
+
+
+@pytest.mark.parametrize("entry", [RunFinished(), RunRestored(10, covers_payouts=True)], ids=["finish", "restore"])
+@pytest.mark.parametrize("outcome", ["unanswered", "failed", "deferred"])
+def test_open_check_needs_a_review_if_it_is_disputed_or_unanswered(harness, entry, outcome):
+    harness.report(outcome)
+    harness.record_outcomes()
+    harness.stage.state.apply_entry(entry)
+    assert is_under_review(harness) == (outcome != "deferred")
+
+
+def test_flagged_node_needs_a_review(harness):
+    harness.stage.state.apply_entry(RunRestored(10, covers_payouts=True))
+    assert not is_under_review(harness)
+    harness.stage.state.apply_entry(NodesFlagged([Flag(SUBJECT_ID, "", b"")]))
+    assert is_under_review(harness)

@@ -1,0 +1,112 @@
+"""Checks of single passes, tiles and last updates: they are logged, and cost an honest node nothing."""
+
+import pytest
+
+from swarmpipe.protocol.audit_messages import AuditAssignment, ReceiptTask, UpdateTask
+from swarmpipe.runlog.entries import RunFinished, RunRestored, TrainingEnded
+from tests.verification.audit_harness import SUBJECT_ID, Harness
+from tests.verification.test_checks import open_receipt_check, open_tile_check, open_update_check
+
+RARE_SAMPLES = {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "audit_deadline_s": 1000.0}
+
+
+@pytest.fixture
+def harness():
+    return Harness(audit_rate=1.0, audit_deadline_s=1000.0)
+
+
+@pytest.mark.parametrize("open_check", [open_update_check, open_tile_check])
+def test_check_is_assigned_only_once_the_log_has_it(harness, open_check):
+    open_check(harness)
+    harness.advance(1)
+    assert not any(isinstance(message, AuditAssignment) for _, message in harness.sent)
+    harness.record_outcomes()
+    assert any(isinstance(message, AuditAssignment) for _, message in harness.sent)
+
+
+@pytest.mark.parametrize("open_check", [open_receipt_check, open_tile_check])
+def test_check_whose_failure_a_crash_has_lost_is_repeated_and_holds_the_settlement(harness, open_check):
+    open_check(harness)
+    _, task = harness.report("failed")
+    harness.stage.state.apply_entry(TrainingEnded())
+    harness.start_scheduler()
+    assert harness.pop_task()[1].task == task and not harness.audits.is_settled()
+    assert harness.get_retention().checked_ids == [task.get_evidence_id()]
+
+
+@pytest.mark.parametrize("entry", [RunFinished(), RunRestored(10, covers_payouts=True)], ids=["finish", "restore"])
+@pytest.mark.parametrize("outcome", ["deferred", "failed"])
+def test_open_routine_check_voids_the_escrow_at_the_end_only_if_it_is_disputed(harness, entry, outcome):
+    harness.sample_updates(2)
+    open_tile_check(harness)
+    harness.report(outcome)
+    harness.record_outcomes()
+    assert harness.get_credit().open_audit_count == 1
+    harness.stage.state.apply_entry(entry)
+    assert (harness.get_credit().open_audit_count, bool(harness.get_credit().void)) == (0, outcome == "failed")
+
+
+def end_training(harness):
+    harness.stage.state.apply_entry(TrainingEnded())
+    harness.audits.on_training_ended()
+
+
+def test_latest_update_is_kept_and_checked_when_training_ends():
+    harness = Harness(**RARE_SAMPLES)
+    for _ in range(3):
+        update = harness.submit()
+        harness.save_step()
+    assert not harness.count_tasks() and harness.get_retention().screened_ids == [update.update_id]
+    end_training(harness)
+    task = harness.pop_task()[1].task
+    assert isinstance(task, UpdateTask) and task.get_evidence_id() == update.update_id
+    assert not (harness.count_tasks() or harness.audits.is_settled())
+
+
+def test_node_that_leaves_during_the_check_of_its_latest_update_is_paid():
+    harness = Harness(**RARE_SAMPLES)
+    harness.submit()
+    harness.save_step()
+    end_training(harness)
+    harness.record_outcomes()
+    del harness.stage.members[SUBJECT_ID]
+    assert harness.audits.is_settled()
+    harness.stage.state.apply_entry(RunFinished())
+    assert (harness.get_credit().final, harness.get_credit().void) == (1, 0)
+
+
+def open_paid_pass_check(source):
+    harness = Harness(screening=source == "screen", screen_interval_hops=1, **RARE_SAMPLES)
+    if source == "sample":
+        harness.audits.sampler.sample_receipt = lambda _, records: records[0].backward
+    update = harness.submit()
+    if source == "screen":
+        harness.report("withheld", errors={"screen_gradient": 9.0})
+    harness.save_step()
+    assert isinstance(harness.pop_task()[1].task, ReceiptTask)
+    assert harness.get_retention().checked_ids == [update.update_id]
+    return harness
+
+
+@pytest.mark.parametrize("source", ["sample", "screen"])
+@pytest.mark.parametrize("absent_step_count", [0, 20])
+def test_no_restart_excuses_the_evidence_of_a_paid_pass(source, absent_step_count):
+    harness = open_paid_pass_check(source)
+    member = harness.stage.members.pop(SUBJECT_ID)
+    harness.save_step(absent_step_count)
+    harness.advance(100)
+    harness.stage.members[SUBJECT_ID] = member
+    harness.restart_member()
+    assert "lacks the evidence of 1 open audits" in harness.audits.find_missing_evidence(SUBJECT_ID, [])
+    harness.advance(1)
+    harness.report_all("withheld")
+    harness.save_step()
+    assert harness.get_credit().void == 1
+
+
+def test_node_that_never_returns_during_the_check_of_a_paid_pass_keeps_its_credit():
+    harness = open_paid_pass_check("sample")
+    del harness.stage.members[SUBJECT_ID]
+    harness.advance(1001)
+    harness.save_step()
+    assert (harness.get_credit().open_audit_count, harness.get_credit().void) == (0, 0)

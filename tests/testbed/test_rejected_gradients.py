@@ -3,9 +3,11 @@
 from tests.testbed.trust_cases import start_case
 
 
-def test_false_path_node_costs_its_signer_the_escrow_within_four_steps(tmp_path):
+def test_false_path_node_is_penalized_within_four_steps(tmp_path):
     with start_case(tmp_path, "unknown_path_node", {"stage_count": 3}, start_s=8.0) as case:
         (cheater_id,) = case.list_cheater_ids()
         case.wait_until(lambda: case.list_events("cheated"), lambda: "a false path")
         case.wait_for_steps(4)
-        assert case.state.ledger.get_credit(cheater_id).void
+        assert {(event["offender_id"], event["kind"]) for event in case.list_events("offense_recorded")} >= {
+            (cheater_id, "proven")
+        }

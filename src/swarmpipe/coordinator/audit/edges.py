@@ -23,6 +23,7 @@ class Commitment(NamedTuple):
     receipt_ids: set[bytes]
     start_step: int = 0  # The submitting process signed every receipt of a later lease.
     sequence: int = -1  # of the latest update with this hop
+    gradient: Signed | None = None  # the receipt that its predecessor got, according to that update
 
 
 class ConsumedReceipt(NamedTuple):
@@ -49,7 +50,9 @@ class EdgeTable:
             receipt_ids = {signed.compute_id() for signed in record.list_own_receipts()}
             if earlier := self._commitments.get(key := (update.node_id, batch_id)):
                 receipt_ids |= earlier.receipt_ids
-            self._commitments[key] = Commitment(self._stage.state.step, receipt_ids, start_step, update.header.sequence)
+            self._commitments[key] = Commitment(
+                self._stage.state.step, receipt_ids, start_step, update.header.sequence, record.sent or record.backward
+            )
             for index, signed in ((stage_index - 1, record.upstream), (stage_index + 1, record.downstream)):
                 if signed:
                     self._outgoing[index].append(signed)
@@ -101,6 +104,14 @@ class EdgeTable:
         receipt, start_step = consumed.receipt, self._get_commitment(consumed).start_step
         is_current = receipt.version >= self._stage.state.min_version
         return receipt.is_backward and is_current and self.is_conflict(consumed, start_step + 1)
+
+    def has_other_path(self, consumed: ConsumedReceipt) -> bool:
+        """Return whether the signer committed to another path for the same inputs. Both passes can replay correctly."""
+        with contextlib.suppress(ProtocolError):
+            if signed := self._get_commitment(consumed).gradient:
+                committed = signed.read(Receipt)
+                return committed.source_ids == consumed.receipt.source_ids and committed.path != consumed.receipt.path
+        return False
 
     def take_unmatched(self) -> list[ConsumedReceipt]:
         """Return the conflicts and the receipts that are too old for their signers to commit to."""

@@ -326,6 +326,8 @@ class AuditScheduler:
         unmatched = [item for item in unmatched if self._is_authentic(item.signed)]
         candidates = list(filter(edges.is_conflict, unmatched))
         for item in filter(edges.is_equivocation, candidates):
+            if edges.has_other_path(item):
+                stage.offenses.penalize_node(item.signed.signer_id, "it signed two paths for one gradient")
             self._checks.open_check(Origin(ReceiptTask(item.receipt.stage_index, item.signed), None))
         for node_id, concealed in edges.request_sources(unmatched).items():
             concealed = [item for item in concealed if self._holds_evidence(node_id, item.step)]

@@ -79,12 +79,11 @@ class AdmissionControl:
         def is_deferred(update: SubmittedUpdate) -> bool:
             """A routine screen never makes an update stale."""
             can_wait = state.step - update.header.version < state.config.pipeline.max_staleness
-            if can_wait and self._audits.is_screen_open(update):
+            if update.node_id in self._audits.excluded_ids or (can_wait and self._audits.is_screen_open(update)):
                 return True
             return bool(suspect_ids) and not suspect_ids.isdisjoint(unpack_ids(update.header.dependencies))
 
-        members = (member for member in replicas if member.node_id not in self._audits.excluded_ids)
-        return admit_updates(state, stage_index, members, is_deferred)
+        return admit_updates(state, stage_index, replicas, is_deferred)
 
     def list_blocking_suspects(self) -> set[int]:
         """Return the suspects that hold back work of this stage until more steps are saved."""

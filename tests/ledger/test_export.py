@@ -183,7 +183,7 @@ def test_index_gives_the_statements_of_a_replay_without_reading_old_records(log,
 def test_unverified_credit_is_listed_and_its_compensation_has_its_own_column(log):
     log.save_step(checks=complete_check(101, 12, "unverified"))
     assert run_command("ledger", "unverified", log.directory).splitlines()[1:] == [
-        "bob,101,13,0,unverified,7,6,False,0"
+        "bob,101,13,0,unverified,7,6,False,0,False"
     ]
     assert "has 13 unverified" in find_operator_rejection(log.state, CreditCompensated({101: 14}, "outage"), False)
     assert "has 0 unverified" in find_operator_rejection(log.state, CreditCompensated({100: 1}, "outage"), False)

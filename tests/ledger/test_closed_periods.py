@@ -66,7 +66,10 @@ def test_each_decision_after_the_finish_has_its_own_period(lab, is_finished_by_0
     lab.compensate_all()
     lab.overturn_flag(100)
     assert lab.export_rows("--to-step", 6) == lab.export_rows("--before", date) == rows
-    later_rows = lab.export_rows("--since", date, "--before", get_date())
+    if is_finished_by_0_4_0:  # It may have exported that date before the decisions.
+        message = get_error("ledger", "export", lab.coordinator_directory, "--since", get_date())
+        assert "4 credits" in message and "--from-step 7 includes them, --from-step 9 omits them" in message
+    later_rows = lab.export_rows("--since", date, *[] if is_finished_by_0_4_0 else ["--before", get_date()])
     assert (sum_column(later_rows, "payable"), sum_column(later_rows, "compensation")) == (2, 2)
     assert (sum_column(lab.pay_period(7), "compensation"), sum_column(lab.pay_period(8), "payable")) == (2, 2)
     assert lab.pay_period(9) is None and lab.payouts == lab.sum_owed_credit()

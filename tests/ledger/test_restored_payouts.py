@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from datetime import UTC, datetime
 
 import pytest
 
@@ -114,6 +115,25 @@ def test_compensation_is_paid_at_most_once(lab, is_decided_before_backup, is_pai
     pay_after_escrow(lab)
     assert lab.payouts[101] == (4 if is_decided_before_backup or is_paid_by_old_lab else 2)
     assert list_unverified_rows(lab.state)[1].uncertain == (0 if is_decided_before_backup else 2)
+
+
+@pytest.mark.parametrize("is_compensated", [False, True])
+def test_date_that_the_lost_lab_may_have_placed_before_a_compensation_is_refused(lab, is_compensated):
+    lab.save_step(checks=complete_check(101, 2, "unverified"))
+    if is_compensated:
+        lab.compensate_all()
+    backup, date = lab.write_backup(), datetime.now(UTC).isoformat()
+    lab.save_step()
+    rows = lab.export_rows("--before", date)
+    lose_lab(lab)
+    lab.restore_backup(backup)
+    lab.save_step()
+    assert lab.export_rows("--before", date) == (None if is_compensated else rows)
+    if is_compensated:
+        assert "--from-step 7 includes them" in get_error(
+            "ledger", "export", lab.coordinator_directory, "--since", date
+        )
+        assert sum(row["compensation"] for row in lab.export_rows("--from-step", 7)) == 2
 
 
 @pytest.mark.parametrize("has_log", [False, True])

@@ -89,7 +89,29 @@ class Statements:
         period_ends, unix_time = self.state.period_ends, date.timestamp()
         if unix_time in period_ends.date_steps:
             return period_ends.date_steps[unix_time]
-        return period_ends.clamp_step(unix_time, self._find_step_by_clocks(date))
+        first_step = period_ends.clamp_step(unix_time, self._find_step_by_clocks(date))
+        if (earlier_step := self._find_unrecorded_step(first_step)) < first_step:
+            rows = self.compute_node_rows(Period(earlier_step, first_step - 1))
+            if amount := sum(row.payable + row.compensation for row in rows):
+                raise UserError(
+                    f"a lost lab or an earlier release may have exported {date.isoformat()} with or without the "
+                    f"{amount:,} credits that the operator decided after step {self.find_saved_step(earlier_step)}, so "
+                    f"select this period by steps. --from-step {earlier_step} includes them, --from-step {first_step} "
+                    "omits them, and your last payout shows which is right"
+                )
+        return first_step
+
+    def find_saved_step(self, stop_step: int) -> int:
+        """Return the latest saved step below stop_step, or -1."""
+        index = bisect.bisect_left(self.saves, stop_step, key=lambda save: save.step)
+        return self.saves[index - 1].step if index else -1
+
+    def _find_unrecorded_step(self, first_step: int) -> int:
+        """Return the lowest step that a date of first_step can have stood for in an export that this log lacks."""
+        if first_step > self.state.step:
+            return self.state.step + 1 if self.state.period_ends.is_old_finish else first_step
+        steps = range(self.find_saved_step(first_step) + 1, first_step)
+        return next((end.step for end in self.state.period_ends.items if end.step in steps), first_step)
 
     def _find_step_by_clocks(self, date: datetime) -> int:
         """Return the first step at or after date. While an entry can still precede date, it must have passed."""

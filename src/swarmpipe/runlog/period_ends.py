@@ -21,6 +21,7 @@ class PeriodEnds(msgspec.Struct):
     date_steps: dict[float, int] = {}  # The first_step of each PeriodClosed, by unix_time.
     is_step_open: bool = False  # The latest step was saved as the run's last, so its period awaits the settlement.
     is_finished: bool = False
+    is_old_finish: bool = False  # 0.4.0 or earlier logged it, and then exported future dates without a PeriodClosed.
     is_growing: bool = False  # The last period includes every entry until the first decision with a unix_time.
 
     def apply_entry(self, entry: entries.Entry, entry_index: int, step: int, next_step: int) -> None:
@@ -34,7 +35,8 @@ class PeriodEnds(msgspec.Struct):
             case entries.RunFinished():
                 has_own_step = entry.ends_period and not self.is_step_open
                 self.items.append(PeriodEnd(entry_index, next_step if has_own_step else step))
-                self.is_step_open, self.is_finished, self.is_growing = False, True, not entry.ends_period
+                self.is_step_open, self.is_finished = False, True
+                self.is_old_finish = self.is_growing = not entry.ends_period
             case entries.FlagOverturned() | entries.CreditCompensated() if self.is_finished and entry.unix_time:
                 self.items.append(PeriodEnd(entry_index, max(next_step, self.items[-1].step + 1), entry.unix_time))
                 self.is_growing = False

@@ -48,7 +48,7 @@ def test_hanging_dataset_takes_one_thread_and_is_used_again_once_it_answers(monk
         assert await asyncio.to_thread(len, calls) <= 1 and list(reader.get_errors()) == [1]
         release.set()
         await unblocked.wait()
-        assert await reader.read_batches({1: [lambda: 2]}) == [2]
+        assert await reader.read_batches({1: [lambda: 2]}) == [2] and not reader.get_errors()
 
     try:
         asyncio.run(read_batches())

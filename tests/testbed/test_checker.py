@@ -218,6 +218,17 @@ def test_reissue_of_an_unsaved_batch(run, step_count, batch_id, expected):
         assert list_violations(run) == []
 
 
+@pytest.mark.parametrize(("deferred_count", "expected_status"), [(1, 1), (2, 0)])
+def test_deferred_batches_are_counted_and_cause_a_warning(run, capsys, deferred_count, expected_status):
+    run.lease_batches(4, 5)
+    for _ in range(3):
+        run.advance_step()
+    run.log.append(entries.BatchesLeased([6], b"", {}, deferred_count))
+    run.write_files()
+    assert main(["check", str(run.directory)]) == expected_status
+    assert "unsaved batches were not reissued" in capsys.readouterr().out
+
+
 # Credit and exclusion
 
 

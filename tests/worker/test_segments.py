@@ -64,9 +64,24 @@ def test_lost_segment_is_repeated_in_the_whole_tensor(tmp_path, message_type, se
     assert_no_open_pass(network)
 
 
-@pytest.mark.parametrize("message_type", [ForwardSegment, BackwardSegment])
-@pytest.mark.parametrize("settings", [ALL, KEPT], ids=["recomputed", "kept"])
-def test_microbatch_survives_a_failure_between_segments(tmp_path, message_type, settings):
+LOST_GRADIENT = pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="K34: a replica that fails silently after its acknowledgement loses the hop",
+)
+
+
+@pytest.mark.parametrize(
+    ("message_type", "settings", "is_silent"),
+    [
+        (ForwardSegment, KEPT, True),
+        (BackwardSegment, KEPT, True),
+        (ForwardSegment, ALL, True),
+        (BackwardSegment, ALL, False),
+        pytest.param(BackwardSegment, ALL, True, marks=LOST_GRADIENT),
+    ],
+)
+def test_microbatch_survives_a_failure_between_segments(tmp_path, message_type, settings, is_silent):
     network = Network(tmp_path, [1, 1, 2, 1], 1, **settings)
     for node in network.stages[2]:
 
@@ -74,7 +89,8 @@ def test_microbatch_survives_a_failure_between_segments(tmp_path, message_type, 
             is_due = isinstance(message, message_type) and message.segment_index == 1
             if is_due and all(item.is_alive for item in network.stages[2]):
                 network.kill_node(node)
-                network.schedule(LINK_DELAY_S, report_disconnection, node)
+                if not is_silent:
+                    network.schedule(LINK_DELAY_S, report_disconnection, node)
             return message
 
         node.intercept = fail_once

@@ -1,6 +1,7 @@
 """Reads the tokens of leased batches. Each dataset has its own thread, so one that hangs delays nothing else."""
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
@@ -13,6 +14,7 @@ from swarmpipe.runtime.errors import UserError
 READ_TIMEOUT_S = 2.0  # with the wait for a lease, below the timeout of a worker's request
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.01, 5.0  # doubled for each consecutive read without a result
 ERROR_RETENTION_S = 10.0
+OVERDUE_ERROR = f"a read has taken over {READ_TIMEOUT_S:g} s"
 
 T = TypeVar("T")
 
@@ -23,7 +25,7 @@ class _DatasetState:
     is_blocked: bool = False  # while a read is overdue, and for retry_delay_s after one without a result
     retry_delay_s: float = MIN_RETRY_DELAY_S
     error: str = ""
-    error_time: float = 0.0
+    error_time: float = -math.inf
 
 
 class BatchReader(Generic[T]):
@@ -37,12 +39,9 @@ class BatchReader(Generic[T]):
 
     def get_errors(self) -> dict[int, str]:
         """Return the latest error of each dataset that is blocked or has failed recently."""
-        min_time = time.monotonic() - ERROR_RETENTION_S
-        return {
-            index: dataset.error
-            for index, dataset in self._datasets.items()
-            if dataset.error and (dataset.is_blocked or dataset.error_time > min_time)
-        }
+        min_time, datasets = time.monotonic() - ERROR_RETENTION_S, self._datasets
+        errors = {index: dataset.error for index, dataset in datasets.items() if dataset.error_time > min_time}
+        return {index: OVERDUE_ERROR for index, dataset in datasets.items() if dataset.is_blocked} | errors
 
     async def read_batches(self, reads: Mapping[int, Sequence[Callable[[], T]]]) -> list[T]:
         """Call the functions of each dataset index, and omit the results of those that raise UserError or are late."""
@@ -64,12 +63,16 @@ class BatchReader(Generic[T]):
                 except UserError as error:
                     errors.append(str(error))
 
+        def record_error(_: object) -> None:
+            if errors:
+                dataset.error, dataset.error_time = errors[0], time.monotonic()
+                self._emit("dataset_failed", dataset_index=index, reason=errors[0])
+
         future = loop.run_in_executor(dataset.executor, call_functions)
+        future.add_done_callback(record_error)
         await asyncio.wait([future], timeout=READ_TIMEOUT_S)
         if future.done():
             future.result()
-        if errors or not future.done():
-            self._record_error(index, errors[0] if errors else f"a read has taken over {READ_TIMEOUT_S:g} s")
         if batches and future.done():
             dataset.retry_delay_s = MIN_RETRY_DELAY_S
         elif not dataset.is_blocked and (errors or not future.done()):
@@ -77,10 +80,6 @@ class BatchReader(Generic[T]):
             dataset.retry_delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
             future.add_done_callback(lambda _: loop.call_later(delay_s, self._unblock_dataset, dataset))
         return batches[:]
-
-    def _record_error(self, index: int, reason: str) -> None:
-        self._datasets[index].error, self._datasets[index].error_time = reason, time.monotonic()
-        self._emit("dataset_failed", dataset_index=index, reason=reason)
 
     def _unblock_dataset(self, dataset: _DatasetState) -> None:
         dataset.is_blocked = False

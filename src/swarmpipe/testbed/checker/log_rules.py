@@ -38,6 +38,7 @@ class LogRules(LogPosition):
         self.worker_ids: dict[int, list[int]] = {}  # by stage, of its latest step with work
         self.is_finished = False
         self._host_ids = host_ids
+        self._has_deferred = False
         self._lifecycle = LifecycleRules(config.optimizer.total_steps, findings)
         self._mapping = MappingRules(findings)
         self._optimizer = OptimizerRules(findings)
@@ -84,6 +85,11 @@ class LogRules(LogPosition):
                 report(f"reissues batch {batch_id} while its lease of step {earlier_step} can still be saved")
             has_new_batch |= earlier_step is None
             self.lease_steps[batch_id] = self._unsaved_steps[batch_id] = self.step
+        if deferred_count and not self._has_deferred:  # Only the leader knows that a dataset could not be read.
+            self._has_deferred = True
+            self._findings.add_warning(
+                f"from step {self.step}, unsaved batches were not reissued, as their dataset failed or had weight 0"
+            )
         if has_new_batch and sum(step < oldest_fresh_step for step in self._unsaved_steps.values()) > deferred_count:
             skipped_id = min(self._unsaved_steps, key=self._unsaved_steps.__getitem__)
             report(f"issues new batches and skips batch {skipped_id}, which no stage saved")

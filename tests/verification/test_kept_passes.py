@@ -105,17 +105,18 @@ def test_audit_without_free_memory_waits_for_the_next_step(tmp_path):
     context, budget = trainer.context, trainer.context.evidence.heap_budget
 
     async def reserve_memory():
-        async with WorkerReplayer(context, trainer, is_screen=False).reserve_memory(budget.max_bytes + 1):
+        async with WorkerReplayer(context, trainer, is_screen=False).reserve_memory(budget.max_bytes):
             return budget.count_free_bytes()
 
     async def run_audit():
         context.compute, context.changes = ComputeThread(), Notifier()
+        budget.reserve_bytes(trainer, 1)
         task = asyncio.create_task(reserve_memory())
         await asyncio.sleep(0)
         assert not task.done() and not context.compute.queued_count
         trainer.rebase(0, -1)
         context.changes.notify()
-        assert (await task, budget.count_free_bytes()) == (-1, budget.max_bytes)
+        assert (await task, budget.count_free_bytes()) == (0, budget.max_bytes)
         context.compute.stop()
 
     asyncio.run(run_audit())

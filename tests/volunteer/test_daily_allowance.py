@@ -1,12 +1,12 @@
 """Only the first download extends a session beyond the day's share of the monthly cap."""
 
 import asyncio
-from collections import Counter
 from datetime import datetime
 from unittest import mock
 
 import pytest
 
+from swarmpipe.transport.link import WireCounter
 from swarmpipe.volunteer import runner
 from swarmpipe.volunteer.limits import Limits
 from swarmpipe.worker.process import WorkerProgress
@@ -20,11 +20,13 @@ def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, cond
     worker = mock.Mock(
         node_id=100, is_run_finished=False, final_credit=None, get_credit=mock.AsyncMock(return_value=None)
     )
-    worker.endpoint = mock.Mock(sent_bytes=Counter(), received_byte_count=0)
+    worker.endpoint = mock.Mock(wire_counter=WireCounter())
 
     def get_progress():
-        worker.endpoint.received_byte_count += POLL_BYTES
-        return WorkerProgress(condition="downloading" if worker.endpoint.received_byte_count < 30_000 else condition)
+        worker.endpoint.wire_counter.byte_count += POLL_BYTES
+        return WorkerProgress(
+            condition="downloading" if worker.endpoint.wire_counter.byte_count < 30_000 else condition
+        )
 
     async def run_worker():
         has_left = asyncio.Event()
@@ -38,4 +40,4 @@ def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, cond
     volunteer = runner.VolunteerRunner(settings, limits, lambda: datetime(2027, 1, 1))
     volunteer.files.create_directory()
     asyncio.run(run_worker())
-    assert 0.5 < worker.endpoint.received_byte_count / (CAP_BYTES / 31) < 1.1
+    assert 0.5 < worker.endpoint.wire_counter.byte_count / (CAP_BYTES / 31) < 1.1

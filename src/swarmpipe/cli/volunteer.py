@@ -11,6 +11,7 @@ from swarmpipe.cli import join
 from swarmpipe.cli.arguments import Subparsers, add_command, add_command_group
 from swarmpipe.runtime.errors import UserError
 
+MAX_STATE_AGE_S = 30.0
 DRAIN_POLL_INTERVAL_S = 0.2
 MAX_ERROR_LOG_BYTES = 1 << 20
 
@@ -48,7 +49,9 @@ def run_status(arguments: argparse.Namespace) -> None:
     files = VolunteerFiles(arguments.directory)
     if not files.is_running():
         print("`swarmpipe join` is not running. Its last state:")
-    print(files.progress.read_text("utf-8") if files.progress.exists() else "state    starting")
+    elif files.progress.exists() and (age_s := time.time() - files.progress.stat().st_mtime) > MAX_STATE_AGE_S:
+        print(f"`swarmpipe join` has not recorded its state for {age_s:.0f} s; its disk may be full. Its last state:")
+    print(files.progress.read_text("utf-8", "replace").rstrip() if files.progress.exists() else "state    starting")
 
 
 def run_pause(arguments: argparse.Namespace) -> None:

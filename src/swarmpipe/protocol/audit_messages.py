@@ -12,6 +12,7 @@ from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Count, Digest
 
 MAX_SAMPLED_CONTRIBUTIONS = 8  # of one checked tile
+MAX_OPEN_TASKS = 3  # of one auditor
 MAX_EXTENSION_COUNT = 3  # An auditor continues a download after this many timeouts, each of which it reports.
 
 # "unanswered": the subject was unreachable or too slow. "withheld": it replied without the data that it committed to.

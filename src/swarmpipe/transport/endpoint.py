@@ -33,7 +33,7 @@ from swarmpipe.transport.errors import CallTimeoutError, RefusedError
 from swarmpipe.transport.frames import Priority, Signal, encode_signal
 from swarmpipe.transport.handshake import HandshakeCallback, open_stream
 from swarmpipe.transport.input_scheduler import create_input_schedulers
-from swarmpipe.transport.link import Link, convert_mbps
+from swarmpipe.transport.link import Link, WireCounter, convert_mbps
 from swarmpipe.transport.pool import ConnectionPool
 from swarmpipe.transport.relay_messages import Introduction, OpenCircuit
 from swarmpipe.transport.scheduler import Scheduler
@@ -93,6 +93,7 @@ class Endpoint:
         self._dials: dict[Contact, DialWaiters] = {}
         self._is_closed = False
         self.access = self._node.access
+        self.wire_counter = WireCounter()
         self._attachment = RelayAttachment(self, credentials.peer.node_id, maps_port, forwards_traffic)
         self._traversal = NatTraversal(self, self._attachment)
         self.switch: CircuitSwitch | None = None
@@ -352,9 +353,11 @@ class Endpoint:
     def _create_stream(self, is_client: bool, on_handshake: HandshakeCallback) -> Stream:
         self._start_timers()
         context = self._client_context if is_client else self._server_context
-        return Stream(
+        stream = Stream(
             context, is_client, self._session_id, self._link, self._node.scheduler.reserve_uplink, on_handshake
         )
+        stream.wire_counter = self.wire_counter
+        return stream
 
     def _assign_budget(self, stream: Stream, node_id: int, role: Role) -> None:
         stream.input_queue.scheduler, stream.input_queue.peer_key = self.input_schedulers[role], node_id
@@ -454,6 +457,8 @@ class Endpoint:
         self._node.scheduler.reserve_uplink(byte_count)
         self._node.sent_bytes["Forwarded"] += byte_count
         self._node.received_byte_count += byte_count
+        for _ in range(2):  # in and out
+            self.wire_counter.count_transfer(byte_count)
 
     def _run_sweep(self) -> None:
         self._sweep_timer = asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._run_sweep)

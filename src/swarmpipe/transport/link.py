@@ -6,11 +6,26 @@ from typing import Protocol
 # A 1,500-byte packet carries 1,448 bytes after the IPv4 header, the TCP header and its timestamp option.
 SEGMENT_BYTES = 1448
 PACKET_HEADER_BYTES = 52
+SOCKET_PACKET_COUNT = 9  # They open and close a connection, and carry its hello.
 
 
 def get_wire_size(byte_count: int) -> int:
     """Return the IP bytes that carry byte_count bytes of a TCP stream."""
     return byte_count + -(-byte_count // SEGMENT_BYTES) * PACKET_HEADER_BYTES
+
+
+class WireCounter:
+    """Estimates the IP bytes of a node's sockets in both directions, without retransmissions."""
+
+    def __init__(self) -> None:
+        self.byte_count = 0
+
+    def count_socket(self) -> None:
+        self.byte_count += SOCKET_PACKET_COUNT * PACKET_HEADER_BYTES
+
+    def count_transfer(self, byte_count: int) -> None:
+        """Count one read or write, with TCP's acknowledgement of every second packet."""
+        self.byte_count += get_wire_size(byte_count) + -(-byte_count // (2 * SEGMENT_BYTES)) * PACKET_HEADER_BYTES
 
 
 def convert_mbps(rate_mbps: float | None) -> float | None:

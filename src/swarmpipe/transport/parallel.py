@@ -20,7 +20,7 @@ from collections.abc import Sequence
 from typing import cast
 
 from swarmpipe.transport.input_scheduler import InputQueue
-from swarmpipe.transport.link import StreamReceiver
+from swarmpipe.transport.link import StreamReceiver, WireCounter
 from swarmpipe.transport.pacing import BaseDelay, Pacer
 from swarmpipe.transport.sockets import close_transport, configure_transport
 
@@ -56,7 +56,11 @@ class Subflow(asyncio.Protocol):
             self.max_segment_count = INITIAL_SEGMENT_COUNT
         self.unacknowledged.append(time.perf_counter())
         if not self.transport.is_closing():
-            self.transport.write(segment)
+            self._write_bytes(segment)
+
+    def _write_bytes(self, data: bytes) -> None:
+        self._group.wire_counter.count_transfer(len(data))
+        self.transport.write(data)
 
     def _receive_acknowledgement(self, payload: bytes) -> None:
         count, missing_offset, peer_time_us = ACKNOWLEDGEMENT.unpack(payload)
@@ -75,9 +79,11 @@ class Subflow(asyncio.Protocol):
             return
         self._group.subflows.add(self)
         configure_transport(self.transport, SEGMENT_BYTES, 0)
-        self.transport.write(self._preamble)
+        self._group.wire_counter.count_socket()
+        self._write_bytes(self._preamble)
 
     def data_received(self, data: bytes) -> None:
+        self._group.wire_counter.count_transfer(len(data))
         self._group.input_queue.submit_job(self._read_segments, data, self.transport)
 
     def _read_segments(self, data: bytes) -> None:
@@ -104,7 +110,7 @@ class Subflow(asyncio.Protocol):
         self._remainder = data[start:]
         if segment_count and not self.transport.is_closing():
             payload = ACKNOWLEDGEMENT.pack(segment_count, self._group.next_offset, time.perf_counter_ns() // 1000)
-            self.transport.write(SEGMENT_HEADER.pack(ACKNOWLEDGEMENT_OFFSET, len(payload)) + payload)
+            self._write_bytes(SEGMENT_HEADER.pack(ACKNOWLEDGEMENT_OFFSET, len(payload)) + payload)
             if self.transport.get_write_buffer_size() > MAX_BUFFERED_BYTES / MAX_SUBFLOW_COUNT:
                 self.transport.abort()  # The peer sends without reading.
 
@@ -129,6 +135,7 @@ class SubflowGroup:
         input_queue: InputQueue | None = None,
     ) -> None:
         self.input_queue = input_queue or InputQueue()
+        self.wire_counter = WireCounter()
         self.token = token or os.urandom(TOKEN_BYTES)
         self.reserved_count = 0  # the subflows that both ends have agreed on
         self.subflows: set[Subflow] = set()

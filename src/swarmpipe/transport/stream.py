@@ -23,7 +23,7 @@ from swarmpipe.transport.certificates import read_peer
 from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.frames import TLS_RECORD_BYTES
 from swarmpipe.transport.input_scheduler import InputQueue
-from swarmpipe.transport.link import Link, LinkStream
+from swarmpipe.transport.link import Link, LinkStream, WireCounter
 from swarmpipe.transport.parallel import SEGMENT_BYTES, Subflow, SubflowGroup
 from swarmpipe.transport.sockets import close_transport, configure_transport
 
@@ -75,6 +75,7 @@ class Stream(asyncio.Protocol):
         self.listener: StreamListener | None = None
         self.expected_node_id: int | None = None
         self.input_queue = InputQueue()
+        self.wire_counter = WireCounter()
         self.max_queued_bytes = math.inf if is_client else CIPHERTEXT_SLICE_BYTES  # of input_queue; a ClientHello fits
         self.peer_session_id = b""
         self.created_at = time.monotonic()
@@ -106,10 +107,12 @@ class Stream(asyncio.Protocol):
         self._sent_byte_count += len(ciphertext)
         if self._link_stream is not None:
             self._link_stream.write(ciphertext, sent_at)
+            self.wire_counter.count_transfer(len(ciphertext))
         elif self.subflow_group is not None and self.subflow_group.is_sending:
             self.subflow_group.write(offset, ciphertext)
         elif self._transport is not None and not self._transport.is_closing():
             self._transport.write(ciphertext)
+            self.wire_counter.count_transfer(len(ciphertext))
         if sent_at < self._peer_limit_expiry:
             self._paced_until = max(self._paced_until, sent_at - PEER_BURST_S) + len(ciphertext) / self._peer_limit
             if self._paced_until > sent_at and not self.is_paced:
@@ -146,6 +149,7 @@ class Stream(asyncio.Protocol):
             assert self._transport is not None
             configure_transport(self._transport, SEGMENT_BYTES, 0)  # Unsent bytes leave in a burst, unpaced.
             self.subflow_group = SubflowGroup(self, self._received_byte_count, token, self.input_queue)
+            self.subflow_group.wire_counter = self.wire_counter
         return self.subflow_group
 
     def close(self, reason: str, error_type: type[UnavailableError] = UnavailableError) -> None:
@@ -183,6 +187,7 @@ class Stream(asyncio.Protocol):
         self.local_host: str = transport.get_extra_info("sockname")[0]
         self.local_port: int = transport.get_extra_info("sockname")[1]
         self.input_queue.peer_key = self.input_queue.peer_key or get_network(self.remote_host)
+        self.wire_counter.count_socket()
         configure_transport(transport)
         label = b"" if self._link is None else self._link.label
         transport.write(encode_hello(self._session_id, label))
@@ -192,6 +197,7 @@ class Stream(asyncio.Protocol):
             self.receive_bytes(b"")
 
     def data_received(self, data: bytes) -> None:
+        self.wire_counter.count_transfer(len(data))
         if self._hello is not None:
             data = self._read_hello(self._hello + data)
             if not data:

@@ -18,7 +18,7 @@ from swarmpipe.storage.files import write_atomically
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.volunteer.limits import Limits, Suspension
 from swarmpipe.volunteer.progress import ProgressDisplay, describe_activity, describe_progress
-from swarmpipe.volunteer.state_files import TrafficMeter, VolunteerFiles, measure_directory
+from swarmpipe.volunteer.state_files import TrafficMeter, VolunteerFiles, measure_directory, write_despite_full_disk
 from swarmpipe.volunteer.suitability import check_resources, request_offer
 from swarmpipe.volunteer.yielding import MachineSample, OwnerGuard, measure_private_memory
 from swarmpipe.worker.audit.evidence_files import has_stored_bundles
@@ -28,8 +28,6 @@ from swarmpipe.worker.settings import WorkerSettings
 POLL_INTERVAL_S = 0.5
 ACCOUNTING_INTERVAL_S = 5.0
 OFFER_RETRY_DELAY_S = 3.0
-# TLS records, TCP/IP headers and acknowledgements, which an internet provider also counts.
-WIRE_OVERHEAD_FACTOR = 1.08
 
 
 class VolunteerRunner:
@@ -190,8 +188,7 @@ class VolunteerRunner:
 
     def _count_traffic(self, worker: Worker) -> None:
         if worker.node_id:
-            payload_bytes = worker.endpoint.sent_bytes.total() + worker.endpoint.received_byte_count
-            byte_count = round(WIRE_OVERHEAD_FACTOR * payload_bytes)
+            byte_count = worker.endpoint.wire_counter.byte_count
             self._traffic.add_bytes(self._get_local_time(), byte_count - self._counted_bytes)
             self._counted_bytes = byte_count
 
@@ -218,7 +215,7 @@ class VolunteerRunner:
         )
         with contextlib.suppress(OSError):  # a full disk
             text = "\n".join([*lines, f"updated  {time.strftime('%Y-%m-%d %H:%M:%S')}"])
-            write_atomically(self.files.progress, [text.encode()])
+            write_despite_full_disk(self.files.progress, text.encode(), write_atomically)
         return lines
 
     def _publish_progress(self, activity: str) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import time
+from collections.abc import Callable
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import BinaryIO
@@ -50,6 +51,19 @@ class VolunteerFiles:
         return False
 
 
+def write_despite_full_disk(path: Path, text: bytes, replace_file: Callable[[Path, list[bytes]], None]) -> None:
+    """Replace path, or on a full disk overwrite it in the blocks that it has. Its readers ignore trailing spaces."""
+    try:
+        replace_file(path, [text])
+    except OSError:
+        with path.open("r+b") as file:
+            file.write(b" " * (len(text) - file.seek(0, os.SEEK_END)))
+            file.flush()  # If the file cannot grow, its old content is still intact.
+            size = file.tell()
+            file.seek(0)
+            file.write(text.ljust(size))
+
+
 class _TrafficRecord(msgspec.Struct):
     format_version: int = TRAFFIC_FORMAT_VERSION
     byte_counts: dict[str, int] = {}  # by local date; up to 0.4.0, by the month in which the billing period starts
@@ -77,8 +91,8 @@ class TrafficMeter:
         self._record.byte_counts[key] = self._record.byte_counts.get(key, 0) + byte_count
 
     def save(self) -> None:
-        with contextlib.suppress(OSError):  # On a full disk the count stays in memory until a later call succeeds.
-            write_durably(self._path, [msgspec.json.encode(self._record)])
+        with contextlib.suppress(OSError):  # The count stays in memory until a later call succeeds.
+            write_despite_full_disk(self._path, msgspec.json.encode(self._record), write_durably)
 
 
 def measure_directory(directory: Path) -> int:

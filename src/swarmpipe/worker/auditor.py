@@ -10,6 +10,7 @@ from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import (
     MAX_EXTENSION_COUNT,
+    MAX_OPEN_TASKS,
     Attestation,
     AuditAssignment,
     AuditReport,
@@ -24,6 +25,7 @@ from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import get_step_span
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.files import delete_directory
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.materials import (
@@ -48,7 +50,11 @@ FLUSH_INTERVAL_S = 2.0
 class WorkerReplayer:
     """Replays on the compute thread. A screen borrows the trainer's executor, and restores it."""
 
-    def __init__(self, context: ReplicaContext, trainer: Trainer, is_screen: bool) -> None:
+    def __init__(
+        self, context: ReplicaContext, trainer: Trainer, is_screen: bool, replay_lock: asyncio.Lock | None = None
+    ) -> None:
+        """The replayers of one worker share replay_lock."""
+        self._replay_lock = replay_lock or asyncio.Lock()
         self._context = context
         self._trainer = trainer
         self._copies: dict[int, TileReader] = {}
@@ -74,13 +80,21 @@ class WorkerReplayer:
 
     @contextlib.asynccontextmanager
     async def reserve_memory(self, byte_count: int) -> AsyncIterator[None]:
-        """If memory is short, wait for the next step, which frees local updates that would otherwise be spilled."""
+        """If memory is short, wait for the next step, which frees local updates that would otherwise be spilled.
+
+        A replay that does not fit even then is left to another auditor, and large ones run one at a time.
+        """
         context, budget, step = self._context, self._context.evidence.heap_budget, self._trainer.base_step
+        if byte_count > budget.max_bytes:
+            raise UnavailableError(
+                f"a replay needs {byte_count} bytes, and this worker has {budget.max_bytes} to spare"
+            )
         await context.changes.wait_until(
             lambda: budget.count_free_bytes() >= byte_count or self._trainer.base_step > step,
             context.config.optimizer.step_interval_s,
         )
-        async with context.announce_other_job():
+        is_exclusive = MAX_OPEN_TASKS * byte_count > budget.max_bytes
+        async with self._replay_lock if is_exclusive else contextlib.nullcontext(), context.announce_other_job():
             try:
                 with self._trainer.kept_passes.protect_traces(budget.max_bytes - byte_count) as trace_bytes:
                     await self.compute(lambda: budget.reserve_bytes(self, byte_count + trace_bytes))
@@ -119,6 +133,7 @@ class Auditor:
         self._pin_steps()
         self._trainer = trainer
         self._has_new_pins = asyncio.Event()
+        self._replay_lock = asyncio.Lock()
         self.handlers: Handlers = {
             AuditAssignment: (self.handle_task, COORDINATORS),
             RetainEvidence: (self.handle_retention, COORDINATORS),
@@ -188,7 +203,7 @@ class Auditor:
         materials = Materials(
             context.layout,
             ChunkFetcher(requester, context.config, context.spill_directory, not assignment.is_urgent, budget),
-            WorkerReplayer(context, self._trainer, is_screen),
+            WorkerReplayer(context, self._trainer, is_screen, self._replay_lock),
             assignment.public_keys,
             context.grant_public_key,
             context.precision,

@@ -7,6 +7,7 @@ from collections.abc import Collection, Sequence
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.audit_messages import (
+    MAX_OPEN_TASKS,
     AuditAssignment,
     ReceiptTask,
     ScreenTask,
@@ -21,7 +22,6 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Receipt, UpdateHeader
 from swarmpipe.runtime.errors import ProtocolError
 
-MAX_OPEN_TASKS = 3  # of one auditor
 RANDOM_ATTEMPT_COUNT = 8
 SLOW_SERVICE_RATIO = 3.0  # A replica whose service time exceeds the stage's median by this factor is the last choice.
 MIN_TIMEOUT_S = 15.0

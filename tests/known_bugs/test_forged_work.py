@@ -1,0 +1,106 @@
+"""Open bugs that let forged work into a saved step or into the ledger."""
+
+import pytest
+
+from swarmpipe.protocol.work import AggregateStatement
+from swarmpipe.runlog.entries import RunFinished
+from tests.coordinator.scripted_stage import ScriptedStage
+from tests.testbed.trust_cases import start_case
+from tests.verification.audit_harness import SUBJECT_ID, Harness
+from tests.verification.test_checks import open_tile_check
+from tests.verification.test_dispute_failover import is_consumer_admitted
+from tests.verification.test_routine_checks import RARE_SAMPLES, end_training, open_paid_pass_check
+
+
+def mark_open(reason, strict=True):
+    return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
+
+
+@mark_open("K10: a tile is saved before its check ends")
+def test_tile_with_an_open_check_is_not_saved():
+    stage = ScriptedStage()
+    stage.supervisor.audits.sampler.sample_tiles = list
+    stage.save_steps(1)
+    record, checks = stage.prepare_record(), stage.supervisor.audits._checks.checks.values()
+    tile_indices = [check.task.statement.read(AggregateStatement).tile_index for check in checks]
+    assert record is None or not any(record.tiles[index].aggregator_id for index in tile_indices)
+
+
+@mark_open("K11: a feigned crash excuses the evidence of a tile")
+def test_aggregator_that_restarts_without_the_evidence_of_a_failed_tile_loses_its_escrow():
+    harness = Harness(audit_rate=1.0)
+    harness.sample_updates(2)
+    open_tile_check(harness)
+    harness.report("failed")
+    harness.restart_member()
+    harness.report_all("withheld")
+    harness.save_step()
+    assert harness.get_credit().void
+
+
+@mark_open("K11: a node that stays away keeps the pay for a pass that was never replayed")
+def test_hop_whose_sampled_pass_was_never_served_does_not_become_final():
+    harness = open_paid_pass_check("sample")
+    del harness.stage.members[SUBJECT_ID]
+    harness.advance(1001)
+    harness.save_step()
+    harness.stage.state.apply_entry(RunFinished())
+    assert not harness.get_credit().final
+
+
+@mark_open("K12: the values of a node that answers no screen are saved")
+def test_consumers_of_a_silent_node_wait():
+    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
+    harness.submit()
+    for _ in range(2):  # The referee repeats the screen.
+        harness.report("unanswered")
+    harness.stage.state.config = Harness(audit_rate=0.0).stage.config  # The consumer waits for no screen of its own.
+    harness.advance(0)
+    assert not is_consumer_admitted(harness)
+
+
+@mark_open("K13: after a false alarm, a new alarm defers no consumer until a replay has failed")
+def test_second_alarm_on_a_node_defers_its_consumers():
+    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
+    harness.submit()
+    harness.report("failed")
+    harness.report_all("passed")
+    harness.submit()
+    harness.report("failed")
+    assert harness.audits.suspect_ids == {SUBJECT_ID}
+
+
+@mark_open("K19: a partner's zero gradients buy cheap paid hops", strict=False)
+def test_hops_that_skipped_the_weight_gradient_of_a_zero_gradient_are_not_paid(tmp_path):
+    run = {"screening": False, "max_window_size": 8}
+    groups = {"count": 2, "stage": None, "start_s": 10.0}
+    with start_case(tmp_path, "zero_gradient_pay", run, **groups) as case:
+        work = []
+        case.oracle.listeners.append(lambda _, records: work.extend(records[0].work if records else ()))
+        case.wait_for_steps(12)
+        skipped_keys = {(event["node_id"], event["batch_id"]) for event in case.list_events("cheated")}
+        paid_work = [item for item in work if not case.state.ledger.get_credit(item.node_id).void]
+        paid_keys = {(item.node_id, key) for item in paid_work for update in item.updates for key in update.batch_ids}
+    assert not skipped_keys & paid_keys
+
+
+@mark_open("K22: a forged update that is neither sampled nor its node's last becomes final")
+def test_forged_update_before_an_honest_last_one_does_not_become_final():
+    harness = Harness(**RARE_SAMPLES)
+    forged, _ = harness.submit(), harness.submit()
+    harness.save_step()
+    end_training(harness)
+    checked_ids = [harness.report("passed")[1].get_evidence_id() for _ in range(harness.count_tasks())]
+    harness.report_all("passed")
+    harness.record_outcomes()
+    harness.stage.state.apply_entry(RunFinished())
+    assert forged.update_id in checked_ids or harness.get_credit().final < 2
+
+
+@mark_open("K24: a crash of the lab loses an auditor's report that has not reached the log")
+def test_false_accusation_reaches_the_referee_after_a_crash_of_the_lab():
+    harness = Harness(audit_rate=1.0)
+    harness.submit()
+    auditor_id, _ = harness.report("failed")
+    harness.start_scheduler()
+    assert [signed.signer_id for signed in harness.pop_task()[1].attestations] == [auditor_id]

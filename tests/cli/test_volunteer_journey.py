@@ -44,7 +44,11 @@ def install_clock(path):
 
 
 def install_battery(path):
-    """Make the machine run on battery while path exists, with ample memory."""
+    """Make the machine run on battery while path exists, with ample memory and no other load.
+
+    A yielding worker gets 3.5% of a busy core, so other tests would make all of its hops stale.
+    """
+    yielding.lower_priority = lambda: None
     yielding.is_on_battery = path.exists
     yielding.read_memory = lambda: Memory(1 << 40, 1 << 40)
 

@@ -36,6 +36,7 @@ from swarmpipe.protocol.work import Receipt
 from swarmpipe.runlog import state
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.credit import accounting, escrow
+from swarmpipe.runlog.credit.balance import Balance
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.cheaters.names import STRATEGIES
@@ -183,7 +184,7 @@ REVERSIONS: dict[str, list[Patch]] = {
     "staleness": [(module, "is_fresh", allow_one_more_step) for module in (state, grants, context, trainer)],
     "at_most_once": [(BatchTable, "mark_saved", do_nothing)],
     "exclusion": [(state.RunState, "depends_on_flagged", lambda *arguments: False)],
-    "flag_voids_credit": [(accounting.Ledger, "apply_flag", do_nothing)],
+    "flag_voids_credit": [(Balance, "apply_flag", lambda _, balance, *values: setattr(balance, "is_flagged", True))],
     "flags_are_committed": [(Leader, "_propose_flags", do_nothing)],
     "fencing": [(ModelLog, "append_entry", append_without_fencing)],
 }

@@ -12,6 +12,9 @@ that returns without it loses its escrow, and the check waits `audit_deadline_s`
 until the run ends, keeps its pay, since honest nodes that never return would otherwise lose theirs about four times as often (arithmetic, for updates of six
 hops). Tiles, contributions and unsubmitted passes keep the excuse.
 
+The first version refused the registration of a node that lacked the evidence, and then excused it as absent, so the forger was still paid. Such a refusal now
+ends the excuse.
+
 **Cost.** A worker keeps the evidence of a whole update during such a check. The referee keeps the steps of an absent node's check until its deadline.
 
 **Test.** `test_no_restart_excuses_the_evidence_of_a_paid_pass` in `tests/verification/test_routine_checks.py`.

@@ -97,16 +97,20 @@ def test_no_restart_excuses_the_evidence_of_a_paid_pass(source, absent_step_coun
     harness.advance(100)
     harness.stage.members[SUBJECT_ID] = member
     harness.restart_member()
-    assert "lacks the evidence of 1 open audits" in harness.audits.find_missing_evidence(SUBJECT_ID, [])
     harness.advance(1)
     harness.report_all("withheld")
     harness.save_step()
     assert harness.get_credit().void == 1
 
 
-def test_node_that_never_returns_during_the_check_of_a_paid_pass_keeps_its_credit():
+@pytest.mark.parametrize("has_returned", [False, True])
+def test_absence_excuses_a_paid_pass_unless_the_node_has_returned_without_its_evidence(has_returned):
     harness = open_paid_pass_check("sample")
     del harness.stage.members[SUBJECT_ID]
+    if has_returned:
+        assert "lacks the evidence of 1 open audits" in harness.audits.report_missing_evidence(SUBJECT_ID, [])
+    harness.record_outcomes()
+    harness.start_scheduler()
     harness.advance(1001)
     harness.save_step()
-    assert (harness.get_credit().open_audit_count, harness.get_credit().void) == (0, 0)
+    assert (harness.get_credit().open_audit_count, harness.get_credit().void) == (0, int(has_returned))

@@ -139,6 +139,15 @@ class Check:
         progress = self.progress
         return progress.is_disputed or ((self.is_overdue or progress.unanswered_s > 0) and not progress.was_delayed)
 
+    def remove_excuse(self) -> None:
+        """Neither a crash nor an absence of the subject cancels the check from now on."""
+        if self.origin.incarnation is not None:
+            self.origin, self.is_durable, self.progress.is_excusable = (
+                replace(self.origin, incarnation=None),
+                True,
+                False,
+            )
+
     def create_progress(self, entry_count: int) -> Progress:
         attestations = list(self.attestations) if self.is_contested else []
         return replace(self.progress, is_overdue=self.is_overdue, attestations=attestations, entry_count=entry_count)

@@ -96,9 +96,8 @@ class CheckTable:
         if check.check_id in self._results[check.node_id] or self._is_closed_in_log(check):
             return
         check = self.checks.get(check.check_id) or self._add_check(check)
-        if origin.incarnation is None and check.origin.incarnation is not None:
-            check.origin, check.is_durable = replace(check.origin, incarnation=None), True
-            check.progress.is_excusable = False
+        if origin.incarnation is None:
+            check.remove_excuse()
         if screener_id and not check.progress.is_disputed:
             check.progress.screener_id = screener_id
             self._open_dispute(check, is_repeated)

@@ -143,15 +143,18 @@ class AuditScheduler:
         checks = self._checks.list_retained_checks(node_id)
         return any(check.origin.update_id or check.origin.incarnation in (None, incarnation) for check in checks)
 
-    def find_missing_evidence(self, node_id: int, evidence_ids: Collection[bytes]) -> str:
-        """Return why a process that starts with only evidence_ids would lose the node's escrow, or ""."""
-        state, checks = self._stage.state, self._checks.checks
-        required_ids = {
-            check.evidence_id
-            for check in self._checks.list_retained_checks(node_id)
-            if check.check_id in checks and (check.origin.update_id or check.opened.sequence >= 0)
-        }
-        if not (missing_ids := required_ids.difference(evidence_ids)):
+    def report_missing_evidence(self, node_id: int, evidence_ids: Collection[bytes]) -> str:
+        """Return why a process that starts with only evidence_ids would lose the node's escrow, or "".
+
+        The node has returned without that evidence, so no later absence excuses it.
+        """
+        state, missing_ids = self._stage.state, set[bytes]()
+        for check in self._checks.list_retained_checks(node_id):
+            is_stored = check.origin.update_id or check.opened.sequence >= 0
+            if is_stored and check.check_id in self._checks.checks and check.evidence_id not in evidence_ids:
+                missing_ids.add(check.evidence_id)
+                check.remove_excuse()
+        if not missing_ids:
             return ""
         return (
             f"the directory lacks the evidence of {len(missing_ids)} open audits of node {node_id}, so it is an older "

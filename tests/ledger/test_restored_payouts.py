@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 from datetime import UTC, datetime
+from types import SimpleNamespace
 
 import pytest
 
@@ -14,7 +15,7 @@ from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.transport.endpoint import Endpoint
-from tests.cli.commands import get_error
+from tests.cli.commands import get_error, run_command
 from tests.ledger.paying_lab import NODE_IDS
 from tests.ledger.run_log import complete_check
 
@@ -115,6 +116,20 @@ def test_compensation_is_paid_at_most_once(lab, is_decided_before_backup, is_pai
     pay_after_escrow(lab)
     assert lab.payouts[101] == (4 if is_decided_before_backup or is_paid_by_old_lab else 2)
     assert list_unverified_rows(lab.state)[1].uncertain == (0 if is_decided_before_backup else 2)
+
+
+@pytest.mark.parametrize("outcome", ["unverified", "expired"])
+def test_compensation_that_the_lost_lab_may_have_paid_needs_a_confirmation(lab, outcome, monkeypatch):
+    lab.save_step(checks=complete_check(101, 2, outcome))
+    lab.restore_backup(lab.write_backup())
+    assert [(row.node_id, row.uncertain) for row in list_unverified_rows(lab.state)][1] == (101, 2)
+    live = SimpleNamespace(execute=lambda commit: lab.append_entry(commit.keywords["entry"]))
+    location = SimpleNamespace(require_live=lambda: live, open_archive=lambda: lab.archive)
+    monkeypatch.setattr("swarmpipe.cli.ledger.get_run_location", lambda _: location)
+    command = "admin", "compensate", lab.directory, "--node", 101, "--reason", "appeal"
+    assert "may have paid 2 credits" in get_error(*command)
+    assert "Recorded 2 credits" in run_command(*command, "--include-uncertain")
+    assert not any(row.uncertain for row in list_unverified_rows(lab.state) if row.node_id == 101)
 
 
 @pytest.mark.parametrize("is_compensated", [False, True])

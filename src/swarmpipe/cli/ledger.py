@@ -59,7 +59,7 @@ def add_compensate_command(commands: Subparsers) -> None:
     parser = add_command(commands, "compensate", "record the decision to pay for unverified or expired credit")
     add_run_arguments(parser)
     add_owner_arguments(parser).add_argument("--all", action="store_true", help="all unverified credit, but no expired")
-    help_text = "with --all, also pay the credit that the lab before a restore may have paid"
+    help_text = "also pay the credit that the lab before a restore may have paid"
     parser.add_argument("--include-uncertain", action="store_true", help=help_text)
     help_text = "with --all, also pay the nodes that are flagged, or were disputed or did not answer an audit"
     parser.add_argument("--skip-review", action="store_true", help=help_text)
@@ -204,7 +204,7 @@ def run_unverified(arguments: argparse.Namespace) -> None:
 def run_compensate(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.explanation import select_node_ids
     from swarmpipe.ledger.statements import require_state
-    from swarmpipe.ledger.unverified import compute_compensation, list_review_ids
+    from swarmpipe.ledger.unverified import compute_compensation, list_review_ids, sum_uncertain_credit
     from swarmpipe.operations.client import AdminClient
     from swarmpipe.runlog.entries import CreditCompensated
 
@@ -220,9 +220,14 @@ def run_compensate(arguments: argparse.Namespace) -> None:
     omits_uncertain = arguments.all and not arguments.include_uncertain
     excused_ids = set() if arguments.all else {arguments.node, *state.appeals}
     totals = compute_compensation(state, node_ids, excused_ids, omits_uncertain)
-    if uncertain_credit := sum(state.ledger.read_balance(node_id).uncertain_credit for node_id in node_ids):
-        effect = "only --include-uncertain, --account or --node pays them" if omits_uncertain else "this includes them"
-        print(f"The lab before a restore may have paid {uncertain_credit:,} credits of these nodes; {effect}.")
+    if not arguments.include_uncertain and (uncertain_credit := sum_uncertain_credit(state, node_ids, excused_ids)):
+        notice = (
+            f"The lab before a restore may have paid {uncertain_credit:,} credits of these nodes. Compare "
+            "`swarmpipe ledger unverified` with your payouts; only --include-uncertain pays them."
+        )
+        if not arguments.all:
+            raise UserError(notice)
+        print(notice)
     if not totals:
         raise UserError(
             "no unverified credit of these nodes is without compensation; see `swarmpipe ledger unverified`. "

@@ -125,6 +125,8 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
             if not omits_uncertain:
                 balance.expired_compensation = max(0, total - self.get_unverified_credit(node_id))
             balance.uncertain_credit = min(balance.uncertain_credit, balance.sum_uncompensated_credit())
+            unpaid_credit = balance.sum_uncompensated_expired_credit()
+            balance.uncertain_expired_credit = min(balance.uncertain_expired_credit, unpaid_credit)
 
     def apply_restore(self, step: int, covers_payouts: bool) -> None:
         """No audit survives a restore. Unless covers_payouts, the former lab may have paid pending or void credit."""
@@ -137,6 +139,7 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
             if self.read_balance(node_id).void_lots:
                 balance = self.balances[node_id]
                 balance.uncertain_credit = balance.sum_uncompensated_credit()
+                balance.uncertain_expired_credit = balance.sum_uncompensated_expired_credit()
                 balance.is_flag_uncertain = balance.is_flagged
 
     def apply_settlement(self, step: int, node_ids: Iterable[int]) -> None:

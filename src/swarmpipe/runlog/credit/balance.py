@@ -84,6 +84,7 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     needs_pass: bool = False  # A check has expired, and no update has passed one since.
     expiry_step: int = -1  # The latest in which a check expired. Updates up to this version are refused.
     uncertain_credit: int = 0  # The unverified credit without compensation that a former lab may have paid.
+    uncertain_expired_credit: int = 0  # Likewise, of the expired credit.
     is_flag_uncertain: bool = False  # A former lab may have overturned the flag, and paid the credit that it voided.
     # Since its latest compensation, credit became unverified while the node was disputed or did not answer.
     needs_review: bool = False
@@ -191,6 +192,9 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     def sum_uncompensated_credit(self) -> int:
         """Return the unverified credit that no decision has paid."""
         return self.sum_compensable_credit(includes_expired=False) - self.compensation
+
+    def sum_uncompensated_expired_credit(self) -> int:
+        return max(0, self.sum_void_credit(["expired"]) - self.expired_compensation)
 
     def get_void_reasons(self) -> dict[int, VoidReason]:
         """Return the reason by sequence of each update whose hops are void."""

@@ -4,10 +4,12 @@ import asyncio
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
-from swarmpipe.operations.runs import open_archive
+from swarmpipe.operations.runs import RunLocation, open_archive
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.log_position import DivergedLogError
 from swarmpipe.runlog import archive_client, entries
 from swarmpipe.runlog.archive_server import serve_archive
@@ -142,3 +144,12 @@ def test_archive_of_a_command_does_not_grow_with_the_run(tmp_path):
     log.save_step()
     Replay(log.archive).save_snapshot()
     assert load_state(archive).step == expected_step
+
+
+def test_command_reads_the_stored_log_if_the_coordinator_stops_during_the_copy(tmp_path, capsys):
+    log, client = create_log(tmp_path), mock.Mock(query=mock.AsyncMock(), contacts=[Contact(1, "127.0.0.1", 1)])
+    client.fetch_entry_count = mock.AsyncMock(return_value=log.state.entry_count)
+    client.endpoint.call = mock.AsyncMock(side_effect=UnavailableError("reset by peer"))
+    live = mock.Mock(admin=mock.Mock(path=tmp_path), execute=lambda operation: asyncio.run(operation(client)))
+    assert load_state(RunLocation("run", live, [log.archive.path], []).open_archive()) == log.state
+    assert "may lack later steps" in capsys.readouterr().err

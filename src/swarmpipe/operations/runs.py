@@ -92,8 +92,8 @@ class RunLocation:
                     f"{error}. If the lab was restored since, move {path} away with its -wal file. Otherwise the "
                     "coordinators have lost entries; use `swarmpipe admin restore` with the longest log as --log"
                 ) from error
-            except UnavailableError as error:
-                raise UserError(f"cannot copy the log: {error}; try again") from error
+            except DamagedArchiveError as error:  # The caller takes an UnavailableError for a lab that is down.
+                raise UserError(str(error)) from error
         return Archive.open_pinned(path)
 
 

@@ -19,10 +19,12 @@ class PartitionTracker:
         self._left_out_steps: dict[Member, int] = {}  # rounds do not wait for a member until it holds this step
         self._other_side: set[Member] = set()  # the replicas that the latest review could not reach
         self._training_time = stage.now  # of the latest step with work in every stage
+        self._training_interval_s = 0.0  # step_interval_s then; failed rounds inflate the current one
 
     @property
     def is_stalled(self) -> bool:
-        return self._stage.now > self._training_time + STALLED_STEP_COUNT * self._stage.state.step_interval_s
+        interval_s = self._training_interval_s or self._stage.state.step_interval_s
+        return self._stage.now > self._training_time + STALLED_STEP_COUNT * interval_s
 
     def select_replicas(self, replicas: list[Member]) -> list[Member]:
         connected = [member for member in replicas if member.step >= self._left_out_steps.get(member, -1)]
@@ -48,7 +50,7 @@ class PartitionTracker:
         )
         self._left_out_steps = dict.fromkeys(left_out, step)
         if all(record.has_work or not record.update_root for record in records):
-            self._training_time = self._stage.now
+            self._training_time, self._training_interval_s = self._stage.now, self._stage.state.step_interval_s
             self._other_side = {member for member in self._other_side if not self._stage.is_synced(member)}
         self._other_side = left_out or self._other_side
 

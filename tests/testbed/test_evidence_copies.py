@@ -1,8 +1,12 @@
 """The evidence of a flag has two durable copies before the flag's commit, and a damaged one is replaced."""
 
+import asyncio
+from unittest import mock
+
 import pytest
 
 from swarmpipe.referee import verdicts
+from swarmpipe.referee.process import Referee
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.runlog.entries import NodesFlagged
 from swarmpipe.testbed.scenario import CheaterGroup
@@ -70,3 +74,26 @@ def test_replay_on_other_weights_than_the_logs_convicts_nobody(tmp_path, monkeyp
         case.wait_until(lambda: "failed" in outcomes, lambda: "a failed replay")
         case.advance_time(10.0)
         assert not case.state.flags and not case.list_events("convicted")
+
+
+def test_blocked_evidence_delays_saves_only_until_the_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr(verdicts.VerdictService, "_copy_evidence", lambda *_: asyncio.sleep(1e6))
+    with start_copy_case(tmp_path, 4, 1, CHEATERS, audit_rate=1.0) as case:
+        case.wait_until(lambda: case.list_events("dispute_judged"), lambda: "the verdict")
+        case.advance_time(1.0)
+        step = case.state.step
+        case.advance_time(50.0)
+        assert case.state.step == step
+        case.wait_until(lambda: case.state.step > step + 1, lambda: "further steps", 30.0)
+
+
+def test_referee_reports_a_conviction_that_it_cannot_store(tmp_path, monkeypatch):
+    statuses, create_status = [], Referee._create_status
+    monkeypatch.setattr(Referee, "_create_status", lambda *a: statuses.append(status := create_status(*a)) or status)
+    with start_copy_case(tmp_path, 4, 1, CHEATERS, audit_rate=1.0) as case:
+        with monkeypatch.context() as patch:
+            patch.setattr(verdicts, "write_evidence", mock.Mock(side_effect=OSError("no space")))
+            case.wait_until(lambda: statuses and "no space" in statuses[-1].evidence_error, lambda: "the report")
+        case.wait_for_flag(120.0)
+        case.wait_for_steps(1)
+        assert statuses[-1].evidence_error == ""

@@ -7,6 +7,7 @@ import pytest
 from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.runlog.entries import FinishRequested, RollbackRequested, StepSaved
+from swarmpipe.runlog.follower import LogFollower
 from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.testbed.simulation.nodes import operate_run
 from tests.testbed.copy_cases import flip_last_bit, start_copy_case
@@ -152,3 +153,29 @@ def test_oldest_retained_step_outlasts_the_time_from_its_verification_to_the_rol
         assert case.list_files(case.world.referees[0], 0, snapshot.weights_root)
         case.wait_until(lambda: case.state.rollbacks, lambda: "the rollback")
         assert task.done() and not task.result()
+
+
+def test_referee_follows_no_step_before_it_has_the_whole_log(tmp_path, monkeypatch):
+    with start_copy_case(tmp_path) as case:
+        (referee,) = case.world.referees
+        case.remove_machines([referee])
+        case.wait_for_steps(2)
+        with monkeypatch.context() as patch:  # The missing entries could have a rollback, whose target it must keep.
+            patch.setattr(LogFollower, "is_current", False)
+            case.restart_machines([referee])
+            case.advance_time(10.0)
+            assert len(list(referee.directory.glob("stage-0/checkpoints/*/*.blob"))) <= 1
+        case.wait_until(lambda: case.has_latest_step(referee, 0), lambda: "the referee's copy")
+
+
+def test_repeated_rounds_do_not_renew_the_referees_timeout_forever(tmp_path):
+    with start_copy_case(tmp_path) as case:
+        world, referees = case.world, case.world.referees
+        case.wait_for_steps(2)
+        world.network.partitions += [Partition(referees, world.workers), Partition(world.workers, referees)]
+        step, machines = case.state.step, [case.list_workers(index)[0] for index in (0, 1)]
+        for _ in range(20):  # Each restart of a holder withdraws its stage's record before the timeout.
+            case.advance_time(5.0)
+            case.remove_machines(machines)
+            case.restart_machines(machines)
+        assert case.state.step > step + 2

@@ -188,7 +188,8 @@ def run_finish(arguments: argparse.Namespace) -> None:
 
     live = get_run_location(arguments).require_live()
     progress = live.execute(lambda client: finish_run(client, print_progress, arguments.force))
-    print(f"The run finished at step {progress.step}. All credit is final or void, and the workers exit.")
+    condition = " once a referee has that step" if arguments.force else ""
+    print(f"The run finished at step {progress.step}. All credit is final or void, and the workers exit{condition}.")
 
 
 def print_progress(text: str) -> None:

@@ -159,6 +159,9 @@ def _iterate_referee_alerts(stage_count: int, silences_s: Mapping[Contact, float
 
 
 def _iterate_copy_alerts(observations: Observations) -> Iterator[Alert]:
+    for contact, error in observations.referee_errors.items():
+        summary = f"The referee at {contact.host}:{contact.port} has convicted a node, but {error}"
+        yield Alert("referee", summary, "Repair or enlarge its disk. The node is flagged only once that is stored.")
     if indices := [index for index, lag_s in sorted(observations.referee_lags_s.items()) if lag_s > REFEREE_TIMEOUT_S]:
         summary = f"No referee has the latest steps of {describe_stages(indices)}, so they are only on workers"
         action = "Unless a referee is still catching up, check its disk, its link to the workers and its events.jsonl."
@@ -190,4 +193,4 @@ def _iterate_stage_alerts(state: RunState, observations: Observations, stages: S
         yield Alert("saving", f"{prefix} because of {describe_stages(indices)}: {reason}", action, indices)
     if not causes:
         reason = "; ".join(observations.pause_reasons) or "every stage is ready, but the leader commits nothing"
-        yield Alert("saving", f"{prefix}: {reason}", "Check the disk and events.jsonl of the leader.")
+        yield Alert("saving", f"{prefix}: {reason}", "Check the disks and events.jsonl of the leader and the referees.")

@@ -73,6 +73,7 @@ class RefereeStatus(Message, frozen=True):
     steps: dict[int, int]  # the latest of each stage that it follows
     task_count: int  # waiting or running
     retained_steps: int
+    evidence_error: str = ""  # why its latest conviction could not be stored
 
 
 class StoreCandidate(Message, frozen=True):

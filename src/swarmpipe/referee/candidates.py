@@ -40,6 +40,8 @@ class CandidateStore:
 
     async def _poll_attempt(self, request: StoreCandidate) -> StoreOutcome:
         index, attempt = request.stage_index, self._attempts.get(request.stage_index)
+        if attempt and not attempt.task.done() and attempt.key[1].step < request.summary.step:
+            self._missed_steps[index] = attempt.key[1].step  # It was saved without this referee.
         if self._stages[index].step < self._missed_steps[index] < request.summary.step:
             return "declined"
         self._requests[index], key = request, (request.round_id, request.summary)

@@ -163,7 +163,7 @@ class Referee:
         endpoint.register(GetRefereeStatus, self._create_status, ["coordinator", "referee"])
         for contact in state.list_supervisor_contacts(self.lab.description.coordinators).values():
             endpoint.send(contact, RefereeStarted())
-        self._storage.start_services(self._tasks, self.lab.description.coordinators)
+        self._storage.start_services(self._tasks, self.lab.description.coordinators, lambda: self._follower.is_current)
         self._tasks.spawn_service(monitor.run())
         self._tasks.spawn(service.resend_flags())
         self._tasks.spawn_service(service.repeat_save_delays())
@@ -217,7 +217,8 @@ class Referee:
         if not self._follower.is_current:
             raise UnavailableError("this referee cannot follow the log")
         steps = {index: stage.step for index, stage in enumerate(self._stages) if stage.step >= 0}
-        return RefereeStatus(steps, self._service.task_counts.total(), self._stages[0].retained_steps)
+        service = self._service
+        return RefereeStatus(steps, service.task_counts.total(), self._stages[0].retained_steps, service.evidence_error)
 
     def _is_lead(self) -> bool:
         """Return whether this is the first available referee, which drives the evaluation and computes the scores."""

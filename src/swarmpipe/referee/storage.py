@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from swarmpipe.protocol.contact import Contact
@@ -63,11 +63,13 @@ class StageStorage:
         endpoint.register(ListSteps, self._handle_step_list, ["coordinator", "referee", "admin"])
         endpoint.register(FetchChunks, self._handle_fetch, ["worker", "referee", "admin"], Priority.BULK)
 
-    def start_services(self, tasks: TaskSet, coordinators: Sequence[Contact]) -> None:
+    def start_services(
+        self, tasks: TaskSet, coordinators: Sequence[Contact], is_log_current: Callable[[], bool]
+    ) -> None:
         candidates = CandidateStore(self._stages, tasks, self._events, self._changes)
         self._endpoint.register(StoreCandidate, candidates.handle_request, ["coordinator"])
         for stage in self._stages:
-            tasks.spawn_service(self._follow_stage(stage))
+            tasks.spawn_service(self._follow_stage(stage, is_log_current))
         for coroutine in (self._prepare_rollbacks(), self._repair_stages(), self._repair_steps()):
             tasks.spawn_service(coroutine)
         tasks.spawn_service(
@@ -121,11 +123,13 @@ class StageStorage:
         await self._changes.wait_until(lambda: self._damaged_steps.isdisjoint(damaged_steps), REPLY_INTERVAL_S)
         return await asyncio.to_thread(list_steps)
 
-    async def _follow_stage(self, stage: StageCopy) -> None:
+    async def _follow_stage(self, stage: StageCopy, is_log_current: Callable[[], bool]) -> None:
+        """A new snapshot deletes the old steps that the log does not pin, so it waits for all of the log."""
         state, stage_index = self._state, stage.layout.stage_index
         while True:
             if not await self._changes.wait_until(
-                lambda: stage.step < state.step and self._is_followed(stage), VERIFICATION_INTERVAL_S
+                lambda: stage.step < state.step and is_log_current() and self._is_followed(stage),
+                VERIFICATION_INTERVAL_S,
             ):
                 with contextlib.suppress(UnavailableError, OSError):  # Then catch_up loads the stage again.
                     await stage.verify_files()

@@ -184,12 +184,21 @@ class VerdictService:
         self._tile_slots = asyncio.Semaphore(TASK_SLOT_COUNT)
         self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine tasks never displace disputes
         self._flag_lock = asyncio.Lock()
+        self._evidence_errors: dict[int, str] = {}  # by the id of a convicted node whose evidence was not stored
         self._convicted_ids: list[int] = []  # Their evidence is being stored, so pending_flags lacks them.
         self._copied_ids: set[bytes] = set()  # of the evidence of pending_flags that has a second copy
         create_directory(evidence_directory := get_evidence_path(directory, 0).parent)
         # These flags may not be in the log yet. Each has a file until it is, so that no crash loses a conviction.
         flags = map(_read_flag, sorted(evidence_directory.glob("node-*.flag")))
         self.pending_flags = {flag.node_id: flag for flag in flags}
+
+    @property
+    def evidence_error(self) -> str:
+        """Why some convicted node is not flagged yet, or ""."""
+        flagged_ids = (node_id for node_id in self._evidence_errors if node_id in self.state.flags)
+        for node_id in list(flagged_ids):  # Another referee has stored its evidence.
+            del self._evidence_errors[node_id]
+        return next(iter(self._evidence_errors.values()), "")
 
     async def resend_flags(self) -> None:
         """Send each flag until the log has it or refuses it, even if its supervisor has forgotten the check."""
@@ -288,6 +297,10 @@ class VerdictService:
                         arguments = task, seed, attestations, node_id, reason, materials, replayer.steps
                         evidence_id = await asyncio.to_thread(write_evidence, path, *arguments)
                         await asyncio.to_thread(_verify_inputs, path, stage)
+                    except OSError as error:
+                        self._evidence_errors[node_id] = f"it cannot store the evidence against node {node_id}: {error}"
+                        self._events.emit("evidence_write_failed", subject_id=node_id, reason=str(error))
+                        raise
                     except (UserError, UnavailableError) as error:
                         return Verdict("deferred", reason=f"the inputs of the replay are damaged: {error}"[:500]), flags
                     sequence = assignment.update_sequence if node_id == task.node_id else -1
@@ -295,6 +308,7 @@ class VerdictService:
                     await asyncio.to_thread(retain_evidence, self._directory, flag)
                     await asyncio.to_thread(write_durably, path.with_suffix(".flag"), [encode(flag)])
                     self.pending_flags[node_id] = flag
+                    self._evidence_errors.clear()
                     self._events.emit("convicted", flagged_id=node_id, reason=reason, evidence_id=evidence_id)
                 flags.append(self.pending_flags[node_id])
         return verdict, flags

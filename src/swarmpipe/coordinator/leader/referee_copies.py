@@ -5,6 +5,7 @@ import contextlib
 import math
 import random
 import time
+from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
@@ -33,11 +34,19 @@ MAX_SOURCE_COUNT = 32
 CONFIRMATION_LIFETIME_S = 1.0
 RECHECK_TIMEOUT_S = 30.0
 SAVE_DELAY_LIFETIME_S = 2.5  # A referee repeats DelaySaves every second.
+MIN_SAVE_DELAY_LIMIT_S = 60.0
+SAVE_DELAY_MEMORY_RATIO = 10  # A node's limit starts anew after this many times its length without a request.
+MAX_COPY_TIMEOUT_COUNT = 3  # for all rounds of one step, since a new round starts a new attempt at the referee
 
 
 def get_copy_timeout_s(state: RunState) -> float:
     """It exceeds heartbeat_timeout_s, so a record whose holders have vanished is withdrawn before it ends."""
     return 2 * (state.config.membership.heartbeat_timeout_s + state.step_interval_s)
+
+
+def get_delay_limit_s(state: RunState) -> float:
+    """Return for how long one conviction can delay saves. Its evidence is written, hashed and copied meanwhile."""
+    return max(MIN_SAVE_DELAY_LIMIT_S, get_copy_timeout_s(state))
 
 
 @dataclass
@@ -70,7 +79,8 @@ class RefereeCopies:
         self._release_record = release_record
         self._records: dict[int, HeldRecord] = {}  # by stage index
         self._silent_referees: set[Contact] = set()
-        self._delay_end_times: dict[int, float] = {}  # by the id of a node whose evidence is being stored
+        self._delay_times: dict[int, tuple[float, float]] = {}  # by convicted node: the first and the latest request
+        self._waited_s: defaultdict[tuple[int, int], float] = defaultdict(float)  # in vain, by step and stage index
         self._confirmation: asyncio.Task[None] | None = None
         self._confirmation_time = -math.inf
         self._unconfirmed_index = -1  # of the stage whose last step is being verified
@@ -82,6 +92,7 @@ class RefereeCopies:
             del self._records[index]
             if held.task:
                 held.task.cancel()
+                self._waited_s[held.record.step, index] += now - held.start_time
             self._release_record(StagePrepared(index, None), now)
         if record is None or record.step == 0 or record.step <= self._state.step:  # The lab can create step 0.
             return self._release_record(message, now)
@@ -97,17 +108,27 @@ class RefereeCopies:
             self.handle_prepared(StagePrepared(index, None))
 
     def delay_saves(self, node_id: int) -> None:
-        self._delay_end_times[node_id] = time.monotonic() + SAVE_DELAY_LIFETIME_S
+        now = time.monotonic()
+        self._delay_times[node_id] = self._delay_times.get(node_id, (now, now))[0], now
+
+    def _list_delaying_ids(self) -> list[int]:
+        """Return the convicted nodes for whose flags the next step waits."""
+        now, limit_s = time.monotonic(), get_delay_limit_s(self._state)
+        self._delay_times = {
+            node_id: (first_time, latest_time)
+            for node_id, (first_time, latest_time) in self._delay_times.items()
+            if node_id not in self._state.flags and now < latest_time + SAVE_DELAY_MEMORY_RATIO * limit_s
+        }
+        return [
+            node_id
+            for node_id, (first_time, latest_time) in sorted(self._delay_times.items())
+            if now < min(first_time + limit_s, latest_time + SAVE_DELAY_LIFETIME_S)
+        ]
 
     def permits_entry(self, entry: Entry, pending_flag_ids: Collection[int]) -> bool:
         """A step waits for the flags whose evidence is being stored, and the end of the run for the last step."""
         if isinstance(entry, StepSaved):
-            self._delay_end_times = {
-                node_id: end_time
-                for node_id, end_time in self._delay_end_times.items()
-                if time.monotonic() < end_time and node_id not in pending_flag_ids and node_id not in self._state.flags
-            }
-            return not self._delay_end_times
+            return all(node_id in pending_flag_ids for node_id in self._list_delaying_ids())
         return not isinstance(entry, RunFinished) or self._state.is_finish_forced or self._confirm_last_step()
 
     def _confirm_last_step(self) -> bool:
@@ -125,6 +146,11 @@ class RefereeCopies:
             for index, held in sorted(self._records.items())
             if held.task and held.start_time < min_time
         ]
+        reasons += [
+            f"a referee must store the evidence against node {node_id} before the next step is saved"
+            for node_id in self._list_delaying_ids()
+            if self._delay_times[node_id][0] < min_time
+        ]
         if self._unconfirmed_index >= 0 and state.phase == "settling":
             reasons.append(f"no referee has verified its copy of step {state.step} of stage {self._unconfirmed_index}")
         return reasons
@@ -132,7 +158,9 @@ class RefereeCopies:
     async def _wait_for_copy(self, held: HeldRecord) -> None:
         state, index = self._state, held.record.stage_index
         owners = list_owners(list_referees(self._description, state), len(state.stages), index)
-        available = [contact for contact in owners if contact not in self._silent_referees]
+        self._waited_s = defaultdict(float, {key: item for key, item in self._waited_s.items() if key[0] > state.step})
+        is_overdue = self._waited_s[held.record.step, index] > MAX_COPY_TIMEOUT_COUNT * get_copy_timeout_s(state)
+        available = [contact for contact in owners if not (is_overdue or contact in self._silent_referees)]
         if available and not await is_confirmed_by_any(available, lambda item: self._request_copy(item, held.record)):
             self._events.emit("referee_copy_missed", stage_index=index, step=held.record.step)
         held.task = None

@@ -49,6 +49,10 @@ class RoutedHarness(Harness):
         self.router.monitor.statuses = dict.fromkeys(REFEREE_IDS[:2], RefereeStatus({1: 0}, 0, 64))
         self.stage.send = lambda node_id, message: node_id == REFEREE_ID and self.router.send_message(message)
 
+    def submit(self):
+        super().submit()
+        self.log_openings()
+
     def deliver_report(self, referee_id, assignment, outcome):
         report = AuditReport(assignment.task_id, 1, Verdict(outcome))
         if self.router.accept_report(referee_id, report):

@@ -13,3 +13,5 @@
 **Cost.** A cheater that refuses is treated like one that is silent: it gets no work, and loses its escrow at the deadline instead of at once. One field on the wire.
 
 **Test.** `tests/transport/test_relay_refusal.py`, `tests/verification/test_requester.py`, `tests/referee/test_missing_step.py`, and `test_connected_node_that_serves_no_evidence_loses_its_escrow`.
+
+**Search.** `benchmarks/simulate.py honest` combines crashes, freezes, cuts, relay restarts and operator commands. With the simulator's part applied to 0.4.0, 23 of 40 seeds fail. After these fixes, 300 of 300 pass.

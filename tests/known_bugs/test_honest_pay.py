@@ -1,0 +1,145 @@
+"""Open bugs that cost an honest worker pay, or the run its goodput."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.strategies import simulate_quietly, summarize_run
+from swarmpipe.runlog.entries import PauseChanged
+from swarmpipe.testbed.completion import report_run
+from swarmpipe.testbed.scenario import CheaterGroup, read_scenario
+from swarmpipe.testbed.simulation.outcomes import MIN_GOODPUT_RATIO
+from swarmpipe.testbed.simulation.search import create_pool
+from swarmpipe.testbed.simulation.settings import SHORT_JOB_S, SimulationSettings
+from tests.testbed.honest_cases import HonestCase, start_honest_case
+from tests.testbed.test_drain_cases import start_drain, wait_for_exit
+from tests.testbed.test_honest_pay_cases import CHECKED_RUN, DEADLINE_S, wait_for_open_check
+from tests.verification.audit_harness import Harness
+
+SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
+CHEATER_STAGES = range(3, 22, 3)
+
+
+def mark_open(reason, strict=True):
+    return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
+
+
+def count_resolved_hops(case, machine):
+    """Return the hops that the ledger has as saved, and as refused."""
+    balance = case.state.ledger.get_balance(case.get_node(machine).node_id)
+    saved_count = balance.final_hop_count + sum(lot.hop_count for lot in balance.pending_lots)
+    return saved_count, sum(balance.refused_hops.values())
+
+
+def pause_with_unsaved_hops(case):
+    """Return a worker that has submitted hops that no step has saved."""
+    case.wait_for_steps(3)
+    case.operate_run(PauseChanged(True))
+    case.advance_time(5.0)
+    return next(machine for machine in case.world.workers if machine.worker.replica.trainer.updates)
+
+
+def simulate_run(directory, scenario):
+    with create_pool(1) as pool:
+        pool.apply(simulate_quietly, (scenario, directory))
+    report_run(directory)
+    return summarize_run(directory)
+
+
+def compare_with_calm_run(directory, strategy):
+    calm = read_scenario(SCENARIO_DIRECTORY / "strategies_deep.toml")
+    cheaters = [CheaterGroup(strategy=strategy, stage=index, start_s=5.0) for index in CHEATER_STAGES]
+    return simulate_run(directory / "calm", calm), simulate_run(
+        directory / "attacked", replace(calm, cheaters=cheaters)
+    )
+
+
+@mark_open("K26: a worker without a route to any coordinator counts as offline")
+def test_worker_keeps_its_escrow_while_the_routes_from_the_coordinators_to_it_are_broken(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        machine = wait_for_open_check(case)
+        case.faults.cut_links([machine], case.world.coordinators)
+        case.advance_time(1.5 * DEADLINE_S)
+    assert case.list_losses() == []
+
+
+@mark_open("leads-5: the escrow is void if no copy of the directory has the evidence of an open audit")
+def test_worker_whose_only_directory_is_an_older_copy_keeps_its_escrow(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        world, machine = case.world, wait_for_open_check(case)
+        machine.handle_crash = lambda error: world.kill_machine(machine, is_silent=False)
+        world.kill_machine(machine, is_silent=False)
+        (machine.directory / "evidence").rename(tmp_path / "lost")
+        world.start_machine(machine)
+        case.advance_time(1.5 * DEADLINE_S)
+    assert case.list_losses() == []
+
+
+@mark_open("leads-10: a drain during `admin pause` loses the hops that no step has saved")
+def test_drain_during_a_pause_loses_no_hop(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        worker = start_drain(case, machine := pause_with_unsaved_hops(case))
+        wait_for_exit(case, machine)
+        case.operate_run(PauseChanged(False))
+        case.wait_for_steps(4)
+        hop_count = worker.get_progress().hop_count
+    assert count_resolved_hops(case, machine)[0] == hop_count
+
+
+@mark_open("core-6: a submitted hop that no step resolves is not counted as refused")
+def test_each_submitted_hop_is_saved_or_refused_after_a_finish_during_a_pause(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        node_id = case.get_node(machine := pause_with_unsaved_hops(case)).node_id
+        case.finish_run()
+    updates = [event for event in case.list_events("update_lodged") if event["node_id"] == node_id]
+    assert sum(count_resolved_hops(case, machine)) == sum(len(event["batch_ids"]) for event in updates)
+
+
+@mark_open("K27: one auditor's false report of withheld evidence leaves the next auditor unpaid")
+def test_auditor_is_paid_after_another_has_falsely_reported_withheld_evidence():
+    harness = Harness(audit_rate=1.0)
+    harness.submit()
+    harness.report("withheld")
+    harness.report_all("passed")
+    (result,) = harness.list_results()
+    assert result.audit_amount > 0
+
+
+@pytest.mark.known_bug
+@mark_open("K28: a coalition that delays one worker's microbatches takes half of its credit", strict=False)
+def test_victim_of_delays_keeps_most_of_its_credit(tmp_path):
+    calm, attacked = compare_with_calm_run(tmp_path, "delay_victim_paths")
+    assert attacked["victim_credit"] >= MIN_GOODPUT_RATIO * calm["victim_credit"]
+
+
+@pytest.mark.known_bug
+@mark_open("K42: 5% of the workers that drop every microbatch cost over 15% of the goodput", strict=False)
+def test_black_holes_leave_most_of_the_goodput(tmp_path):
+    """This run has 19 steps. Suspensions double, so the share rises in a longer one: it was 79% in 197 steps."""
+    calm, attacked = compare_with_calm_run(tmp_path, "black_hole")
+    assert attacked["goodput"] >= MIN_GOODPUT_RATIO * calm["goodput"]
+
+
+@pytest.mark.known_bug
+@mark_open("K34: under heavy churn, over 3% of the honest hops are unpaid", strict=False)
+def test_few_honest_hops_are_unpaid_under_churn(tmp_path):
+    """A short simulation of scale_model_churn.toml, with a smaller model and without its cheaters."""
+    scenario = read_scenario(SCENARIO_DIRECTORY / "scale_model_churn.toml")
+    run = scenario.run | {"width": 32, "feed_forward_width": 32, "head_width": 16, "sequence_length": 32}
+    profiles = [replace(profile, slowdown=1) for profile in scenario.profiles]
+    scenario = replace(scenario, duration_s=90, run=run, cheaters=[], profiles=profiles)
+    assert simulate_run(tmp_path, scenario)["honest_unpaid_fraction"] < 0.03
+
+
+@pytest.mark.known_bug
+@mark_open("K35: screens raise many false alarms in the first steps", strict=False)
+def test_screens_raise_few_false_alarms_in_the_first_steps(tmp_path):
+    scenario = read_scenario(SCENARIO_DIRECTORY / "trust_calm.toml")
+    scenario = replace(scenario, swarm=replace(scenario.swarm, replicas_per_stage=6, coordinator_count=1))
+    case = HonestCase(SimulationSettings(scenario=scenario, job_s=SHORT_JOB_S, has_real_text=True), tmp_path)
+    with case.enter_environment():
+        case.start_swarm()
+        case.wait_for_steps(8)
+    screens = [event for event in case.list_events("audit_verdict") if event["kind"] == "screen"]
+    assert sum(event["outcome"] == "failed" for event in screens) <= 3

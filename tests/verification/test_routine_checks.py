@@ -3,7 +3,7 @@
 import pytest
 
 from swarmpipe.protocol.audit_messages import AuditAssignment, ReceiptTask, UpdateTask
-from swarmpipe.runlog.entries import RunFinished, RunRestored, TrainingEnded
+from swarmpipe.runlog.entries import NodesMoved, RunFinished, RunRestored, TrainingEnded
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_receipt_check, open_tile_check, open_update_check
 
@@ -114,3 +114,30 @@ def test_absence_excuses_a_paid_pass_unless_the_node_has_returned_without_its_ev
     harness.advance(1001)
     harness.save_step()
     assert (harness.get_credit().open_audit_count, harness.get_credit().void) == (0, int(has_returned))
+
+
+@pytest.mark.parametrize("is_reported_first", [False, True])
+def test_move_drops_the_screens_and_unlogged_checks_whose_evidence_the_new_supervisor_releases(is_reported_first):
+    harness = Harness(screening=True, screen_interval_hops=1, **RARE_SAMPLES)
+    harness.submit()
+    assignment = harness.pop_task()
+    if is_reported_first:
+        harness.report("withheld", assignment)
+    harness.stage.state.apply_entry(NodesMoved({SUBJECT_ID: 2}))
+    harness.audits.follow_log()
+    harness.report("withheld", assignment)
+    harness.advance(100)
+    harness.record_outcomes()
+    assert harness.get_credit().open_audit_count == 0
+
+
+def test_restarts_of_the_lab_do_not_prolong_the_routine_check_of_a_departed_node():
+    harness = open_paid_pass_check("sample")
+    harness.stage.state.config = Harness(**RARE_SAMPLES | {"audit_deadline_s": 30.0}).stage.config
+    del harness.stage.members[SUBJECT_ID]
+    for expected_count in (1, 0):
+        harness.start_scheduler()
+        harness.save_step(20)
+        harness.advance(20)
+        harness.record_outcomes()
+        assert (harness.get_credit().open_audit_count, harness.get_credit().void) == (expected_count, 0)

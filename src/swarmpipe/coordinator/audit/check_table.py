@@ -192,6 +192,8 @@ class CheckTable:
             # The new supervisor of a moved node reads its checks from the log.
             if self._is_closed_in_log(check) or (has_moved and not any(self._iterate_open_events(check))):
                 self._remove_check(check)
+            elif has_moved and not check.is_durable:  # That supervisor can release its evidence before the log has it.
+                self._cancel_check(check, is_lost=False)
         for logged in state.ledger.iterate_open_checks():
             check_id, node_id = logged.opened.check_id, logged.opened.node_id
             is_known = check_id in self.checks or check_id in self._results.get(node_id, ())
@@ -378,7 +380,10 @@ class CheckTable:
         for check in list(self._checks_by_node[node_id]):
             if check.check_id not in self.checks:  # An expired check closes the others of its subject.
                 continue
-            progress, is_old = check.progress, state.step - check.opened.step > state.config.revertible_step_count
+            progress, step_count = check.progress, state.step - check.opened.step
+            is_old = step_count > state.config.revertible_step_count
+            if check.origin.update_id:  # The log has no progress of a routine check, so its steps measure its age.
+                is_old &= step_count * state.step_interval_s > state.config.verification.audit_deadline_s
             progress.unanswered_s += elapsed_s
             progress.settlement_s += elapsed_s if can_end_settlement and state.has_training_ended else 0.0
             if progress.unanswered_s > state.config.verification.audit_deadline_s:
@@ -386,7 +391,7 @@ class CheckTable:
             elif progress.settlement_s > get_settlement_deadline_s(state.step_interval_s):
                 is_evasion = progress.is_disputed and self._is_subject_connected(check)
                 self._close_unserved(check, "expired" if is_evasion else "unverified", "the settlement has ended")
-            elif is_old and not (check.is_durable or check.origin.update_id or self._is_subject_connected(check)):
+            elif is_old and not (check.is_durable or self._is_subject_connected(check)):
                 self._cancel_check(check, is_lost=True)
 
     def _update_exclusions(self) -> None:

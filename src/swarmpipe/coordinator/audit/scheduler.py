@@ -262,6 +262,7 @@ class AuditScheduler:
         self._processes = {key: item for key, item in self._processes.items() if nodes[key].stage_index == stage_index}
         for node_id in self._checks.admitted_sequences.keys() - self._processes.keys():
             del self._checks.admitted_sequences[node_id]
+        self._screens.follow_log()
         self._checks.follow_log()
         self._notify_subjects(check.node_id for check in self._checks.checks.values())
 

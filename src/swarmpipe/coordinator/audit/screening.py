@@ -87,6 +87,12 @@ class ScreenTable:
             self._sampler.raise_rate(check.node_id, self._stage.config.revertible_step_count)
             self.false_alarms[check.node_id] = FalseAlarm(screener_id, self._stage.state.step)
 
+    def follow_log(self) -> None:
+        """Drop the screens of a moved node, since its new supervisor releases their evidence."""
+        for task_id, screen in list(self.screens.items()):
+            if self._stage.state.nodes[screen.task.node_id].stage_index != self._stage.stage_index:
+                self._remove_screen(task_id, None)
+
     def tick(self) -> None:
         stage, min_step = self._stage, self._stage.state.step - FALSE_ALARM_STEPS
         self.false_alarms = {key: alarm for key, alarm in self.false_alarms.items() if alarm.step > min_step}
@@ -122,15 +128,19 @@ class ScreenTable:
         self.screens[task_id] = screen._replace(due_s=due_s)
         self._screens_by_node[screen.task.node_id].append(self.screens[task_id])
 
+    def _remove_screen(self, task_id: bytes, verdict: Verdict | None) -> OpenScreen:
+        screen = self.screens.pop(task_id)
+        self._screens_by_node[screen.task.node_id].remove(screen)
+        self._verifiers.end_attempt(screen.screener_id, screen.task, verdict)
+        return screen
+
     def _close_screen(self, task_id: bytes, verdict: Verdict) -> None:
         """An unserved or inconclusive screen causes a check of its statement.
 
         A silent subject would keep working until that check's timeout, so the referee repeats the screen meanwhile.
         """
-        screen = self.screens.pop(task_id)
+        screen = self._remove_screen(task_id, verdict)
         node_id = screen.task.node_id
-        self._screens_by_node[node_id].remove(screen)
-        self._verifiers.end_attempt(screen.screener_id, screen.task, verdict)
         error = verdict.errors.get("screen_activation", math.inf)
         if verdict.outcome == "passed" and error <= TOLERANCES["screen_activation"]:
             self._drifts.append((node_id, screen.screener_id, error))

@@ -208,7 +208,9 @@ class Coordinator:
         return [contact for contact in self._sources.contacts if contact not in self._peers]
 
     def _handle_referee(self, connection: Connection, message: AnnounceReferee) -> None:
-        if message.contact.node_id == connection.peer.node_id:
+        """A retired key can send this until the log is read, so it replaces no contact of run.json."""
+        configured_ids = [contact.node_id for contact in self.lab.description.referees]
+        if message.contact.node_id == connection.peer.node_id not in configured_ids:
             self._add_sources([message.contact])
 
     def _add_sources(self, referees: Sequence[Contact]) -> None:

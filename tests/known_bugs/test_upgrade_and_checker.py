@@ -11,10 +11,11 @@ from swarmpipe.runlog.replica import load_state
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.real_run import examine_log
 from swarmpipe.testbed.simulation import boundary
-from swarmpipe.testbed.simulation.search import try_simulation
+from swarmpipe.testbed.simulation.search import create_pool, try_simulation
 from swarmpipe.testbed.simulation.settings import sample_settings
 from tests.compatibility.archives import extract_archive
 from tests.testbed.synthetic_run import SyntheticRun
+from tests.testbed.test_simulation import KNOWN_BUG_SEEDS
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="K33: the upgrade from 0.3.0 closes open audits unjudged")
@@ -42,12 +43,23 @@ def test_check_finds_credit_that_an_outage_voided_without_the_events_of_its_supe
     assert examine_log(locate_run(str(tmp_path / "lab"))).list_violations() == [violation]
 
 
+def assert_useful_rate(outcome):
+    if isinstance(outcome, str) and "a useful rate of honest work" not in outcome:
+        pytest.fail(outcome)
+    assert not isinstance(outcome, str)
+
+
 @pytest.mark.known_bug
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="K58: queueing lengthens steps at max_staleness=1")
 @pytest.mark.parametrize("seed", [29, 34])
 def test_step_takes_at_most_three_round_trips_without_queueing(seed, monkeypatch):
     monkeypatch.setattr(boundary, "MAX_QUEUEING_FACTOR", 1)
-    outcome = try_simulation(sample_settings(seed))
-    if isinstance(outcome, str) and "a useful rate of honest work" not in outcome:
-        pytest.fail(outcome)
-    assert not isinstance(outcome, str)
+    assert_useful_rate(try_simulation(sample_settings(seed)))
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="K59: steps shorten slowly after faults")
+@pytest.mark.parametrize("seed", sorted(KNOWN_BUG_SEEDS))
+def test_steps_regain_their_length_within_two_minutes_after_faults(seed):
+    with create_pool(1) as pool:
+        assert_useful_rate(pool.apply(try_simulation, [sample_settings(seed)]))

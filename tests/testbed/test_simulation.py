@@ -13,8 +13,9 @@ from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
 from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings, list_strategies, sample_settings
 
-SEED_COUNT = 60
+SEED_COUNT = 200
 SEEDS_PER_TEST = 20
+KNOWN_BUG_SEEDS = {107}  # tests/known_bugs runs these.
 
 
 def create_settings(seed, duration_s=10.0, cheaters=(), **options):
@@ -34,12 +35,11 @@ def pool():
 
 @pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
 def test_promises_and_rules_hold_and_training_recovers(pool, first_seed):
-    outcomes = pool.map(
-        try_simulation, map(sample_settings, range(first_seed, first_seed + SEEDS_PER_TEST)), chunksize=1
-    )
+    seeds = [seed for seed in range(first_seed, first_seed + SEEDS_PER_TEST) if seed not in KNOWN_BUG_SEEDS]
+    outcomes = pool.map(try_simulation, map(sample_settings, seeds), chunksize=1)
     assert [outcome for outcome in outcomes if isinstance(outcome, str)] == []
     assert all(outcome.counts["checked"]["saved hops"] for outcome in outcomes)
-    assert len({outcome.log_digest for outcome in outcomes}) == SEEDS_PER_TEST
+    assert len({outcome.log_digest for outcome in outcomes}) == len(seeds)
     assert any(outcome.counts["faults"] for outcome in outcomes)
     assert any(outcome.counts["mutations"] for outcome in outcomes)
 

@@ -1,0 +1,16 @@
+# `check` of a long run missed damage to old records
+
+**Found by** the review of the checker's limits.
+
+**How it showed.** After one `check`, a stage record that was damaged on disk went unreported until `--full`.
+
+**Cause.** A resumed examination verified the earlier entries, but not the records that they name.
+
+**Fix.** It verifies their hashes too, and starts again if one has changed.
+
+**What remains.** Credit that an outage voided shows only in the supervisor's events, so `check` needs every coordinator's directory to report it. Beyond 250,000
+updates it still compares sums.
+
+**Cost.** Each `check` of a long run reads all stage records. This is not measured.
+
+**Test.** `test_record_that_was_damaged_after_a_check_is_found_by_the_next` in `tests/testbed/test_checker_long_runs.py`.

@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options with their numbers, and what failed. Entries describe the code as it
 was when they were written, some in earlier terms; sections "of 0.3.0" give the detailed rules of that release. [The manual](../README.md#documentation) describes the present.
 
+[`bugs/`](bugs) has one file for each bug: its finder, how it showed, its cause, the fix with its cost and failed attempts, and its test.
+
 ## Measuring
 
 - [baseline](baseline.md): the first end-to-end version, tagged `baseline-v1`, and a summary of the figures of 0.2.0

@@ -7,9 +7,13 @@ step 0.
 
 **Cause.** `_trim_cache` counted files only, and ran after the write.
 
-**Fix.** It runs before the write, and deletes the oldest shards until the cache leaves as much free as it takes. A
-deleted shard is closed, so that its blocks are freed.
+**Fix.** It runs before the write, and deletes the oldest shards until the cache takes at most 80% of the space
+that is free or cached. A deleted shard is closed, so that its blocks are freed.
 
-**Cost.** On a small disk, shards are downloaded more than once.
+**Rejected or failed.** A limit of half the space. An independent test found that a dataset of 100 MB with 160 MB free
+then earned 15 credits in 40 s, against 1,055 in 0.4.0: every batch samples the whole shuffle window, so shards were
+deleted and downloaded without end. A fixed reserve would be too large for a small disk, or too small for a long log.
 
-**Test.** `tests/data/test_dataset_faults.py`: `test_cache_leaves_as_much_free_space_as_it_takes`.
+**Cost.** That slowdown remains where a shuffle window exceeds 80% of the space. The alert `dataset` advises freeing some.
+
+**Test.** `tests/data/test_dataset_faults.py`: `test_cache_leaves_a_fifth_of_the_space_free`.

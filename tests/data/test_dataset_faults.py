@@ -69,7 +69,7 @@ def test_truncated_body_is_a_failed_read_and_not_corruption(server, tmp_path):
     assert source.read_range("a.tokens", DIGEST, 0, 10) == CONTENT[:10]
 
 
-def test_cache_leaves_as_much_free_space_as_it_takes(server, tmp_path, monkeypatch):
+def test_cache_leaves_a_fifth_of_the_space_free(server, tmp_path, monkeypatch):
     disk = SimpleNamespace(size=5 * len(CONTENT))
 
     def get_disk_usage(_):
@@ -79,8 +79,8 @@ def test_cache_leaves_as_much_free_space_as_it_takes(server, tmp_path, monkeypat
     source = DatasetSource(server.url, tmp_path)
     for index in range(6):
         assert source.read_range(f"{index}.tokens", DIGEST, 7, 10) == CONTENT[7:17]
-    assert len(list(tmp_path.iterdir())) == 2
-    disk.size = 2 * len(CONTENT) - 2
+    assert len(list(tmp_path.iterdir())) == 4
+    disk.size = 1.25 * len(CONTENT) - 2
     with pytest.raises(UserError, match="bytes free"):
         source.read_range("6.tokens", DIGEST, 7, 10)
 

@@ -48,7 +48,8 @@ ETCD_ACTION = (
     "Restart it, or use `swarmpipe admin replace-coordinator` if its data is lost. Saving stops if a majority is down."
 )
 DATASET_ACTION = (
-    "Repair it or its server. `swarmpipe admin update` can name a copy of a further dataset, or give any one weight 0. "
+    "Repair it or its server, or free space on the coordinator's disk if its cache cannot hold 64 shards. "
+    "`swarmpipe admin update` can name a copy of a further dataset, or give any one weight 0. "
     "Meanwhile, only the other datasets are trained on, and its batches wait."
 )
 ROUND_ACTION = "The stage retries by itself. If this lasts, read events.jsonl of the coordinator that supervises it."

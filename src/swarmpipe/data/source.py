@@ -19,6 +19,7 @@ from swarmpipe.storage.files import write_atomically
 HTTP_TIMEOUT_S = 30.0
 MAX_OPEN_FILES = 192
 MAX_CACHED_FILES = 512  # eight shuffle windows; a coordinator's cache shares its disk with the log
+MAX_CACHE_FRACTION = 0.8  # of the space that is free or cached; the rest is reserved for the log
 MAX_FILE_BYTES = 256 << 20  # a manifest of 2.5M shards; a shard has at most 64 MiB
 BLOCK_BYTES = 4096  # zlib keeps the GIL for a checksum of this size
 
@@ -107,16 +108,17 @@ class DatasetSource:
         return _VerifiedFile(path, content)
 
     def _trim_cache(self, new_path: Path, byte_count: int) -> None:
-        """Delete the oldest downloads beside new_path, so that with it the cache leaves as much free as it takes."""
+        """Delete the oldest downloads beside new_path, so that with it the cache is within MAX_CACHE_FRACTION."""
         statuses = {}
         for path in new_path.parent.glob(f"*{new_path.suffix}"):
             with contextlib.suppress(FileNotFoundError):  # another dataset of the mix may be trimming them too
                 statuses[path] = path.stat()
         paths = sorted(statuses, key=lambda path: statuses[path].st_mtime_ns, reverse=True)
         cached_bytes = sum(status.st_size for status in statuses.values())
-        max_bytes = (shutil.disk_usage(new_path.parent).free + cached_bytes) // 2
+        max_bytes = MAX_CACHE_FRACTION * (shutil.disk_usage(new_path.parent).free + cached_bytes)
         if byte_count > max_bytes:
-            raise OSError(f"the disk of its cache {new_path.parent} has under {2 * byte_count:,} bytes free")
+            required_bytes = byte_count / MAX_CACHE_FRACTION
+            raise OSError(f"the disk of its cache {new_path.parent} has under {required_bytes:,.0f} bytes free")
         while len(paths) >= MAX_CACHED_FILES or cached_bytes + byte_count > max_bytes:
             cached_bytes -= statuses[path := paths.pop()].st_size
             path.unlink(missing_ok=True)

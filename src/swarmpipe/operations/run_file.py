@@ -74,18 +74,21 @@ def read_toml(path: Path) -> dict[str, Any]:
         raise UserError(f"{path} is not valid TOML: {error}") from error
 
 
-def load_run_file(path: Path, stored_config: RunConfig | None = None) -> RunFile:
+def load_run_file(path: Path, stored_config: RunConfig | None = None, is_update: bool = False) -> RunFile:
     values = read_toml(path)
     try:
-        return parse_run_file(values, path, stored_config)
+        return parse_run_file(values, path, stored_config, is_update)
     except UserError as error:
         raise UserError(f"{path}: {error}") from error
 
 
-def parse_run_file(values: Mapping[str, Any], path: Path, stored_config: RunConfig | None = None) -> RunFile:
+def parse_run_file(
+    values: Mapping[str, Any], path: Path, stored_config: RunConfig | None = None, is_update: bool = False
+) -> RunFile:
     """Validate the content of the file at path. A relative dataset directory is relative to that file.
 
-    stored_config supplies the keys that the file omits or that a run can change, so initial_weights is not opened.
+    stored_config supplies the keys that the file omits, so initial_weights is not opened. Unless is_update, it also
+    supplies those that a run can change.
     """
     try:
         document = msgspec.convert(values, _Document)
@@ -101,12 +104,12 @@ def parse_run_file(values: Mapping[str, Any], path: Path, stored_config: RunConf
     if not any(weights.values()):
         raise UserError("every dataset has weight=0")
     for key, value in document.run.items():
-        if isinstance(value, float) and not math.isfinite(value) and not stored_config:
+        if isinstance(value, float) and not math.isfinite(value) and (is_update or not stored_config):
             raise UserError(f"{key}={value} must be finite" + "; 0 sets no limit" * (key == "total_seconds"))
     if stored_config:
-        ignored_keys = ("initial_weights", *CHANGEABLE_KEYS)
-        fixed_values = {key: value for key, value in document.run.items() if key not in ignored_keys}
-        config = create_config(stored_config.get_values() | fixed_values)
+        ignored_keys = ("initial_weights", *(() if is_update else CHANGEABLE_KEYS))
+        file_values = {key: value for key, value in document.run.items() if key not in ignored_keys}
+        config = create_config(stored_config.get_values() | file_values)
     else:
         check_config(config := create_config(resolve_initial_weights(document.run, path.parent)))
     run_file = RunFile(

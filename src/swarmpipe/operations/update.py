@@ -18,6 +18,7 @@ from swarmpipe.runlog.lab_directories import RunDescription, format_address
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import format_bytes
 
+BATCH_SHAPE_KEYS = ("sequence_length", "microbatch_size")
 DATASET_TIMEOUT_S = 120.0
 MAX_MEMORY_INCREASE_BYTES = 10**9
 
@@ -52,7 +53,7 @@ async def update_run(
     check_config(config)
     if not is_confirmed:
         check_memory(estimate_memory(settings.config), estimate_memory(config))
-    datasets = await _resolve_mix(client, lab, run_file, config, settings.datasets, is_confirmed)
+    datasets = await _resolve_mix(client, lab, run_file, config, settings, is_confirmed, report)
     is_mix_changed = datasets != settings.datasets
     if changes or is_mix_changed:
         await client.commit_entry(SettingsChanged(changes, datasets if is_mix_changed else []), is_confirmed)
@@ -93,20 +94,28 @@ async def _resolve_mix(
     lab: RunDescription,
     run_file: RunFile,
     config: RunConfig,
-    current: list[DatasetRecord],
+    settings: RunSettings,
     is_confirmed: bool,
+    report: Callable[[str], None],
 ) -> list[DatasetRecord]:
     """A dataset is known by its digest, so one that moves keeps its position. One that the file drops gets weight 0."""
     records: dict[bytes, DatasetRecord] = {}
-    known_digests = {record.location or lab.dataset: record.digest for record in current}
+    current = settings.datasets
+    known_records = {record.location or lab.dataset: record for record in current}
+    is_shape_changed = any(config.get_values()[key] != settings.config.get_values()[key] for key in BATCH_SHAPE_KEYS)
     for location, weight in run_file.weights.items():
         is_first = location == run_file.dataset
-        if is_first and location == lab.dataset:
-            digest = await _check_dataset(client, "", config)
-        elif not weight and location in known_digests:
-            digest = known_digests[location]
+        known = known_records.get(location)
+        if known and not weight and not (is_first and is_shape_changed):  # probes read the first at any weight
+            digest = known.digest
         else:
-            digest = await _check_dataset(client, location, config)
+            try:
+                digest = await _check_dataset(client, "" if is_first and location == lab.dataset else location, config)
+            except UserError as error:
+                if not known or not known.weight or is_shape_changed:
+                    raise
+                report(f"Dataset {location} stays in the mix as it was added, although its check failed: {error}")
+                digest = known.digest
         if is_first and digest != current[0].digest:
             raise UserError(f"[lab] dataset cannot change during a run; name {location} in a [[datasets]] table")
         if digest in records:

@@ -13,7 +13,8 @@ read were listed from its source, and each is now implemented or refused by name
 rotary key, an `adapter_config.json`, and Qwen3's default `head_dim` of 128.
 
 **Rejected or failed.** Refusing every unknown key of `config.json`: published models have many that `transformers`
-never reads.
+never reads. Refusing `factor` and the other scaling parameters under the default rotary type, which ignores them: an
+independent test found that 0.4.0 had continued such a model correctly (`tests/model/test_equivalent_sources.py`).
 
 **Cost.** None.
 

@@ -15,7 +15,9 @@ stays the same.
 
 **Rejected or failed.** Keeping `added_tokens_decoder` in the log: it can approach the size limit of an entry, and
 training would still have used other ids. Comparing the JSON of two tokenizers: for SmolLM2 it also differs in fields
-without an effect, such as an empty `continuing_subword_prefix` for a null one.
+without an effect, such as an empty `continuing_subword_prefix` for a null one. Taking `AutoTokenizer`'s result as it is:
+an independent test found that this refused a source with an `auto_map`, or with a `pad_token` beyond its embedding. The
+first now gets the generic class, and the second loses that token (`tests/model/test_equivalent_sources.py`).
 
 **Cost.** The `lab` extra depends on `transformers`, whose import took 2.8 to 3.0 s. In `transformers` 5.27.1, SmolLM2's
 class drops the `Digits` pre-tokenizer of its `tokenizer.json`, so a new dataset of that model has another digest.

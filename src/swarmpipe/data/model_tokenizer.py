@@ -1,7 +1,8 @@
 """The tokenizer of a Hugging Face model. `transformers` derives it from several files, not only tokenizer.json."""
 
+import json
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from swarmpipe.data.manifest import TOKENIZER_NAME
 
@@ -17,14 +18,30 @@ def load_model_tokenizer(directory: Path) -> tuple["Tokenizer", str | None]:
     """Return a tokenizer that gives the ids of AutoTokenizer, and the declared eos_token.
 
     It is tokenizer.json itself if that gives the same ids, so that a dataset's digest does not depend on how a
-    version of `transformers` serializes it.
+    version of `transformers` serializes it. It lacks the tokens that `transformers` appends beyond the model's
+    vocab_size, which have no embedding.
     """
     from tokenizers import Tokenizer
-    from transformers import AutoTokenizer
+    from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
     stored = Tokenizer.from_str((directory / TOKENIZER_NAME).read_text("utf-8-sig"))
-    loaded = AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
-    return stored if has_same_ids(stored, loaded.backend_tokenizer) else loaded.backend_tokenizer, loaded.eos_token
+    try:
+        loaded = AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
+    except ValueError:
+        if "auto_map" not in read_document(directory / "tokenizer_config.json"):
+            raise
+        loaded = PreTrainedTokenizerFast.from_pretrained(directory)  # the class in auto_map is code, which is never run
+    document = json.loads(loaded.backend_tokenizer.to_str())
+    if row_count := read_document(directory / "config.json").get("vocab_size"):
+        stop_id = max(row_count, stored.get_vocab_size())
+        document["added_tokens"] = [token for token in document["added_tokens"] if token["id"] < stop_id]
+    derived = Tokenizer.from_str(json.dumps(document))
+    return stored if has_same_ids(stored, derived) else derived, loaded.eos_token
+
+
+def read_document(path: Path) -> dict[str, Any]:
+    """Return the JSON object at path, or an empty one if the file is absent."""
+    return dict(json.loads(path.read_bytes())) if path.exists() else {}
 
 
 def disable_options(tokenizer: "Tokenizer") -> None:

@@ -50,6 +50,14 @@ class _Rope(msgspec.Struct, forbid_unknown_fields=True):
     type: Literal["default"] | None = None  # the name before transformers 4.43
     rope_theta: float | None = None
     partial_rotary_factor: Annotated[float, msgspec.Meta(ge=1, le=1)] | None = None
+    # Parameters of the other types, which the default type ignores.
+    factor: float | None = None
+    original_max_position_embeddings: int | None = None
+    attention_factor: float | None = None
+    low_freq_factor: float | None = None
+    high_freq_factor: float | None = None
+    beta_fast: float | None = None
+    beta_slow: float | None = None
 
 
 class _ModelFile(msgspec.Struct):
@@ -71,6 +79,7 @@ class _ModelFile(msgspec.Struct):
     hidden_act: Literal["silu"] = "silu"
     attention_bias: bool = False
     mlp_bias: bool = False
+    max_position_embeddings: int | None = None
     use_sliding_window: bool = False
     sliding_window: int | msgspec.UnsetType | None = msgspec.UNSET
     layer_types: list[Literal["full_attention"]] | None = None
@@ -89,8 +98,9 @@ class _ModelFile(msgspec.Struct):
             raise ValueError("is_causal must be true")
         # Qwen3 ignores the key without use_sliding_window, and Mistral has a window by default.
         has_window = self.model_type == "mistral" if self.sliding_window is msgspec.UNSET else self.sliding_window
-        if has_window and self.model_type != "qwen3":
-            raise ValueError("sliding_window must be null")
+        covers_context = (self.sliding_window or 0) >= (self.max_position_embeddings or math.inf)
+        if has_window and not covers_context and self.model_type != "qwen3":
+            raise ValueError("sliding_window must be null, or at least max_position_embeddings")
         if self.model_type == "qwen3":
             self.head_dim = self.head_dim or QWEN3_DEFAULT_HEAD_WIDTH
 

@@ -1,13 +1,12 @@
 """What training does not change about the model that a run continues. The log holds it until the export."""
 
-import json
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
 
 from swarmpipe.data.manifest import TOKENIZER_NAME
-from swarmpipe.data.model_tokenizer import TOKENIZER_FILE_PATTERNS
+from swarmpipe.data.model_tokenizer import TOKENIZER_FILE_PATTERNS, read_document
 
 FILE_PATTERNS = [*TOKENIZER_FILE_PATTERNS, "chat_template.*", "additional_chat_templates/*.jinja"]
 KEPT_CONFIG_KEYS = ("bos_token_id", "eos_token_id", "pad_token_id", "max_position_embeddings", "tokenizer_class")
@@ -26,23 +25,21 @@ class SourceMetadata(msgspec.Struct, frozen=True):
 
     @classmethod
     def read(cls, directory: Path) -> Self:
-        def read_document(name: str) -> dict[str, Any]:
-            path = directory / name
-            return dict(json.loads(path.read_bytes())) if path.exists() else {}
-
         from transformers import AutoConfig, GenerationConfig
 
         # These supply the defaults of absent keys, and the generation settings of older models from config.json.
         model_config = AutoConfig.from_pretrained(directory, trust_remote_code=False).to_dict()
-        generation_config = read_document("generation_config.json") or {
+        model_file = read_document(directory / "config.json")
+        generation_config = read_document(directory / "generation_config.json") or {
             key: value
-            for key, value in GenerationConfig.from_model_config(read_document("config.json")).to_diff_dict().items()
+            for key, value in GenerationConfig.from_model_config(model_file).to_diff_dict().items()
             if key != "_from_model_config"
         }
         defaults = {"tokenizer_class": None, "model_max_length": None}  # null has the effect of an absent key
-        tokenizer_config = defaults | read_document("chat_template.json") | read_document("tokenizer_config.json")
+        tokenizer_config = defaults | read_document(directory / "chat_template.json")
+        tokenizer_config |= read_document(directory / "tokenizer_config.json")
         if "added_tokens_decoder" not in tokenizer_config:  # otherwise `transformers` ignores this older file
-            tokenizer_config |= read_document("special_tokens_map.json")
+            tokenizer_config |= read_document(directory / "special_tokens_map.json")
         paths = {path.stem: path for path in sorted(directory.glob("additional_chat_templates/*.jinja"))}
         if (default_path := directory / "chat_template.jinja").exists():
             paths["default"] = default_path
@@ -53,7 +50,7 @@ class SourceMetadata(msgspec.Struct, frozen=True):
             {key: value for key, value in model_config.items() if key in KEPT_CONFIG_KEYS},
             generation_config,
             {key: value for key, value in tokenizer_config.items() if key not in DROPPED_TOKENIZER_KEYS},
-            read_document(TOKENIZER_NAME).get("post_processor"),
+            read_document(directory / TOKENIZER_NAME).get("post_processor"),
         )
 
     @classmethod

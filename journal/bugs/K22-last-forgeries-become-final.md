@@ -11,6 +11,9 @@ and loses its escrow. This is a partial fix. A node that forges some updates but
 The lab cannot tell an unreplayed forgery from an honest hop, so only `audit_rate = 1` excludes all of them. A supervisor that has just taken over knows no
 latest update.
 
+At first, a timeout of this check voided the escrow, which would have hit every slow honest worker at the end. Now only a dispute or the node's own refusal does.
+A forger gains nothing by that, since it could as well disconnect.
+
 **Cost.** One replay for each node in the settlement, and one more bundle of evidence on each worker's disk. The longer settlement is not measured at `20b`.
 
 **Test.** `test_latest_update_is_kept_and_checked_when_training_ends` in `tests/verification/test_routine_checks.py`.

@@ -141,3 +141,17 @@ def test_restarts_of_the_lab_do_not_prolong_the_routine_check_of_a_departed_node
         harness.advance(20)
         harness.record_outcomes()
         assert (harness.get_credit().open_audit_count, harness.get_credit().void) == (expected_count, 0)
+
+
+@pytest.mark.parametrize(("outcome", "duration_s"), [("unanswered", 30), ("unanswered", 200), ("withheld", 30)])
+def test_only_a_refusal_and_no_timeout_voids_the_escrow_in_the_check_of_a_latest_update(outcome, duration_s):
+    harness = Harness(node_count=3, **RARE_SAMPLES)
+    harness.submit()
+    harness.save_step()
+    end_training(harness)
+    for _ in range(duration_s):
+        harness.report_all(outcome)
+        harness.advance(1)
+    harness.record_outcomes()
+    harness.stage.state.apply_entry(RunFinished())
+    assert harness.get_credit().void == int(outcome == "withheld")

@@ -69,6 +69,7 @@ class Origin(msgspec.Struct, frozen=True, array_like=True):
     incarnation: int | None
     update_sequence: int = -1  # The update that is paid for the statement, if one was admitted when the check opened.
     update_id: bytes = b""  # The evidence is part of this update's, which the subject synced before its submission.
+    is_last_update: bool = False  # Every node gets this check when training ends, so no timeout may void its credit.
 
 
 @dataclass(eq=False)

@@ -330,7 +330,8 @@ class CheckTable:
             max_count = SETTLEMENT_RETRY_DOUBLINGS if self._stage.state.has_training_ended else MAX_RETRY_DOUBLINGS
             doubling_count = min(len(check.referee_outcomes) - 1, max_count)
             start_s = phase.start_s if verdict.outcome == "unanswered" else self._stage.now
-            check.phase, check.is_durable = Queued(start_s + RETRY_DELAY_S * (1 << doubling_count)), True
+            check.phase = Queued(start_s + RETRY_DELAY_S * (1 << doubling_count))
+            check.is_durable |= not check.origin.is_last_update
             if verdict.outcome == "failed":  # The check stays open until the flag is in the log.
                 self._open_dispute(check)
             elif verdict.outcome != "unanswered":
@@ -446,6 +447,8 @@ class CheckTable:
         node that never returns, unless an update of it was sampled.
         """
         stage, node_id, member = self._stage, check.node_id, self._stage.get_subject(check.node_id)
+        if check.origin.is_last_update and not check.is_durable and "withheld" not in check.referee_outcomes:
+            return self._cancel_check(check, is_lost=False)
         has_evidence = member is not None and (member.incarnation == check.origin.incarnation or check.origin.update_id)
         if check.origin.incarnation is not None and not has_evidence:
             return self._cancel_check(check, is_lost=outcome == "expired")

@@ -197,7 +197,8 @@ class AuditScheduler:
             signed, process.unchecked_header = process.unchecked_header, None
             if signed and node_id in stage.members:
                 task = UpdateTask(stage.stage_index, signed)
-                self._checks.open_check(Origin(task, process.incarnation, update_id=signed.compute_id()))
+                origin = Origin(task, process.incarnation, update_id=signed.compute_id(), is_last_update=True)
+                self._checks.open_check(origin)
         self._notify_subjects()
 
     def on_receipts_rejected(self, receipts: Sequence[Signed]) -> None:

@@ -14,5 +14,5 @@ reached.
 
 **Cost.** None.
 
-**Test.** The two fixes have no test of their own. `test_end_estimate_follows_a_slowdown` in `tests/known_bugs` is an
-expected failure.
+**Test.** The two fixes have no test of their own. `tests/known_bugs/test_data_and_status.py` has
+expected failures for the end estimate and the Workers chart.

@@ -15,7 +15,7 @@ from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSetti
 
 SEED_COUNT = 200
 SEEDS_PER_TEST = 20
-KNOWN_BUG_SEEDS = {107}  # tests/known_bugs runs these.
+KNOWN_BUG_SEEDS = {107, 9100210}  # tests/known_bugs runs these.
 
 
 def create_settings(seed, duration_s=10.0, cheaters=(), **options):

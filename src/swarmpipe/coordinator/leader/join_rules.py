@@ -15,6 +15,11 @@ def find_rejoin_rejection(state: RunState, node: NodeRecord, request: JoinReques
         return "the invite is unknown; ask the operator for a new one"
     if invite.invite_id in state.revoked_invite_ids and not state.get_rejection(node.node_id):
         return f"this invite was revoked; start node {node.node_id} with the one that it used last"
+    if not invite.is_trusted:  # Otherwise the node would evade the revocation of its account or trusted invite.
+        if request.account not in ("", invite.account):
+            return f"only a trusted invite may choose an account; this one is for account {invite.account!r}"
+        if (previous := state.invites.get(node.invite_id)) and previous.is_trusted:
+            return f"this directory is node {node.node_id}, which needs a trusted invite; or {NEW_DIRECTORY_ADVICE}"
     default_account = node.account if invite.invite_id == node.invite_id else invite.account
     if (account := request.account or default_account) != node.account:
         return (

@@ -171,3 +171,33 @@ def test_retirement_keeps_only_the_running_key_whatever_the_clock_said(run, tmp_
         run_command("invite", "list", directory)
     install_key(next_key)
     assert "is retired" in get_error("invite", "list", running_key)
+
+
+def test_retirement_with_the_kept_key_refuses_an_unused_key(run, tmp_path):
+    def issue_key(name):
+        run_command(
+            "admin", "new-key", run.lab / "coordinator-0", "--node=admin", "--output-directory", tmp_path / name
+        )
+        return tmp_path / name
+
+    shutil.copytree(issue_key("running"), run.lab / "admin", dirs_exist_ok=True)
+    assert "has not changed" not in run_command("admin", "retire-keys", run.lab, "--node=admin")
+    run_command("invite", "list", unused_key := issue_key("unused"))
+    output = run_command("admin", "retire-keys", run.lab, "--node=admin")
+    assert "is retired" in get_error("invite", "list", unused_key)
+    assert "has not changed" in output
+    for directory in (run.lab, issue_key("next")):
+        run_command("invite", "list", directory)
+
+
+def test_node_cannot_evade_a_revocation_through_an_untrusted_invite(run, tmp_path):
+    foreign_invite = run.create_invite("other")
+    for name in ("home", "lab"):
+        (tmp_path / name).mkdir()
+    open_directory(tmp_path / "home", run.create_invite("evader"))
+    with pytest.raises(UserError, match="only a trusted invite may choose an account"):
+        open_directory(tmp_path / "home", foreign_invite, account="evader")
+    node_id = open_directory(tmp_path / "lab", run.create_invite("rack", "--trusted"), account="other", host_id="a")
+    with pytest.raises(UserError, match="needs a trusted invite"):
+        open_directory(tmp_path / "lab", foreign_invite)
+    assert open_directory(tmp_path / "lab", run.create_invite("rack", "--trusted"), account="other") == node_id

@@ -38,7 +38,7 @@ def add_commands(subparsers: Subparsers) -> None:
         ("flags", "list the flagged nodes", run_flags),
         ("evidence", "download the evidence for a flag and replay it on this machine", run_evidence),
         ("overturn", "remove a flag and restore the credit that it voided", run_overturn),
-        ("retire-keys", "refuse every key of a lab node that is older than the one that it runs with", run_retire_keys),
+        ("retire-keys", "refuse every issued key of a lab node except the one that it runs with", run_retire_keys),
         ("backup", "copy the log, the evidence and the latest saved step to a directory", run_backup),
     ]:
         parsers[name] = add_command(commands, name, summary)
@@ -273,8 +273,13 @@ def run_retire_keys(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.keys import retire_old_keys
 
     live = get_run_location(arguments).require_live()
-    live.execute(lambda client: retire_old_keys(client, live.admin.description, arguments.node))
-    print(f"The earlier keys of {arguments.node} are refused; workers learn of it with the next step.")
+    is_new_key = live.execute(lambda client: retire_old_keys(client, live.admin.description, arguments.node))
+    print(f"The other keys of {arguments.node} are refused; workers learn of it with the next step.")
+    if not is_new_key:
+        print(
+            f"The key that {arguments.node} runs with has not changed since the previous retirement, and stays valid. "
+            "To replace it, install another from `swarmpipe admin new-key`, restart its process, and repeat this."
+        )
 
 
 def run_backup(arguments: argparse.Namespace) -> None:

@@ -39,16 +39,23 @@ def write_new_key(coordinator_directory: Path, name: str, output_directory: Path
             write_durably(directory / DESCRIPTION_FILE_NAME, [description])
 
 
-def create_retirement(peer: Peer) -> KeysRetired:
-    """Return the entry that refuses every other key of peer's node up to the end of its key's epoch."""
-    return KeysRetired(peer.node_id, (peer.generation // KEY_EPOCH_SIZE + 1) * KEY_EPOCH_SIZE, peer.public_key)
+def create_retirement(peer: Peer, generation: int) -> KeysRetired:
+    """Return the entry that refuses every other key of peer's node up to the end of generation's epoch."""
+    return KeysRetired(peer.node_id, (generation // KEY_EPOCH_SIZE + 1) * KEY_EPOCH_SIZE, peer.public_key)
 
 
-async def retire_old_keys(client: AdminClient, description: RunDescription, name: str) -> None:
-    """The key that stays is read from the running node, so the one that it uses is never retired."""
+async def retire_old_keys(client: AdminClient, description: RunDescription, name: str) -> bool:
+    """Return whether the key that stays differs from that of the previous retirement.
+
+    That key is read from the running node, so the one that it uses is never retired.
+    """
     hosts = (await client.call(GetRoster(), Roster)).supervisor_hosts
     contact, role = find_lab_node(description, await client.fetch_referees(), name, hosts)
     peer = client.endpoint.credentials.peer if role == "admin" else (await client.endpoint.connect(contact)).peer
     if peer.generation <= description.first_key_generation:
         raise UserError(f"{name} still uses its first key; install one from `swarmpipe admin new-key` and restart it")
-    await client.commit_entry(create_retirement(peer))
+    previous = (await client.call(GetRoster(node_id=contact.node_id), Roster)).retirement
+    if previous is not None and previous.kept_key != peer.public_key:
+        previous = None  # A retired key stays in its own epoch, so the leader refuses to keep it.
+    await client.commit_entry(create_retirement(peer, (previous or peer).generation))
+    return previous is None

@@ -10,7 +10,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.session_messages import JoinRequest, RunPhase
 from swarmpipe.protocol.work import Digest
-from swarmpipe.runlog.entries import Flag, InviteRecord
+from swarmpipe.runlog.entries import Flag, InviteRecord, KeysRetired
 
 ROSTER_INVITE_COUNT = 5000
 
@@ -32,6 +32,7 @@ class Roster(Message, frozen=True):
     invites: list[InviteUsage]
     flag: Flag | None
     supervisor_hosts: list[Contact] = []
+    retirement: KeysRetired | None = None  # the latest one of the requested node
 
 
 class GetProgress(Message, frozen=True):

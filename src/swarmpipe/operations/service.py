@@ -26,6 +26,7 @@ from swarmpipe.operations.status_service import StatusService
 from swarmpipe.operations.volunteer_service import VolunteerService
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.work import redact_accounts
+from swarmpipe.runlog.entries import KeysRetired
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.coalescing import CoalescedCall
@@ -129,7 +130,10 @@ class OperatorService:
             invite = state.invites.read_value(invite_id)
             node_count = state.accounts.get_account(invite.account).unflagged_count
             invites.append(InviteUsage(invite, node_count, invite_id in state.revoked_invite_ids))
-        return Roster(invites, state.flags.get(request.node_id), state.supervisor_hosts)
+        node_id, retirement = request.node_id, None
+        if generation := state.key_generations.get(node_id):
+            retirement = KeysRetired(node_id, generation, state.kept_keys[node_id])
+        return Roster(invites, state.flags.get(node_id), state.supervisor_hosts, retirement)
 
     async def _describe_run(self, connection: Connection, request: DescribeRun) -> RunOffer:
         state, invite_id = await self._read_state(), hash_bytes(request.token)

@@ -6,7 +6,7 @@
 
 **Cause.** A replay waited for free memory for one step, and then ran even if the whole heap budget could not hold it. Three replays could also run together.
 
-**Fix.** A replay above the budget is answered `deferred`, and the supervisor gives it to another verifier. Replays of which three do not fit run one at a time.
+**Fix.** A replay that does not fit (see access-5) is answered `deferred`, and the supervisor gives it to another verifier. Replays of which three do not fit run one at a time.
 
 **Cost.** Such a worker audits no passes, and has downloaded the evidence when it declines. If few workers have the memory, more checks reach the referees. That was not measured.
 

@@ -3,7 +3,9 @@
 import contextlib
 import ctypes
 import math
+import os
 import platform
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -41,6 +43,16 @@ def read_memory() -> Memory:
             used_bytes = int(statistics.get("anon") or statistics.get("total_rss", "0"))  # without the page cache
             total_bytes, available_bytes = min(total_bytes, limit_bytes), min(available_bytes, limit_bytes - used_bytes)
     return Memory(total_bytes, available_bytes)
+
+
+def measure_private_memory() -> int:
+    """Exclude mapped files where the system reports them, since it reclaims those pages at will."""
+    if sys.platform == "darwin":  # psutil reports only the resident size, which includes mapped files.
+        usage = (ctypes.c_uint64 * 12)()  # struct rusage_info_v0
+        ctypes.CDLL(None).proc_pid_rusage(os.getpid(), 0, usage)
+        return int(usage[9])  # ri_phys_footprint
+    memory = psutil.Process().memory_info()
+    return min(memory.rss - getattr(memory, "shared", 0), getattr(memory, "private", memory.rss))
 
 
 def _list_cgroups(controller: str) -> Iterator[Path]:

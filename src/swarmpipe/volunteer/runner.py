@@ -14,13 +14,14 @@ from swarmpipe.protocol.session_messages import Credit
 from swarmpipe.runtime.clock import get_local_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.formatting import escape_text
+from swarmpipe.runtime.machine import measure_private_memory
 from swarmpipe.storage.files import write_atomically
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.volunteer.limits import Limits, Suspension
 from swarmpipe.volunteer.progress import ProgressDisplay, describe_activity, describe_progress
 from swarmpipe.volunteer.state_files import TrafficMeter, VolunteerFiles, measure_directory, write_despite_full_disk
 from swarmpipe.volunteer.suitability import check_resources, request_offer
-from swarmpipe.volunteer.yielding import MachineSample, OwnerGuard, measure_private_memory
+from swarmpipe.volunteer.yielding import MachineSample, OwnerGuard
 from swarmpipe.worker.audit.evidence_files import has_stored_bundles
 from swarmpipe.worker.process import Worker, WorkerProgress
 from swarmpipe.worker.settings import WorkerSettings

@@ -1,8 +1,6 @@
 """Gives the machine's owner precedence: low priority, and no work on battery or under memory pressure."""
 
 import contextlib
-import ctypes
-import os
 import sys
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,7 +9,7 @@ from typing import Self
 import psutil
 
 from swarmpipe.runtime.formatting import format_bytes
-from swarmpipe.runtime.machine import Memory, read_memory
+from swarmpipe.runtime.machine import Memory, measure_private_memory, read_memory
 from swarmpipe.volunteer.limits import Suspension
 
 NICENESS = 15  # a weight of 3.5% against an ordinary process
@@ -33,16 +31,6 @@ def lower_priority() -> None:
             process.nice(max(NICENESS, process.nice()))
         if sys.platform == "linux":
             process.ionice(psutil.IOPRIO_CLASS_BE, 7)
-
-
-def measure_private_memory() -> int:
-    """Exclude mapped files where the system reports them, since it reclaims those pages at will."""
-    if sys.platform == "darwin":  # psutil reports only the resident size, which includes mapped files.
-        usage = (ctypes.c_uint64 * 12)()  # struct rusage_info_v0
-        ctypes.CDLL(None).proc_pid_rusage(os.getpid(), 0, usage)
-        return int(usage[9])  # ri_phys_footprint
-    memory = psutil.Process().memory_info()
-    return min(memory.rss - getattr(memory, "shared", 0), getattr(memory, "private", memory.rss))
 
 
 def is_on_battery() -> bool:

@@ -39,6 +39,7 @@ from swarmpipe.verification.materials import (
 from swarmpipe.verification.verifier import verify_task
 from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
+from swarmpipe.worker.memory import measure_replay_limit
 from swarmpipe.worker.pipeline.trainer import Trainer
 
 T = TypeVar("T")
@@ -86,9 +87,9 @@ class WorkerReplayer:
         """
         context, budget, step = self._context, self._context.evidence.heap_budget, self._trainer.base_step
         if byte_count > budget.max_bytes:
-            raise UnavailableError(
-                f"a replay needs {byte_count} bytes, and this worker has {budget.max_bytes} to spare"
-            )
+            limit_bytes = measure_replay_limit(context.layout, context.precision, context.max_memory_bytes)
+            if byte_count > limit_bytes:
+                raise UnavailableError(f"a replay needs {byte_count} bytes, and this worker has {limit_bytes} to spare")
         await context.changes.wait_until(
             lambda: budget.count_free_bytes() >= byte_count or self._trainer.base_step > step,
             context.config.optimizer.step_interval_s,

@@ -41,6 +41,7 @@ class ReplicaContext:
     precision: Precision
     device: str
     view: StageView
+    max_memory_bytes: float | None = None  # the volunteer's cap
     flagged_ids: frozenset[int] = frozenset()
     last_submit_time: float = 0.0  # monotonic; an update submitted later misses the next cutoff
     commit_times: dict[int, float] = field(default_factory=dict)  # monotonic, when each recent step was announced

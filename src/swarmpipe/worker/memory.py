@@ -1,5 +1,7 @@
 """The memory of one replica, and how much of the rest may hold blobs that would otherwise be written to disk."""
 
+import math
+
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import (
     StageLayout,
@@ -10,7 +12,7 @@ from swarmpipe.model.layout import (
     get_trace_size,
 )
 from swarmpipe.optimization.contribution_format import get_contribution_size
-from swarmpipe.runtime.machine import read_memory
+from swarmpipe.runtime.machine import measure_private_memory, read_memory
 
 PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
 HOP_BYTES_PER_VALUE = 2.5  # for each value of an activation: the four encoded tensors of a hop
@@ -49,8 +51,18 @@ def estimate_trace_count(layout: StageLayout, total_bytes: float = 16 << 30) -> 
 
 def get_heap_budget_bytes(layout: StageLayout, precision: Precision, max_memory_bytes: float | None) -> int:
     """Return the bytes for local updates, offsets, an aggregator's inputs, an audit and the kept traces."""
-    total_bytes = read_memory().total_bytes
-    usable_bytes = MEMORY_SHARE * total_bytes
-    if max_memory_bytes:
-        usable_bytes = min(LIMIT_SHARE * max_memory_bytes, MAX_MEMORY_SHARE * total_bytes)
+    usable_bytes = _get_limit_bytes(max_memory_bytes) if max_memory_bytes else MEMORY_SHARE * read_memory().total_bytes
     return max(0, int(usable_bytes - estimate_memory_bytes(layout, precision)))
+
+
+def measure_replay_limit(layout: StageLayout, precision: Precision, max_memory_bytes: float | None) -> int:
+    """Return the bytes that one replay may take, if it displaces the whole heap budget.
+
+    A replay is brief, so it may use the machine up to MAX_MEMORY_SHARE, and what the process leaves of PROCESS_BYTES.
+    """
+    unused_bytes = max(0, int(PROCESS_BYTES) - measure_private_memory())
+    return max(0, int(_get_limit_bytes(max_memory_bytes) + unused_bytes - estimate_memory_bytes(layout, precision)))
+
+
+def _get_limit_bytes(max_memory_bytes: float | None) -> float:
+    return min(LIMIT_SHARE * (max_memory_bytes or math.inf), MAX_MEMORY_SHARE * read_memory().total_bytes)

@@ -288,6 +288,7 @@ class Worker:
             precision=settings.precision or select_precision(settings.device, welcome.config.model.arithmetic),
             device=settings.device,
             view=welcome.view,
+            max_memory_bytes=settings.max_memory_bytes,
         )
         budget_bytes = get_heap_budget_bytes(context.layout, context.precision, settings.max_memory_bytes)
         self._evidence.heap_budget.max_bytes = budget_bytes

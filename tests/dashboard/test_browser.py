@@ -186,6 +186,31 @@ def test_paused_run_shows_no_end_time(small_run):
     asyncio.run(use_page())
 
 
+def test_loss_axis_excludes_the_steps_that_a_rollback_abandoned(small_run):
+    async def use_page():
+        async with open_page(small_run) as page:
+            await expect(page.locator("#loss-chart .mark")).to_have_count(1)
+            labels = await page.locator("#loss-chart text[text-anchor=end]").all_text_contents()
+            assert max(map(float, labels)) < 10
+
+    log = small_run.log
+    log.save_step(unix_time=log.state.last_saved.unix_time + 600)
+    log.append_entry(entries.HeldoutMeasured(log.state.step, 80.0))
+    log.append_entry(entries.RollbackRequested(10, [b"", b""]))
+    small_run.save_steps(2)
+    asyncio.run(use_page())
+
+
+def test_worker_chart_has_no_line_across_a_stall(small_run):
+    async def use_page():
+        async with open_page(small_run) as page:
+            await expect(page.locator("#worker-chart polyline")).to_have_count(2)
+
+    small_run.save_steps(1, interval_s=10**5)
+    small_run.save_steps(2)
+    asyncio.run(use_page())
+
+
 def test_long_run_shows_its_divergence_rollback_referees_and_end(small_run):
     async def use_page():
         async with open_page(small_run) as page:

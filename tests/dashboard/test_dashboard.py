@@ -178,6 +178,7 @@ def test_throttled_stage_and_collapsed_goodput_are_alerts(small_run):
     throttled = replace(status, replicas=[replace(replica, capacity=0.001) for replica in status.replicas])
     small_run.observed = {"stage_statuses": small_run.stage_statuses | {1: throttled}}
     assert [(alert.kind, alert.stage_indices) for alert in small_run.get_status().alerts] == [("goodput", [1])]
+    assert not small_run.get_status().stages[1].is_blocking and small_run.get_status().bottleneck_stage_index == 1
     small_run.observed = {}
     small_run.save_steps(8, interval_s=6000)
     assert "swarmpipe_alerts 1\n" in render_metrics(small_run.get_status())

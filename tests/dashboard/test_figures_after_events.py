@@ -29,6 +29,15 @@ def test_end_time_is_unknown_while_no_step_is_saved(small_run):
     assert status.estimated_end_unix_time is None and "the end is unknown" in render_status(status)
 
 
+def test_end_estimate_follows_a_slowdown(tmp_path):
+    run = SyntheticRun(tmp_path, stage_count=2, replica_count=8)
+    run.log.append_entry(entries.SettingsChanged({"total_steps": 228}))
+    run.save_steps(100)
+    run.save_steps(16, interval_s=1500)
+    status = run.get_status()
+    assert status.estimated_end_unix_time - status.unix_time == pytest.approx(100 * 1500, rel=0.1)
+
+
 def test_step_of_a_rollback_has_no_training_loss(small_run):
     log = small_run.log
     log.append_entry(entries.RollbackRequested(2, [b"", b""]))

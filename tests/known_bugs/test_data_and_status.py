@@ -6,7 +6,6 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import create_mix
 from swarmpipe.data.writer import select_split, write_dataset
-from swarmpipe.runlog import entries
 from swarmpipe.runtime.errors import UserError
 from tests.dashboard.synthetic_run import SyntheticRun
 
@@ -25,16 +24,6 @@ def test_mix_does_not_train_on_the_report_documents_of_another_dataset(tmp_path)
         return
     training_lines = {line for path in (tmp_path / "second").glob("*.tokens") for line in path.open("rb")}
     assert not {item for item in documents if select_split(item, fractions["first"]) == "report"} & training_lines
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="dashboard-8: the end estimate lags a slowdown")
-def test_end_estimate_follows_a_slowdown(tmp_path):
-    run = SyntheticRun(tmp_path, stage_count=2, replica_count=8)
-    run.log.append_entry(entries.SettingsChanged({"total_steps": 228}))
-    run.save_steps(100)
-    run.save_steps(16, interval_s=1500)
-    status = run.get_status()
-    assert status.estimated_end_unix_time - status.unix_time == pytest.approx(100 * 1500, rel=0.1)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="dashboard-8: the chart has one count for each step")

@@ -105,7 +105,8 @@ function renderCharts(status) {
   const marks = status.rollbacks.map(([step, source]) => [step, `Step ${step} is a rollback to step ${source}`]);
   renderChildren("loss-heading", `${lossLabel} `,
     createElement("span", "muted", marks.length ? "by step; dashed: rollback" : "nats a token, by step"));
-  renderChart("loss-chart", losses, { marks });
+  const isScaled = (x) => !status.rollbacks.some(([step, source]) => source < x && x < step);
+  renderChart("loss-chart", losses, { marks, isScaled });
   const [times, now] = [new Map(status.step_times), status.unix_time];
   const convertSteps = (points) => points.map(([step, value]) => [times.get(step), value]);
   // The sort is stable, so the line falls after the last save before a stall, and rises at the next one.
@@ -113,7 +114,10 @@ function renderCharts(status) {
   renderTimeChart("goodput-chart", [...ends, ...convertSteps(status.goodputs), ...starts].sort(([a], [b]) => a - b), now);
   renderTimeChart("round-trip-chart", convertSteps(status.round_trips), now);
   const workerCount = status.is_current ? sumStages(status, countReplicas) : null;
-  renderTimeChart("worker-chart", [...convertSteps(status.worker_counts), [now, workerCount]], now);
+  // Only a save records the number of workers, so it is unknown during a stall.
+  const gaps = status.stalls.map(([start]) => [start, null]);
+  const workerCounts = [...convertSteps(status.worker_counts), ...gaps].sort(([a], [b]) => a - b);
+  renderTimeChart("worker-chart", [...workerCounts, [now, workerCount]], now);
 }
 
 function renderStatus(status) {

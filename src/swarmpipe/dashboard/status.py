@@ -66,7 +66,7 @@ class StageRow(msgspec.Struct, kw_only=True):
     state_reset_count: int
     pause_reason: str
     core_shares: dict[str, float]  # of its working replicas' core time, by category
-    is_blocking: bool = False  # it prevents step 0, or an alert names it
+    is_blocking: bool = False  # it prevents step 0, or an alert about saves names it
 
 
 class CoordinatorRow(msgspec.Struct):

@@ -8,9 +8,14 @@ from swarmpipe.runlog.state import MAX_COUNTED_INTERVALS, RunState
 
 
 def estimate_step_s(state: RunState) -> float:
-    """Return the mean duration of a step over about the latest quarter of the run, without its pauses."""
-    points = state.progress.steps
-    points = [p for p in points[-max(RECENT_POINT_COUNT, len(points) // 4) :] if p.step >= state.restored_step]
+    """Return the mean duration of the latest steps, or of about the latest quarter of the run if that is longer."""
+    point_counts = RECENT_POINT_COUNT, max(RECENT_POINT_COUNT, len(state.progress.steps) // 4)
+    return max(_compute_mean_step_s(state, point_count) for point_count in point_counts)
+
+
+def _compute_mean_step_s(state: RunState, point_count: int) -> float:
+    """Pauses do not count."""
+    points = [p for p in state.progress.steps[-point_count:] if p.step >= state.restored_step]
     if len(points) < 2:
         return state.step_interval_s
     max_step_s = MAX_COUNTED_INTERVALS * state.step_interval_s

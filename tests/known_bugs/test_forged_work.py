@@ -9,7 +9,7 @@ from tests.testbed.trust_cases import start_case
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_tile_check
 from tests.verification.test_dispute_failover import is_consumer_admitted
-from tests.verification.test_routine_checks import RARE_SAMPLES, end_training, open_paid_pass_check
+from tests.verification.test_routine_checks import RARE_SAMPLES, end_training
 
 
 def mark_open(reason, strict=True):
@@ -36,16 +36,6 @@ def test_aggregator_that_restarts_without_the_evidence_of_a_failed_tile_loses_it
     harness.report_all("withheld")
     harness.save_step()
     assert harness.get_credit().void
-
-
-@mark_open("K11: a node that stays away keeps the pay for a pass that was never replayed")
-def test_hop_whose_sampled_pass_was_never_served_does_not_become_final():
-    harness = open_paid_pass_check("sample")
-    del harness.stage.members[SUBJECT_ID]
-    harness.advance(1001)
-    harness.save_step()
-    harness.stage.state.apply_entry(RunFinished())
-    assert not harness.get_credit().final
 
 
 @mark_open("K12: the values of a node that answers no screen are saved")

@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from swarmpipe.ledger.unverified import list_unverified_rows
 from swarmpipe.operations.former_lab import check_not_replaced
@@ -118,14 +119,31 @@ def test_compensation_is_paid_at_most_once(lab, is_decided_before_backup, is_pai
     assert list_unverified_rows(lab.state)[1].uncertain == (0 if is_decided_before_backup else 2)
 
 
+def patch_run_location(lab, monkeypatch):
+    """Make `admin compensate` append its entries to the lab's archive, since no coordinator runs."""
+    live = SimpleNamespace(execute=lambda commit: lab.append_entry(commit.keywords["entry"]))
+    location = SimpleNamespace(require_live=lambda: live, open_archive=lambda: lab.archive)
+    monkeypatch.setattr("swarmpipe.cli.ledger.get_run_location", lambda _: location)
+
+
+@pytest.mark.parametrize("options", [("--all", "--skip-review"), ("--node", 101), ("--account", "b")])
+def test_compensation_of_all_nodes_omits_those_that_need_a_review(lab, options, monkeypatch):
+    opened, closed = complete_check(101, 2, "unverified")
+    lab.save_step(checks=[*complete_check(100, 2, "unverified"), opened, replace(closed, needs_review=True)])
+    patch_run_location(lab, monkeypatch)
+    command = "admin", "compensate", lab.directory, "--reason", "outage"
+    assert "1 nodes are flagged, or were disputed" in run_command(*command, "--all")
+    assert [lab.state.ledger.get_balance(node_id).compensation for node_id in (100, 101)] == [2, 0]
+    assert "Recorded 2 credits for 1 nodes" in run_command(*command, *options)
+    assert lab.state.ledger.get_balance(101).compensation == 2
+
+
 @pytest.mark.parametrize("outcome", ["unverified", "expired"])
 def test_compensation_that_the_lost_lab_may_have_paid_needs_a_confirmation(lab, outcome, monkeypatch):
     lab.save_step(checks=complete_check(101, 2, outcome))
     lab.restore_backup(lab.write_backup())
     assert [(row.node_id, row.uncertain) for row in list_unverified_rows(lab.state)][1] == (101, 2)
-    live = SimpleNamespace(execute=lambda commit: lab.append_entry(commit.keywords["entry"]))
-    location = SimpleNamespace(require_live=lambda: live, open_archive=lambda: lab.archive)
-    monkeypatch.setattr("swarmpipe.cli.ledger.get_run_location", lambda _: location)
+    patch_run_location(lab, monkeypatch)
     command = "admin", "compensate", lab.directory, "--node", 101, "--reason", "appeal"
     assert "may have paid 2 credits" in get_error(*command)
     assert "Recorded 2 credits" in run_command(*command, "--include-uncertain")

@@ -22,13 +22,38 @@ def is_under_review(harness):
 
 
 @pytest.mark.parametrize("outcome", ["unanswered", "deferred"])
-def test_absent_subject_needs_a_review_after_the_settlement_unless_the_lab_delayed_it(harness, outcome):
+def test_absent_subject_needs_a_review_after_the_settlement_even_if_the_lab_delayed_it(harness, outcome):
     harness.report(outcome)
     harness.stage.state.apply_entry(TrainingEnded())
     del harness.stage.members[SUBJECT_ID]
     harness.advance(100)
     harness.record_outcomes()
-    assert is_under_review(harness) == (outcome == "unanswered")
+    assert is_under_review(harness)
+
+
+@pytest.mark.parametrize("is_delay_last", [False, True])
+def test_delay_of_the_lab_excuses_only_an_earlier_absence(harness, is_delay_last):
+    harness.report("deferred")
+    member = harness.stage.members.pop(SUBJECT_ID)
+    harness.advance(10)
+    if is_delay_last:
+        harness.stage.members[SUBJECT_ID] = member
+        harness.advance(10)
+        harness.report("deferred")
+    harness.record_outcomes()
+    harness.start_scheduler()
+    harness.record_outcomes()
+    harness.stage.state.apply_entry(RunFinished())
+    assert is_under_review(harness) != is_delay_last
+
+
+def test_restart_of_the_referee_does_not_excuse_a_silent_subject(harness):
+    harness.report("unanswered")
+    harness.advance(10)
+    harness.audits.on_referee_started()
+    harness.record_outcomes()
+    harness.stage.state.apply_entry(RunFinished())
+    assert is_under_review(harness)
 
 
 @pytest.mark.parametrize("entry", [RunFinished(), RunRestored(10, covers_payouts=True)], ids=["finish", "restore"])

@@ -1,7 +1,8 @@
-"""Checks of single passes, tiles and last updates: they are logged, and cost an honest node nothing."""
+"""Checks of single passes, tiles and last updates: their logging, and the cost of not answering them."""
 
 import pytest
 
+from swarmpipe.ledger.unverified import list_review_ids
 from swarmpipe.protocol.audit_messages import AuditAssignment, ReceiptTask, UpdateTask
 from swarmpipe.runlog.entries import NodesMoved, RunFinished, RunRestored, TrainingEnded
 from tests.verification.audit_harness import SUBJECT_ID, Harness
@@ -103,17 +104,53 @@ def test_no_restart_excuses_the_evidence_of_a_paid_pass(source, absent_step_coun
     assert harness.get_credit().void == 1
 
 
-@pytest.mark.parametrize("has_returned", [False, True])
-def test_absence_excuses_a_paid_pass_unless_the_node_has_returned_without_its_evidence(has_returned):
-    harness = open_paid_pass_check("sample")
+def outlast_check(harness, has_training_ended):
+    """The subject stays away through a failover, until the check's deadline or that of the settlement."""
     del harness.stage.members[SUBJECT_ID]
-    if has_returned:
-        assert "lacks the evidence of 1 open audits" in harness.audits.report_missing_evidence(SUBJECT_ID, [])
+    if has_training_ended:
+        end_training(harness)
     harness.record_outcomes()
     harness.start_scheduler()
-    harness.advance(1001)
+    if not (has_training_ended and harness.audits.is_settled()):
+        harness.advance(61 if has_training_ended else 1001)
+    harness.record_outcomes()
+    assert harness.audits.is_settled()
+    harness.stage.state.apply_entry(RunFinished())
+    return harness.get_credit().final, harness.get_credit().void
+
+
+def add_unsampled_update(harness):
+    harness.audits.sampler.sample_receipt = lambda *_: None
+    harness.stage.state.config = Harness(**RARE_SAMPLES).stage.config
+    harness.submit(hop_count=5)
     harness.save_step()
-    assert (harness.get_credit().open_audit_count, harness.get_credit().void) == (0, int(has_returned))
+
+
+@pytest.mark.parametrize("has_training_ended", [False, True])
+@pytest.mark.parametrize("is_copy_refused", [False, True])
+def test_absence_voids_only_the_update_whose_sampled_pass_was_never_served(has_training_ended, is_copy_refused):
+    add_unsampled_update(harness := open_paid_pass_check("sample"))
+    if is_copy_refused:
+        assert "lacks the evidence of 1 open audits" in harness.audits.find_missing_evidence(SUBJECT_ID, [])
+    assert outlast_check(harness, has_training_ended) == (5, 1)
+    assert list_review_ids(harness.stage.state) == {SUBJECT_ID}
+
+
+@pytest.mark.parametrize("has_training_ended", [False, True])
+def test_neither_an_unserved_screen_nor_a_refused_copy_costs_a_departed_node_credit(has_training_ended):
+    harness = open_paid_pass_check("screen")
+    assert harness.audits.find_missing_evidence(SUBJECT_ID, [])
+    assert outlast_check(harness, has_training_ended) == (1, 0)
+
+
+@pytest.mark.parametrize("has_training_ended", [False, True])
+@pytest.mark.parametrize("source", ["sample", "screen"])
+def test_absence_after_a_failed_replay_leaves_the_whole_escrow_unverified(source, has_training_ended):
+    add_unsampled_update(harness := open_paid_pass_check(source))
+    harness.start_scheduler()
+    harness.report("failed")
+    assert outlast_check(harness, has_training_ended) == (0, 6)
+    assert list_review_ids(harness.stage.state) == {SUBJECT_ID}
 
 
 @pytest.mark.parametrize("is_reported_first", [False, True])
@@ -140,7 +177,10 @@ def test_restarts_of_the_lab_do_not_prolong_the_routine_check_of_a_departed_node
         harness.save_step(20)
         harness.advance(20)
         harness.record_outcomes()
-        assert (harness.get_credit().open_audit_count, harness.get_credit().void) == (expected_count, 0)
+        assert (harness.get_credit().open_audit_count, harness.get_credit().void) == (
+            expected_count,
+            1 - expected_count,
+        )
 
 
 @pytest.mark.parametrize(("outcome", "duration_s"), [("unanswered", 30), ("unanswered", 200), ("withheld", 30)])

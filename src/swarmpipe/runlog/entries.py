@@ -98,6 +98,7 @@ class CheckClosed(Record, frozen=True, tag=2):
     last_sequence: int = -1  # If the escrow is voided, so are the unsaved updates up to this sequence.
     suspicion_step: int = -1  # A dispute ends without a verdict, so its subject stays a suspect up to this saved step.
     needs_review: bool = False  # This applied to one of the node's open checks; see CheckProgress.
+    void_sequence: int = -1  # The subject never served a sampled pass of this update, which becomes unverified.
 
 
 CheckEvent = CheckOpened | CheckProgress | CheckClosed

@@ -56,6 +56,11 @@ class Progress(msgspec.Struct, array_like=True):
     attestations: list[Signed] = []  # Only the referee can decide between these.
     entry_count: int = 0  # The log's length at the time of this state.
     is_excusable: bool = True  # False replaces Origin.incarnation with None.
+    excused_s: float = 0.0  # The value of unanswered_s at the latest call of record_delay.
+
+    def record_delay(self) -> None:
+        """The referee has failed to judge the check while the subject was connected."""
+        self.was_delayed, self.excused_s = True, self.unanswered_s
 
     @property
     def defers_consumers(self) -> bool:
@@ -70,6 +75,13 @@ class Origin(msgspec.Struct, frozen=True, array_like=True):
     update_sequence: int = -1  # The update that is paid for the statement, if one was admitted when the check opened.
     update_id: bytes = b""  # The evidence is part of this update's, which the subject synced before its submission.
     is_last_update: bool = False  # Every node gets this check when training ends, so no timeout may void its credit.
+    is_stored: bool = False  # The subject synced the evidence before it sent the statement.
+    is_sampled: bool = False  # The admission of update_id drew this check, so that update is paid only after a pass.
+
+    @property
+    def survives_restart(self) -> bool:
+        """Whether every later process of the subject has the evidence on disk."""
+        return self.is_stored or bool(self.update_id)
 
 
 @dataclass(eq=False)
@@ -126,8 +138,12 @@ class Check:
     @property
     def is_contested(self) -> bool:
         """Whether an attestation contradicts the statement or another attestation."""
-        witnesses = set(self.read_witnesses().values())
-        return b"" in witnesses or len(witnesses) > 1
+        return self.has_failed_replay or len(set(self.read_witnesses().values())) > 1
+
+    @property
+    def has_failed_replay(self) -> bool:
+        """Whether an auditor has attested that the statement is false."""
+        return b"" in self.read_witnesses().values()
 
     @property
     def evidence_id(self) -> bytes:
@@ -138,7 +154,7 @@ class Check:
     def needs_review(self) -> bool:
         """Whether the subject, and not the lab, can be why the check has no result."""
         progress = self.progress
-        return progress.is_disputed or ((self.is_overdue or progress.unanswered_s > 0) and not progress.was_delayed)
+        return progress.is_disputed or self.is_overdue or progress.unanswered_s > progress.excused_s
 
     def remove_excuse(self) -> None:
         """Neither a crash nor an absence of the subject cancels the check from now on."""

@@ -6,7 +6,7 @@
 
 A check also closes in any phase at its deadline. Time counts toward it only once the observer that missed the subject
 is known to have run and to have reached other workers meanwhile: the supervisor for an absence, and the referee for
-silence. Only _close_unserved voids credit, after the subject's own reply to the referee or after such a deadline.
+silence. Credit becomes void only after the subject's own reply to the referee or after such a deadline.
 """
 
 from collections import Counter, defaultdict
@@ -154,7 +154,8 @@ class CheckTable:
         for check in self.checks.values():
             if isinstance(check.phase, WithReferee) and check.check_id not in running_ids:
                 self._waiting_s.pop(check.node_id, None)
-                check.progress.was_delayed |= self._is_subject_connected(check)
+                if self._is_subject_connected(check):
+                    check.progress.record_delay()
                 self._end_attempt(check, None)
             elif isinstance(check.phase, Queued):
                 check.phase = Queued()
@@ -254,7 +255,7 @@ class CheckTable:
         """An alarm goes to the referee, which saves a replay before the flag, but to a peer if the referee fails."""
         stage, failed_ids, witnesses = self._stage, set(dict(check.failures)), check.read_witnesses()
         return (
-            b"" in witnesses.values()
+            check.has_failed_replay
             or len(witnesses) > 1
             or (check.progress.is_disputed and stage.is_referee_available and REFEREE_ID not in failed_ids)
             or len(failed_ids - {REFEREE_ID}) >= (1 if stage.state.has_training_ended else PEER_ATTEMPT_COUNT)
@@ -335,7 +336,8 @@ class CheckTable:
             if verdict.outcome == "failed":  # The check stays open until the flag is in the log.
                 self._open_dispute(check)
             elif verdict.outcome != "unanswered":
-                check.progress.was_delayed |= self._is_subject_connected(check)
+                if self._is_subject_connected(check):
+                    check.progress.record_delay()
             else:
                 check.progress.was_delayed &= verdict.has_progress or not self._is_subject_connected(check)
                 if not verdict.has_progress:  # A subject with a session is reachable on at least one of the routes.
@@ -383,7 +385,7 @@ class CheckTable:
                 continue
             progress, step_count = check.progress, state.step - check.opened.step
             is_old = step_count > state.config.revertible_step_count
-            if check.origin.update_id:  # The log has no progress of a routine check, so its steps measure its age.
+            if check.origin.survives_restart:  # The log has no progress of a routine check, so steps measure its age.
                 is_old &= step_count * state.step_interval_s > state.config.verification.audit_deadline_s
             progress.unanswered_s += elapsed_s
             progress.settlement_s += elapsed_s if can_end_settlement and state.has_training_ended else 0.0
@@ -393,7 +395,7 @@ class CheckTable:
                 is_evasion = progress.is_disputed and self._is_subject_connected(check)
                 self._close_unserved(check, "expired" if is_evasion else "unverified", "the settlement has ended")
             elif is_old and not (check.is_durable or self._is_subject_connected(check)):
-                self._cancel_check(check, is_lost=True)
+                self._close_unserved(check, "expired", "its subject has not returned")
 
     def _update_exclusions(self) -> None:
         """Overdue nodes and those on probation are excluded only while they are few, or the stage would stall."""
@@ -444,14 +446,19 @@ class CheckTable:
         """Apply the consequence of evidence that was not served, whatever the statement and whoever asked.
 
         A crash loses evidence that was only in memory, so then the node is suspended but keeps its credit. So does a
-        node that never returns, unless an update of it was sampled.
+        node that never returns, unless an update of it was sampled or a replay has failed. A sampled pass costs that
+        node only the update that contains the pass.
         """
         stage, node_id, member = self._stage, check.node_id, self._stage.get_subject(check.node_id)
         if check.origin.is_last_update and not check.is_durable and "withheld" not in check.referee_outcomes:
             return self._cancel_check(check, is_lost=False)
-        has_evidence = member is not None and (member.incarnation == check.origin.incarnation or check.origin.update_id)
-        if check.origin.incarnation is not None and not has_evidence:
-            return self._cancel_check(check, is_lost=outcome == "expired")
+        origin = check.origin
+        has_evidence = member is not None and (member.incarnation == origin.incarnation or origin.survives_restart)
+        if origin.incarnation is not None and not has_evidence:
+            if not (origin.survives_restart and check.has_failed_replay):
+                void_sequence = origin.update_sequence if origin.is_sampled else -1
+                return self._cancel_check(check, is_lost=outcome == "expired", void_sequence=void_sequence)
+            outcome = "unverified"
         if outcome == "expired":
             stage.offenses.suspend_node("serving_evidence", node_id, reason)
         stage.emit("audit_forfeited" if outcome == "expired" else "audit_unverified", subject_id=node_id, reason=reason)
@@ -463,12 +470,12 @@ class CheckTable:
         closed = CheckClosed(check.check_id, node_id, outcome, last_sequence=last_sequence, needs_review=needs_review)
         return self._close_check(check, closed)
 
-    def _cancel_check(self, check: Check, is_lost: bool) -> None:
+    def _cancel_check(self, check: Check, is_lost: bool, void_sequence: int = -1) -> None:
         if is_lost:
             self._lost_steps[check.node_id] = self._stage.state.step
         if is_lost and isinstance(check.task, TileTask):
             self._stage.offenses.suspend_node("keeping_tiles", check.node_id, "it lost the evidence of a checked tile")
-        self._close_check(check, CheckClosed(check.check_id, check.node_id, "cancelled"))
+        self._close_check(check, CheckClosed(check.check_id, check.node_id, "cancelled", void_sequence=void_sequence))
         self._suspend_returned_nodes()
 
     def _suspend_returned_nodes(self) -> None:

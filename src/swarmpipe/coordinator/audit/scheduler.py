@@ -141,20 +141,17 @@ class AuditScheduler:
     def has_checks(self, node_id: int, incarnation: int) -> bool:
         """Return whether this process of the node may still have to serve evidence, here or after a failover."""
         checks = self._checks.list_retained_checks(node_id)
-        return any(check.origin.update_id or check.origin.incarnation in (None, incarnation) for check in checks)
+        return any(check.origin.survives_restart or check.origin.incarnation in (None, incarnation) for check in checks)
 
-    def report_missing_evidence(self, node_id: int, evidence_ids: Collection[bytes]) -> str:
-        """Return why a process that starts with only evidence_ids would lose the node's escrow, or "".
-
-        The node has returned without that evidence, so no later absence excuses it.
-        """
-        state, missing_ids = self._stage.state, set[bytes]()
-        for check in self._checks.list_retained_checks(node_id):
-            is_stored = check.origin.update_id or check.opened.sequence >= 0
-            if is_stored and check.check_id in self._checks.checks and check.evidence_id not in evidence_ids:
-                missing_ids.add(check.evidence_id)
-                check.remove_excuse()
-        if not missing_ids:
+    def find_missing_evidence(self, node_id: int, evidence_ids: Collection[bytes]) -> str:
+        """Return why a process that starts with only evidence_ids would lose the node's escrow, or ""."""
+        state, checks = self._stage.state, self._checks.checks
+        required_ids = {
+            check.evidence_id
+            for check in self._checks.list_retained_checks(node_id)
+            if check.check_id in checks and (check.origin.survives_restart or check.opened.sequence >= 0)
+        }
+        if not (missing_ids := required_ids.difference(evidence_ids)):
             return ""
         return (
             f"the directory lacks the evidence of {len(missing_ids)} open audits of node {node_id}, so it is an older "
@@ -182,7 +179,8 @@ class AuditScheduler:
             self._checks.open_check(Origin(UpdateTask(stage.stage_index, signed), None), update.header.sequence)
         elif earlier is None and (receipt := self.sampler.sample_receipt(signed, records)):
             task = select_pass_task(stage, signed, receipt, stage.state.step)
-            self._checks.open_check(Origin(task, stage.members[update.node_id].incarnation, update_id=update.update_id))
+            incarnation = stage.members[update.node_id].incarnation
+            self._checks.open_check(Origin(task, incarnation, update_id=update.update_id, is_sampled=True))
         if earlier is None and process and stage.config.verification.audit_rate:
             process.unchecked_header = None if update.is_sampled else signed
         if earlier is None:
@@ -270,7 +268,9 @@ class AuditScheduler:
     def is_settled(self) -> bool:
         """Return whether nothing remains that could change this stage's credit."""
         checks = self._checks.checks.values()
-        has_open_check = any(check.is_durable or self._stage.get_subject(check.node_id) for check in checks)
+        has_open_check = any(
+            check.is_durable or check.origin.is_sampled or self._stage.get_subject(check.node_id) for check in checks
+        )
         return not (has_open_check or self._screens.screens or any(self._checks.iterate_unlogged_events()))
 
     def get_outcomes(self) -> AuditOutcomes:

@@ -288,9 +288,7 @@ class SupervisorService:
             return messages.RegisterReply(redirect=redirect)
         supervisor, evidence_ids = self._get_supervisor(node.stage_index), message.evidence_ids
         # An older copy of the directory must not supersede the one that can answer.
-        rejection = (
-            "" if evidence_ids is None else supervisor.audits.report_missing_evidence(node.node_id, evidence_ids)
-        )
+        rejection = "" if evidence_ids is None else supervisor.audits.find_missing_evidence(node.node_id, evidence_ids)
         if rejection := rejection or self._incarnations.register_incarnation(node.node_id, message.incarnation):
             return messages.RegisterReply(rejection=rejection)
         if exclusion:

@@ -248,6 +248,11 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
                     self._confirm_update(step, closed.node_id, sequence)
                 for auditor_id in closed.auditor_ids:
                     self._pay_auditor(step, auditor_id, closed.audit_amount)
+            case "cancelled" if closed.void_sequence >= 0:
+                unverified_credit = self.get_unverified_credit(closed.node_id)
+                balance.dismissed_sequences.append(closed.void_sequence)
+                self._void_dismissed_updates(step, balance)
+                balance.needs_review |= self.get_unverified_credit(closed.node_id) > unverified_credit
             case "expired" | "unverified" as reason:
                 balance.needs_review |= closed.needs_review and reason == "unverified"
                 if reason == "expired":

@@ -46,7 +46,7 @@ class SavedWork(msgspec.Struct, gc=False):
 class NodeHistory(msgspec.Struct, array_like=True):
     updates: dict[int, SavedWork] = {}  # by sequence
     passed_sequences: set[int] = set()
-    dismissed_sequences: set[int] = set()  # those whose audits a flag closed
+    dismissed_sequences: set[int] = set()  # those whose audits a flag or an absence closed
     checked_sequences: dict[bytes, int] = {}  # by the id of every check that was opened
     open_steps: dict[bytes, int] = {}  # the step that recorded each open check
     routine_ids: set[bytes] = set()  # of the open checks that a restore or the end of the run drops
@@ -264,6 +264,8 @@ class CreditRules:
             node.forfeited_sequence = max(node.forfeited_sequence, closed.last_sequence, *node.list_open_sequences())
             node.expiry_step, node.open_steps = step, {}
         node.open_steps.pop(closed.check_id, None)
+        if closed.void_sequence >= 0:
+            node.dismissed_sequences.add(closed.void_sequence)
         if closed.outcome == "passed":
             node.passed_sequences.add(node.checked_sequences[closed.check_id])
             for auditor_id in self._host_ids.keys() & closed.auditor_ids:  # the referee is not paid

@@ -34,7 +34,7 @@ def time_run(directory, node_count, event_count):
     print(f"{node_count:,} nodes, {REPEAT_COUNT * node_count:,} invites, {event_count:,} events")
     prepare_stdlib_corpus(directory / "dataset")
     with Deployment(directory, directory / "dataset") as run:
-        run.start_lab("coordinator-0", "relay-0")
+        run.start_without_referee("coordinator-0", "relay-0")
         run.start_worker("worker", run.create_invite("volunteer"))
         run.wait_for_progress("worker", "waiting for enough workers")
         table_path, output_path, worker = directory / "table.csv", directory / "output", directory / "worker"

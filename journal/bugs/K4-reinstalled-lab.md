@@ -4,14 +4,14 @@
 
 **How it showed.** With every surviving archive offline, an empty lab started at step 0, and a survivor that returned later was spliced or ignored.
 
-**Cause.** Survivors were asked only while the log was empty.
+**Cause.** A coordinator or referee that did not answer counted as one without a log, and survivors were asked only while the log was empty.
 
-**Fix.** Partly fixed. A referee or supervisor host that returns, or a running worker with a receipt, now ends the coordinators, and its archive is never extended. Until
-then the empty lab is a new run without invites.
+**Fix.** A run is created only once every coordinator and referee of `run.json` has answered that its archive is empty. Until then the coordinator and `status` name
+the missing addresses. If all of them were reinstalled, their directories equal those of a first start. An added referee or supervisor host that returns, or a running
+worker with a receipt, then ends the coordinators, and its archive is never extended.
 
-**Rejected.** A first start that waits for every coordinator and referee. It would end starts with a part of the lab, and still miss a survivor whose address was
-reinstalled.
+**Rejected.** Waiting only for one referee, or only for a majority of the coordinators: the process that is offline can be the one with the log.
 
-**Cost.** None.
+**Cost.** The first start needs the whole lab. Later starts do not.
 
-**Test.** `test_coordinator_with_an_old_disk_waits_for_the_referee_and_then_refuses` covers the returning referee.
+**Test.** `tests/testbed/test_reinstalled_lab.py`, and on real processes `tests/promises/test_lost_log.py`.

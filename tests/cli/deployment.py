@@ -96,6 +96,12 @@ class Deployment(contextlib.ExitStack):
                     self.processes[f"etcd-{name}"] = subprocess.Popen(command, stderr=log, cwd=self.lab / name)
             self.start_command(name, name.partition("-")[0], self.lab / name)
 
+    def start_without_referee(self, *names):
+        """Start names, and the referee only until it has confirmed the creation of the run."""
+        self.start_lab("referee", *names)
+        self.wait_for_status(bool)
+        self.stop_process("referee", signal.SIGKILL)
+
     def start_worker(self, name, invite, *options, prepare=None, is_yielding=False):
         options += ("--directory", self.directory / name, "--threads=1", "--listen-host=127.0.0.1", "--upload-mbps=3")
         options += () if is_yielding else ("--dedicated",)

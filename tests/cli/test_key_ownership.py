@@ -29,7 +29,7 @@ pytestmark = pytest.mark.swarm
 def run(tmp_path_factory, dataset):
     settings = 'inexact_accounts = ["gpu-owner", "other-gpu-owner"]\n'
     with Deployment(tmp_path_factory.mktemp("run"), dataset, settings=settings) as run:
-        run.start_lab("coordinator-0")
+        run.start_without_referee("coordinator-0")
         run.wait_for_status(lambda status: any(row["is_leader"] for row in status["coordinators"]))
         yield run
         run.check_logs()

@@ -128,7 +128,7 @@ def test_replacement_coordinator_catches_up_and_completes_a_majority(tmp_path, d
             for process_name in (name, f"etcd-{name}"):
                 run.stop_process(process_name, signal.SIGKILL)
 
-        run.start_lab("coordinator-0", "coordinator-1", "coordinator-2")
+        run.start_without_referee("coordinator-0", "coordinator-1", "coordinator-2")
         run.create_invite("first")
         context = ssl.create_default_context(cafile=run.lab / "coordinator-0/etcd/ca.pem")
         with pytest.raises(OSError):  # etcd requires a client certificate.

@@ -54,7 +54,7 @@ def check_support_bundle(directory, invite):
 
 def test_flagged_volunteer_reads_the_ledger_and_appeals(tmp_path, dataset):
     with Deployment(tmp_path, dataset) as run:
-        run.start_lab("coordinator-0", "relay-0")
+        run.start_without_referee("coordinator-0", "relay-0")
         invite, directory = import_invites(run), ["--directory", tmp_path / "worker"]
         run.start_worker("worker", invite)
         run.wait_for_progress("worker", "waiting for enough workers")

@@ -15,6 +15,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries, replica
 from swarmpipe.runlog.archive_server import serve_archive
 from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.messages import CountEntries
 from swarmpipe.runlog.replica import LogReplica, load_state
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
@@ -48,7 +49,9 @@ class Lab:
                 self._endpoints = [await self.network.start_node(index + 1, "coordinator") for index in range(3)]
                 for index in range(3):
                     self.open_log(index)
-                self.referee = (await self.network.start_node(REFEREE_ID, "referee")).contact  # it refuses requests
+                referee = await self.network.start_node(REFEREE_ID, "referee")
+                referee.register(CountEntries, lambda *_: 0, ["coordinator"])  # It refuses all other requests.
+                self.referee = referee.contact
                 await retry_until_available(self.logs[0].create_run, CREATED, [self.referee], False)
                 await self.save_step(0)
                 await test()
@@ -167,7 +170,7 @@ def test_empty_archive_does_not_recreate_the_run_in_an_empty_log(lab):
         with pytest.raises(UserError, match="belongs to a started run"):
             await logs[0].create_run(CREATED, [lab.referee], True)
         await lab.stop_coordinator(1)
-        with pytest.raises(UnavailableError, match="once 2 coordinators with empty archives are up, and 1 are"):
+        with pytest.raises(UnavailableError, match=r"has no log, so start \S+ and \S+;"):
             await logs[0].create_run(CREATED, [lab.referee], False)
         assert await logs[0].log.read(0, 1) == []
 

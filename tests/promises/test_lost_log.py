@@ -6,6 +6,7 @@ import pytest
 
 from swarmpipe.data.writer import write_dataset
 from swarmpipe.storage.archive import Archive
+from tests.cli.commands import get_error
 from tests.cli.deployment import Deployment
 
 pytestmark = pytest.mark.swarm
@@ -27,6 +28,14 @@ def test_single_coordinator_refuses_an_emptied_or_reinstalled_directory(tmp_path
         run.start_command("reinstalled", "coordinator", tmp_path / "fresh")
         assert run.wait_for_exit("reinstalled") == 1
         assert f"the log is empty, but 127.0.0.1:{run.port + 12} has archived" in run.read_log("reinstalled")
+
+        run.stop_process("referee")
+        run.start_command("waiting", "coordinator", tmp_path / "fresh")
+        run.wait_until(lambda: f"has no log, so start 127.0.0.1:{run.port + 12};" in run.read_log("waiting"))
+        assert "has no log, so start" in get_error("status", run.lab / "admin")
+        run.start_lab("referee")
+        assert run.wait_for_exit("waiting") == 1
+        assert "refusing to start again from step 0" in run.read_log("waiting")
 
         run.stop_process("referee")
         for path in directory.glob("*.sqlite*"):

@@ -62,7 +62,7 @@ def test_coordinator_with_an_old_disk_waits_for_the_referee_and_then_refuses(tmp
 
 def test_referee_at_a_new_address_confirms_the_log_of_a_waiting_coordinator(tmp_path, dataset):
     with Deployment(tmp_path, dataset) as run:
-        run.start_lab("coordinator-0")
+        run.start_without_referee("coordinator-0")
         run.create_invite("ada")
         run.stop_process("coordinator-0")
         run.start_lab("coordinator-0")
@@ -95,7 +95,7 @@ def test_coordinator_copies_its_lost_archive_from_the_referee(tmp_path, dataset)
     with Deployment(tmp_path, dataset) as run:
         options = "--index=1", f"--address=127.0.0.1:{run.port + 14}", "--output-directory", run.lab / "referee-1"
         run_command("admin", "add-referee", run.lab / "coordinator-0", *options)  # Only the log names this referee.
-        run.start_lab("coordinator-0", "referee-1", "relay-0")
+        run.start_without_referee("coordinator-0", "referee-1", "relay-0")
         run.start_lab_workers()
         run.wait_for_steps(2)
         run_command("admin", "pause", run.lab)

@@ -187,7 +187,7 @@ class Coordinator:
                     mix = create_mix(dataset, weights, config) if len(weights) > 1 else []
                     batch_count = dataset.count_batches(config)
                     created = entries.RunCreated(entries.LOG_FORMAT_VERSION, config, batch_count, dataset.digest, mix)
-                    await self.log.create_run(created, self.lab.description.referees, self.lab.has_log_marker())
+                    await self.log.create_run(created, self._update_referees(), self.lab.has_log_marker())
                 self.lab.write_log_marker()
                 await self.log.confirm_log(self._update_referees())
                 break

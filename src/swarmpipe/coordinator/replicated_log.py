@@ -96,8 +96,8 @@ class ReplicatedLog:
     async def create_run(self, created: RunCreated, referees: Sequence[Contact], has_log_marker: bool) -> None:
         """Append the first entry to the empty log, unless the run already has a log that is lost or elsewhere.
 
-        An empty log does not prove a first start. A majority of the coordinators must have empty archives, and so must
-        every other coordinator that answers, and every referee.
+        An empty log does not prove a first start, and a process that is offline may have the only copy of the log.
+        So every coordinator and every referee must answer that its archive is empty.
         """
 
         async def count_entries(contact: Contact) -> int | None:
@@ -111,15 +111,18 @@ class ReplicatedLog:
         if self.replica.state:
             return
         proof = "this coordinator's directory belongs to a started run" if has_log_marker else ""
+        silent_addresses = []
         for contact, count in zip(contacts, counts, strict=True):
-            if count:
+            if count is None:
+                silent_addresses.append(f"{contact.host}:{contact.port}")
+            elif count:
                 proof = f"{contact.host}:{contact.port} has archived {count} entries"
         if proof:
             raise UserError(f"the log is empty, but {proof}; refusing to start again from step 0; {LOST_LOG_HINT}")
-        if (empty_count := 1 + counts[: len(self._peers)].count(0)) < self._majority:
+        if silent_addresses:
             raise UnavailableError(
-                f"the log is empty; a new run starts once {self._majority} coordinators with empty archives are up, "
-                f"and {empty_count} are; if the run has started before, {LOST_LOG_HINT}"
+                "the log is empty; a new run starts once every coordinator and referee has confirmed that it has no "
+                f"log, so start {' and '.join(silent_addresses)}; if the run has started before, {LOST_LOG_HINT}"
             )
         self._is_confirmed = True
         await self.append(lambda: None if self.replica.state else (created, []))

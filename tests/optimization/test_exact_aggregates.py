@@ -11,13 +11,18 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.native.kernels import SETTINGS, list_instruction_sets, restrict_kernels
 from swarmpipe.optimization.contributions import encode_contribution
+from swarmpipe.optimization.local import sum_updates
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.protocol.blobs import hash_bytes
 
 
 def hash_outer_steps():
-    """Return a digest of three steps of every tile. The last contribution of each step is clipped."""
+    """Return a digest of three steps of every tile, and of their witnesses. Each last contribution is clipped."""
     generator, outputs = np.random.default_rng(0), []
+
+    def add_values(values):
+        outputs.append(values.tobytes())
+
     whitened = {"whiten_contributions": True, "contribution_bits": 1, "published_bits": 0.5}
     for settings in ({}, whitened):
         config = create_config({"model": "tiny", "stage_count": 2, "norm_gains": True, **settings})
@@ -28,7 +33,8 @@ def hash_outer_steps():
                 values /= np.array([70, 50, 0.3], np.float32)[:, None, None]
                 updates = [encode_tile(item, config.optimizer.update_bits) for item in values]
                 contributions = [(encode_contribution(config, tile, [update], [3]), [1, 3]) for update in updates]
-                payload, state = aggregate_tile(config, tile, contributions, state)
+                payload, state = aggregate_tile(config, tile, contributions, state, add_values)
+                add_values(sum_updates(config, tile, updates, [1, 2, 3]))
                 assert payload
                 outputs += [payload, state]
     return hash_bytes(b"".join(outputs)).hex()

@@ -6,6 +6,7 @@ import time
 import msgspec
 import numpy as np
 import pytest
+from blake3 import blake3
 
 from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.optimization.contributions import encode_contribution
@@ -333,6 +334,12 @@ def test_receipt_cannot_obtain_a_waiver_by_naming_a_step_that_is_not_pinned(swar
     assert verdict.outcome == expected_outcome
 
 
+def is_unreplayed_pass_convicted(swarm, task, verdict):
+    """The auditor attests the witness of a replay that has computed nothing."""
+    attestation = swarm.signers[102].sign(Attestation(task.statement.compute_id(), blake3().digest()))
+    return 102 in list_convictions(task, [attestation], verdict)
+
+
 @pytest.mark.parametrize(
     ("fault", "expected_id"),
     [
@@ -367,7 +374,9 @@ def test_tile_audit_blames_the_aggregator_or_the_contributor(tmp_path, bits, fau
     verdict = swarm.verify(task, request_chunks=lambda request: swarm.request_chunks(0, request))
     if verdict.outcome == "passed":
         assert verdict.contributions == [signed]
+        assert is_unreplayed_pass_convicted(swarm, task, verdict)
         verdict = swarm.verify(task := ContributionTask(1, signed))
+        assert is_unreplayed_pass_convicted(swarm, task, verdict)
     assert verdict.outcome == ("failed" if fault else "passed"), verdict.reason
     assert list(list_convictions(task, [], verdict)) == ([expected_id] if fault else [])
 

@@ -3,7 +3,7 @@
 import contextlib
 import math
 import statistics
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
@@ -46,12 +46,17 @@ MAX_MOMENT_RATIO = 4.0
 
 
 def aggregate_tile(
-    config: RunConfig, tile: Tile, contributions: Sequence[Contribution], state: Payload | None
+    config: RunConfig,
+    tile: Tile,
+    contributions: Sequence[Contribution],
+    state: Payload | None,
+    observe_direction: Callable[[Floats], None] = lambda direction: None,
 ) -> tuple[bytes, bytes]:
     """Return the published payload, without the learning rate, and the next state.
 
     Each contribution is paired with the hop counts of its local updates. Without a valid contribution the
     payload is empty and the state keeps its value. Raises ProtocolError if `state` is malformed.
+    observe_direction receives the step before its quantization.
     """
     tile_state = decode_state(tile, state)
     total, contribution_count = sum_contributions(config, tile, contributions)
@@ -60,6 +65,7 @@ def aggregate_tile(
     _bound_state(config, tile, tile_state, total, contributions)
     direction = compute_direction(config, tile, total, tile_state)
     direction *= np.float32(min(1, tile_state.step_count / RESTART_WARMUP_STEPS))
+    observe_direction(direction)
     return encode_direction(config, tile, direction, tile_state), encode_state(tile_state)
 
 

@@ -32,7 +32,7 @@ async def verify_tile(context: TaskContext, task: TileTask) -> None:
             context.verify_statement(item.statement, ContributionStatement)
             validate_contribution(context.config, tile, statement.round_id, task.admitted[contributor_id], item)
         contributions = [(item.payload, item.hop_counts) for item in inputs]
-        payload, state = aggregate_tile(context.config, tile, contributions, parent_state)
+        payload, state = aggregate_tile(context.config, tile, contributions, parent_state, context.add_to_witness)
         if (hash_bytes(payload), Blob([state]).root) != (statement.payload_digest, statement.state_root):
             raise ProtocolError(f"the aggregate of tile {tile.index} differs from its replay")
         return [item.statement for item in inputs if item.statement.signer_id in task.sampled_ids]

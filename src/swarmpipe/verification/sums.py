@@ -7,8 +7,8 @@ import random
 from collections.abc import Sequence
 
 from swarmpipe.model.layout import StageLayout
-from swarmpipe.optimization.contributions import encode_contribution
-from swarmpipe.optimization.local import combine_updates, get_max_offset_rms, measure_offset_rms
+from swarmpipe.optimization.contributions import quantize_contribution
+from swarmpipe.optimization.local import combine_updates, get_max_offset_rms, measure_offset_rms, sum_updates
 from swarmpipe.protocol.audit_messages import ContributionTask
 from swarmpipe.protocol.blobs import Chunk, hash_bytes
 from swarmpipe.protocol.encoding import decode
@@ -77,8 +77,12 @@ async def verify_contribution(context: TaskContext, task: ContributionTask) -> N
     headers = await gather_in_order(_fetch_header(context, update_id) for update_id in statement.update_ids)
     terms = await gather_in_order(_fetch_tiles(context, header, [tile.index]) for header in headers)
     payloads, hop_counts = [term[0] for term in terms], [len(header.batch_ids) for header in headers]
-    payload = await context.replayer.compute(lambda: encode_contribution(context.config, tile, payloads, hop_counts))
-    if hash_bytes(payload) != statement.payload_digest:
+
+    def replay_contribution() -> bytes:
+        context.add_to_witness(total := sum_updates(context.config, tile, payloads, hop_counts))
+        return quantize_contribution(context.config, tile, total)
+
+    if hash_bytes(await context.replayer.compute(replay_contribution)) != statement.payload_digest:
         raise ProtocolError(f"the contribution to tile {tile.index} differs from its replay")
 
 

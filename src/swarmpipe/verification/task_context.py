@@ -13,6 +13,7 @@ from blake3 import blake3
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.protocol.signing import S, Signed
+from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.verification.materials import Materials
 from swarmpipe.verification.tolerances import CONTROL_FACTOR, MAX_CONTROL_SEVERITY, TOLERANCES, Errors
@@ -30,6 +31,10 @@ class TaskContext:
         self.errors: Errors = {}
         self.witness = blake3()
         self.contributions: list[Signed] = []
+
+    def add_to_witness(self, values: Floats) -> None:
+        """Hash an unquantized result. Adding zero removes the sign of a zero, which no quantized result fixes."""
+        self.witness.update((values + 0).tobytes())
 
     def select_settings(self, version: int) -> None:
         """Replay the task under the settings that work of this version was computed with."""

@@ -162,7 +162,7 @@ def test_honest_credit_that_expires(run, fault):
         assert_clean(run)
     elif fault == "crash":
         run.history += [{"event": "killed", "time": 5, "name": name}, {"event": "started", "time": 6, "name": name}]
-        assert_warning(run, "forfeited its pending credit")
+        assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its pending credit")
     else:
         run.history += [{"event": "event_started", "time": 5, "action": fault, "names": [name]}] if fault else []
         assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its pending credit")

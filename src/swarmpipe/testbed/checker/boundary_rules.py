@@ -86,11 +86,8 @@ class BoundaryRules:
         absence_s = sum(end - start + 2 * TIME_TOLERANCE_S for start, end in intervals)
         if absence_s >= self._config.verification.audit_deadline_s or node_id in self._truth.retired_ids:
             return
-        message = f"the honest node {node_id} ({name}) forfeited its pending credit"
-        if any(fault.cause == "killed" for fault in faults):
-            self._findings.add_warning(f"{message}; only a crash between a sample and its fsync justifies that")
-        else:
-            self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, f"{message} after {absence_s:.0f} s of faults")
+        message = f"the honest node {node_id} ({name}) forfeited its pending credit after {absence_s:.0f} s of faults"
+        self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, message)
 
     def _list_faults(self, first_step: int, end_time: float) -> list[Fault]:
         start_time = self._observations.save_times.get(first_step, 0.0)

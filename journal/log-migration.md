@@ -36,6 +36,8 @@ audits. It no longer examines when their credit left escrow, why it is void, the
 | Void the escrow as `unverified`, as when the lab loses a step | About 100 updates of each audited node would wait for the operator |
 | **Void only the audited updates, as `unverified`** | A cheater that has abandoned an audit keeps the rest of its escrow, once in a run |
 
+0.5.0 does this only on request, and otherwise [refuses the upgrade](bugs/K33-upgrade-voids-audited-updates.md).
+
 ## What failed
 
 The first version relied on the leader appending `LogUpgraded` at once. A resumed run still flagged honest workers with "a tensor chunk has

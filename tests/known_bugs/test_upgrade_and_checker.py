@@ -1,31 +1,17 @@
-"""Open bugs of the upgrade from 0.3.0, of `check`, and of the duration of a step."""
+"""Open bugs of `check` and of the duration of a step."""
 
-import contextlib
 import shutil
 
 import pytest
 
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.replica import load_state
-from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.real_run import examine_log
 from swarmpipe.testbed.simulation import boundary
 from swarmpipe.testbed.simulation.search import create_pool, try_simulation
 from swarmpipe.testbed.simulation.settings import sample_settings
-from tests.compatibility.archives import extract_archive
 from tests.testbed.synthetic_run import SyntheticRun
 from tests.testbed.test_simulation import KNOWN_BUG_SEEDS
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K33: the upgrade from 0.3.0 closes open audits unjudged")
-def test_upgrade_from_0_3_0_voids_no_audited_update(tmp_path):
-    path = extract_archive("run-ae0f47b", tmp_path) / "lab/coordinator-0/archive.sqlite"
-    with contextlib.closing(Archive(path)) as archive:
-        state = load_state(archive)
-    expected = [state.ledger.get_credit(node_id).void for node_id in state.nodes]
-    state.apply_entry(entries.LogUpgraded(entries.LOG_FORMAT_VERSION))
-    assert [state.ledger.get_credit(node_id).void for node_id in state.nodes] == expected
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="K52: only a supervisor's events show the lab's outage")

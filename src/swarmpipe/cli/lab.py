@@ -25,6 +25,11 @@ def add_commands(subparsers: Subparsers) -> None:
         parsers[name].add_argument(
             "--dataset", metavar="DIR|URL", help="this machine's copy, with heldout/ (default: as in the configuration)"
         )
+        parsers[name].add_argument(
+            "--void-open-audits",
+            action="store_true",
+            help="upgrade a log of 0.3.0 or earlier although its updates with an open audit become unverified",
+        )
     parsers["coordinator"].add_argument(
         "--dashboard",
         metavar="HOST:PORT",
@@ -47,11 +52,19 @@ def add_commands(subparsers: Subparsers) -> None:
     )
 
 
+def check_upgrade(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.log_upgrade import check_audits_closed
+
+    if not arguments.void_open_audits:
+        check_audits_closed(arguments.directory)
+
+
 def run_coordinator(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations import lab_processes
     from swarmpipe.runlog.lab_directories import parse_address
     from swarmpipe.runtime.signals import run_until_signal
 
+    check_upgrade(arguments)
     private, public = (text and parse_address(text) for text in (arguments.dashboard, arguments.public_dashboard))
     options = (arguments.listen_host, private, public, arguments.dataset)
     run_until_signal(lambda: lab_processes.run_coordinator(arguments.directory, *options))
@@ -61,6 +74,7 @@ def run_supervisor(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.lab_processes import run_supervisor_host
     from swarmpipe.runtime.signals import run_until_signal
 
+    check_upgrade(arguments)
     run_until_signal(lambda: run_supervisor_host(arguments.directory, arguments.listen_host, arguments.dataset))
 
 
@@ -70,6 +84,7 @@ def run_referee(arguments: argparse.Namespace) -> None:
     from swarmpipe.runtime.signals import run_until_signal
 
     listen_host = select_listen_host(LabDirectory.open(arguments.directory, "referee"), arguments.listen_host)
+    check_upgrade(arguments)
 
     from swarmpipe.referee.process import Referee, RefereeSettings
     from swarmpipe.runtime.machine import count_usable_cpus

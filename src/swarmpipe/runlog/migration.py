@@ -47,6 +47,13 @@ class StoredUpdate(entries.Record, frozen=True):
     update_id: bytes = b""
 
 
+class StoredProgress(entries.Record, frozen=True):
+    node_id: int
+    sequence: int
+    unanswered_s: float
+    was_delayed: bool  # The referee failed to verify the update while the node was connected.
+
+
 class StoredOutcomes(entries.Record, frozen=True):
     """The AuditOutcomes of 0.3.0. The earlier releases stored a prefix of the fields."""
 
@@ -55,7 +62,7 @@ class StoredOutcomes(entries.Record, frozen=True):
     waivers: list[StoredUpdate] = []  # 0.2.0 paid these updates, which it could not verify, as audit credit.
     penalties: list[tuple[int, str, list[Any], int, int, int]] = []
     samples: list[StoredUpdate] = []
-    progress: list[Any] = []
+    progress: list[StoredProgress] = []
     mismatches: list[StoredUpdate] = []  # A replay differed slightly, which voided only the update.
     unverified_ids: list[int] = []
     last_sequences: dict[int, int] = {}  # Of the expired and unverified nodes.
@@ -163,6 +170,8 @@ class MigratedLedger(Ledger):
     def upgrade(self, step: int) -> Ledger:
         """Return the ledger for the later entries."""
         for node_id in list(self.audited_ids):
+            balance = self.balances[node_id]
+            balance.needs_review |= any(check.needs_review for check in balance.open_checks.values())
             self._dismiss_checks(step, node_id)
         return Ledger(*(getattr(self, name) for name in Ledger.__struct_fields__))
 
@@ -191,6 +200,9 @@ class MigratedLedger(Ledger):
             self._forfeit_credit(step, node_id, reason, stored.last_sequences.get(node_id))
         for sample in stored.samples:
             self._open_audit(step, stage_index, sample.node_id, sample)
+        for progress in stored.progress:
+            if check := self.get_balance(progress.node_id).open_checks.get(encode(progress.sequence)):
+                check.needs_review = progress.unanswered_s > 0 and not progress.was_delayed
 
     def apply_flag(self, step: int, unix_time: float, flag: entries.Flag) -> None:
         """A flag only suspended its node's audits, and an overturn resumed them."""

@@ -10,9 +10,7 @@ from swarmpipe.runtime.errors import UserError
 from tests.dashboard.synthetic_run import SyntheticRun
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="client-5: a mix trains on another dataset's report split"
-)
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="client-5: datasets without a tokenizer are not compared")
 def test_mix_does_not_train_on_the_report_documents_of_another_dataset(tmp_path):
     documents, fractions = [b"document %d\n" % index for index in range(4000)], {"first": 0.04, "second": 0.01}
     for name, fraction in fractions.items():

@@ -1,6 +1,8 @@
 """Reads training batches and held-out sequences from a prepared dataset."""
 
-from collections.abc import Iterable
+import itertools
+import math
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 from pathlib import Path
 from typing import Self
@@ -27,6 +29,7 @@ from swarmpipe.data.source import DatasetSource
 from swarmpipe.runtime.errors import UserError
 
 HELDOUT_SEED = 0  # independent of config.seed, so that runs with different seeds report comparable losses
+COMPARED_SHARD_COUNT = 8  # of a held-out split; this bounds the time and memory of a comparison of two datasets
 
 
 class _SplitReader:
@@ -56,6 +59,15 @@ class _SplitReader:
                 )
             )
         return np.frombuffer(b"".join(samples), self._dtype).astype(np.uint32).reshape(-1, sequence_length + 1)
+
+    def sample_documents(self, end_token_id: int) -> Iterator[bytes]:
+        """The tokens before a shard's first end token are omitted, since their document may start in another shard."""
+        for shard in self._shards[:: math.ceil(len(self._shards) / COMPARED_SHARD_COUNT)]:
+            byte_count = shard.token_count * self._dtype.itemsize
+            content = self._source.read_range(self._prefix + shard.name, shard.digest, 0, byte_count)
+            tokens = np.frombuffer(content, self._dtype)
+            for start, stop in itertools.pairwise(np.flatnonzero(tokens == end_token_id) + 1):
+                yield tokens[start:stop].tobytes()
 
 
 class Dataset:
@@ -128,6 +140,10 @@ class Dataset:
             )
         indices = (index % order.sample_count for index in range(start, start + sequence_count))
         return reader.read_samples(map(order.locate_sample, indices), config.model.sequence_length)
+
+    def hash_documents(self, split: HeldoutSplit, end_token_id: int) -> set[str]:
+        """Return the digests of the whole documents in up to COMPARED_SHARD_COUNT evenly spaced shards of split."""
+        return set(map(compute_digest, self._heldout_readers[split].sample_documents(end_token_id)))
 
     @cached_property
     def _heldout_readers(self) -> dict[HeldoutSplit, _SplitReader]:

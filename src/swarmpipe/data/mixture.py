@@ -35,7 +35,24 @@ def check_compatibility(first: Dataset, location: str, config: RunConfig) -> byt
         raise UserError(f"dataset {location} has another tokenizer or end token than the run's first dataset")
     dataset.count_batches(config)
     dataset.read_heldout(config, "report", 1)
+    if _is_report_exposed(first, dataset) or _is_report_exposed(dataset, first):
+        raise UserError(
+            f"dataset {location} shares documents with the run's first dataset but holds out others, so workers would "
+            "get documents of the held-out loss; prepare both with the same --heldout-fraction"
+        )
     return dataset.digest
+
+
+def _is_report_exposed(dataset: Dataset, other: Dataset) -> bool:
+    """Return whether the scoring split of other has a report document of dataset.
+
+    A document's hash selects its split. The scoring split is therefore a random sample of all documents that other
+    gives to workers, and with equal fractions it has no report document of any dataset.
+    """
+    if (tokenizer := dataset.read_tokenizer()) is None:  # The terminator of UTF-8 bytes also occurs within documents.
+        return False
+    report_digests = dataset.hash_documents("report", tokenizer.end_token_id)
+    return not report_digests.isdisjoint(other.hash_documents("scoring", tokenizer.end_token_id))
 
 
 @functools.lru_cache(maxsize=64)

@@ -40,8 +40,8 @@ def create_llama_2_tokenizer():
     return tokenizer
 
 
-def save_source(directory, tokenizer, **documents):
-    save_model(directory, vocab_size=320)
+def save_source(directory, tokenizer, architecture="Llama", **documents):
+    save_model(directory, architecture, vocab_size=320, sliding_window=None)
     tokenizer.save(str(directory / "tokenizer.json"))
     for name, document in documents.items():
         (directory / f"{name}.json").write_text(json.dumps(document))
@@ -70,9 +70,10 @@ SOURCES = {
 
 
 @pytest.mark.parametrize("name", SOURCES)
-def test_dataset_and_export_have_the_ids_of_the_source(tmp_path, name):
+@pytest.mark.parametrize("architecture", ["Llama", "Mistral", "Qwen3"])
+def test_dataset_and_export_have_the_ids_of_the_source(tmp_path, name, architecture):
     create_tokenizer, documents = SOURCES[name]
-    save_source(source := tmp_path / "model", create_tokenizer(), **documents)
+    save_source(source := tmp_path / "model", create_tokenizer(), architecture, **documents)
     expected, encoder = AutoTokenizer.from_pretrained(source), create_encoder(str(source))
     for document, tokens in zip(DOCUMENTS, encoder.encode_documents(DOCUMENTS), strict=True):
         token_ids = np.frombuffer(tokens, get_token_dtype(encoder.vocabulary_size)).tolist()

@@ -148,6 +148,7 @@ def _create_model_config(config: RunConfig, end_token_id: int | None, source_con
     head_count = config.model.query_width // config.model.head_width
     # Qwen3 is Llama with that norm. Mistral without a window is Llama, but its heads need not divide the width.
     architecture = "Qwen3" if config.model.query_key_norm else "Mistral" if config.model.width % head_count else "Llama"
+    architecture = source_config.get("model_type", architecture).capitalize()
     return {
         "architectures": [f"{architecture}ForCausalLM"],
         "model_type": architecture.lower(),

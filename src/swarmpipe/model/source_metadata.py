@@ -9,7 +9,14 @@ from swarmpipe.data.manifest import TOKENIZER_NAME
 from swarmpipe.data.model_tokenizer import TOKENIZER_FILE_PATTERNS, read_document
 
 FILE_PATTERNS = [*TOKENIZER_FILE_PATTERNS, "chat_template.*", "additional_chat_templates/*.jinja"]
-KEPT_CONFIG_KEYS = ("bos_token_id", "eos_token_id", "pad_token_id", "max_position_embeddings", "tokenizer_class")
+KEPT_CONFIG_KEYS = (
+    "bos_token_id",
+    "eos_token_id",
+    "pad_token_id",
+    "max_position_embeddings",
+    "tokenizer_class",
+    "model_type",  # AutoTokenizer selects its class by this too
+)
 # An export has the dataset's tokenizer.json, which lists every added token, and no code.
 DROPPED_TOKENIZER_KEYS = ("added_tokens_decoder", "auto_map", "tokenizer_file", "vocab_file")
 

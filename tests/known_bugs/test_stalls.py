@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmpipe.runlog.entries import FinishRequested, RollbackRequested
+from swarmpipe.runlog.entries import FinishRequested
 from tests.testbed.copy_cases import start_copy_case
 
 AUDIT_DEADLINE_S = 100.0
@@ -10,19 +10,6 @@ AUDIT_DEADLINE_S = 100.0
 
 def mark_open_bug(reason, strict=True):
     return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
-
-
-@mark_open_bug("K38: after a failover, a finish waits for a lost referee until --force")
-def test_finish_ends_after_a_failover_although_one_referee_is_lost(tmp_path):
-    options = {"referee_count": 2, "audit_deadline_s": AUDIT_DEADLINE_S}
-    with start_copy_case(tmp_path, **options) as case:
-        case.wait_for_steps(1)
-        case.remove_machines([case.world.referees[1], *case.world.coordinators])
-        case.restart_machines(case.world.coordinators)
-        case.wait_for_steps(2)
-        case.operate_run(FinishRequested())
-        case.advance_time(1.5 * AUDIT_DEADLINE_S)
-    assert case.state.phase == "finished"
 
 
 @mark_open_bug("K38: a finish waits until --force if most workers have vanished", strict=False)
@@ -45,15 +32,4 @@ def test_larger_side_of_a_partition_refills_a_split_stage(tmp_path):
         case.advance_time(10.0)
         step = case.state.step
         case.advance_time(90.0)
-    assert case.state.step > step
-
-
-@mark_open_bug("K41: an accepted rollback stops all saves while the workers reach no referee")
-def test_run_saves_after_a_rollback_although_the_workers_reach_no_referee(tmp_path):
-    with start_copy_case(tmp_path) as case:
-        case.wait_for_steps(14)  # The workers have deleted step 0.
-        case.faults.cut_links(case.world.workers, case.world.referees)
-        case.operate_run(RollbackRequested(0))
-        step = case.state.step
-        case.advance_time(60.0)
     assert case.state.step > step

@@ -61,7 +61,7 @@ class StageStorage:
         self._evidence_times: dict[bytes, float] = {}  # of the next attempt to copy each flag's evidence
         self._fetch_locks = weakref.WeakValueDictionary[int, asyncio.Lock]()  # by worker id
         endpoint.register(ListSteps, self._handle_step_list, ["coordinator", "referee", "admin"])
-        endpoint.register(FetchChunks, self._handle_fetch, ["worker", "referee", "admin"], Priority.BULK)
+        endpoint.register(FetchChunks, self._handle_fetch, ["worker", "referee", "admin", "coordinator"], Priority.BULK)
 
     def start_services(
         self, tasks: TaskSet, coordinators: Sequence[Contact], is_log_current: Callable[[], bool]

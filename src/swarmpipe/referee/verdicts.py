@@ -185,7 +185,7 @@ class VerdictService:
         self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine tasks never displace disputes
         self._flag_lock = asyncio.Lock()
         self._evidence_errors: dict[int, str] = {}  # by the id of a convicted node whose evidence was not stored
-        self._convicted_ids: list[int] = []  # Their evidence is being stored, so pending_flags lacks them.
+        self._unstored_flags: list[Flag] = []  # Their evidence is being stored, so they have no evidence_id yet.
         self._copied_ids: set[bytes] = set()  # of the evidence of pending_flags that has a second copy
         create_directory(evidence_directory := get_evidence_path(directory, 0).parent)
         # These flags may not be in the log yet. Each has a file until it is, so that no crash loses a conviction.
@@ -280,9 +280,9 @@ class VerdictService:
         materials, flags = dataclasses.replace(materials, layout=replayer.layout), list[Flag]()
         task, seed, attestations = assignment.task, assignment.seed, assignment.attestations
         reasons = list_convictions(task, attestations, verdict)
-        for node_id in reasons:
-            self._convicted_ids.append(node_id)
-            slots.callback(self._convicted_ids.remove, node_id)
+        for node_id, reason in reasons.items():
+            self._unstored_flags.append(flag := Flag(node_id, reason, b"", assignment.entry_count))
+            slots.callback(self._unstored_flags.remove, flag)
         if reasons:
             self._delay_saves()
             fields = {"task": type(task).__name__, "check_id": task.statement.compute_id(), "outcome": verdict.outcome}
@@ -341,7 +341,7 @@ class VerdictService:
 
     def _delay_saves(self) -> None:
         """Between a verdict and its flag, a step could save the convicted node's work."""
-        pending_ids = (node_id for node_id, flag in self.pending_flags.items() if self.state.accepts_flag(flag))
-        if node_ids := sorted({*self._convicted_ids, *pending_ids}):
+        flags = sorted([*self._unstored_flags, *self.pending_flags.values()], key=lambda flag: flag.entry_count)
+        if entry_counts := {flag.node_id: flag.entry_count for flag in flags}:
             for contact in self._client.contacts:
-                self._client.endpoint.send(contact, DelaySaves(node_ids))
+                self._client.endpoint.send(contact, DelaySaves(entry_counts))

@@ -156,9 +156,9 @@ class CopyEvidence(Message, frozen=True):
 
 
 class DelaySaves(Message, frozen=True):
-    """From a referee to every coordinator, repeated from the conviction of node_ids until the log has their flags."""
+    """From a referee to every coordinator, repeated from a conviction until the log has its flag."""
 
-    node_ids: list[int]
+    entry_counts: dict[int, int]  # Each Flag.entry_count, by node id. The sender's log may lack a later overturn.
 
 
 class FlagNode(Message, frozen=True):

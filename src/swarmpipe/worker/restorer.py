@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from swarmpipe.protocol.contact import REFEREE_IDS
 from swarmpipe.protocol.session_messages import (
     GetSources,
     RestoreWeights,
@@ -56,11 +57,13 @@ class Restorer:
         context = self._context
         try:
             is_stored = await context.compute.run_beside("saving", self._copy_local_weights, request)
+            is_proxied = False
             while not is_stored and request.may_download:
                 try:
-                    await self._download_weights(request)
+                    await self._download_weights(request, is_proxied)
                     is_stored = True
                 except UnavailableError:  # the referee may still be rebuilding the step
+                    is_proxied = not any(map(context.endpoint.get_connection, REFEREE_IDS))
                     await asyncio.sleep(RETRY_DELAY_S)
         except OSError as error:
             context.events.emit("store_failed", step=request.step, reason=str(error))
@@ -78,10 +81,13 @@ class Restorer:
                 return True
         return False
 
-    async def _download_weights(self, request: RestoreWeights) -> None:
+    async def _download_weights(self, request: RestoreWeights, is_proxied: bool) -> None:
+        """If is_proxied, the supervisor is a source too, and forwards each request to a referee."""
         context = self._context
         contacts = (await context.session.call(GetSources(context.stage_index), Sources)).contacts
         path = self._checkpoints.directory / f"rollback-{request.weights_root.hex()}"
+        if is_proxied and context.session.supervisor:
+            contacts = [*contacts, context.session.supervisor]
         sources = create_sources(contacts)
         download = SnapshotDownload(context.endpoint, sources, context.layout, request.weights_root, path)
         snapshot = await download.fetch_snapshot()

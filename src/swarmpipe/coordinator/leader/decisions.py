@@ -38,7 +38,6 @@ class Leader:
         self.state = state
         self.pending_flags: dict[int, Flag] = {}
         self.pending_audits: dict[int, RecordAudits] = {}  # by stage index, oldest first
-        self.awaited_ids: set[int] = set()  # These referees must send ConfirmVerdicts before the run finishes.
         self._statuses = statuses
         self._prepared: dict[int, tuple[StageRecord, float]] = {}  # with the time of arrival
         self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
@@ -131,7 +130,7 @@ class Leader:
         """A requested finish forgoes its last step if that step has no work or cannot be saved."""
         state = self.state
         if state.has_training_ended:
-            is_due = state.is_finish_forced or (state.awaits_referees and not self.awaited_ids)
+            is_due = state.is_finish_forced or state.awaits_referees
             return (
                 entries.RunFinished(ends_period=True)
                 if is_due and state.phase == "settling" and not self.pending_flags

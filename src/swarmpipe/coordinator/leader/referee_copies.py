@@ -1,4 +1,4 @@
-"""Makes the leader wait for the referees' copy: of each step before its commit, and of the last one before the end."""
+"""Makes the leader wait for the referees' copies and verdicts, before each step's commit and before the run's end."""
 
 import asyncio
 import contextlib
@@ -73,6 +73,7 @@ class RefereeCopies:
         self.tasks = TaskSet()
         self._description = description
         self._state = state
+        self._endpoint = endpoint
         self._routes = RefereeRoutes(endpoint, description.coordinators)
         self._statuses = statuses
         self._events = events
@@ -81,6 +82,8 @@ class RefereeCopies:
         self._silent_referees: set[Contact] = set()
         self._delay_times: dict[int, tuple[float, float]] = {}  # by convicted node: the first and the latest request
         self._waited_s: defaultdict[tuple[int, int], float] = defaultdict(float)  # in vain, by step and stage index
+        # By the id of each referee that must send ConfirmVerdicts: when the run's end stops waiting for it.
+        self._verdict_deadlines: dict[int, float] = {}
         self._confirmation: asyncio.Task[None] | None = None
         self._confirmation_time = -math.inf
         self._unconfirmed_index = -1  # of the stage whose last step is being verified
@@ -125,11 +128,30 @@ class RefereeCopies:
             if now < min(first_time + limit_s, latest_time + SAVE_DELAY_LIFETIME_S)
         ]
 
+    def await_verdicts(self) -> None:
+        """A failover loses the assignments of checks, and a referee that is down may store a flag from one."""
+        referees = list_referees(self._description, self._state)
+        self._verdict_deadlines = {contact.node_id: math.inf for contact in referees}
+
+    def confirm_verdicts(self, referee_id: int) -> None:
+        self._verdict_deadlines.pop(referee_id, None)
+
+    def _advance_verdict_deadlines(self) -> bool:
+        """Return whether each awaited referee has been disconnected for audit_deadline_s while the end was due."""
+        now, timeout_s = time.monotonic(), self._state.config.verification.audit_deadline_s
+        self._verdict_deadlines = {
+            node_id: math.inf if self._endpoint.get_connection(node_id) else min(deadline, now + timeout_s)
+            for node_id, deadline in self._verdict_deadlines.items()
+        }
+        return all(now > deadline for deadline in self._verdict_deadlines.values())
+
     def permits_entry(self, entry: Entry, pending_flag_ids: Collection[int]) -> bool:
-        """A step waits for the flags whose evidence is being stored, and the end of the run for the last step."""
+        """A step waits for the flags whose evidence is being stored. The run's end also waits for the last step."""
         if isinstance(entry, StepSaved):
             return all(node_id in pending_flag_ids for node_id in self._list_delaying_ids())
-        return not isinstance(entry, RunFinished) or self._state.is_finish_forced or self._confirm_last_step()
+        if not isinstance(entry, RunFinished) or self._state.is_finish_forced:
+            return True
+        return self._advance_verdict_deadlines() and not self._list_delaying_ids() and self._confirm_last_step()
 
     def _confirm_last_step(self) -> bool:
         """Return whether the referees have just hashed their copies of the latest step. Otherwise, ask them to."""
@@ -150,6 +172,12 @@ class RefereeCopies:
             f"a referee must store the evidence against node {node_id} before the next step is saved"
             for node_id in self._list_delaying_ids()
             if self._delay_times[node_id][0] < min_time
+        ]
+        reasons += [
+            f"the referee at {contact.host}:{contact.port} may store a flag that the log lacks; start it, or the run "
+            f"finishes without it after audit_deadline_s={state.config.verification.audit_deadline_s:g}"
+            for contact in list_referees(self._description, state)
+            if state.awaits_referees and self._verdict_deadlines.get(contact.node_id, math.inf) < math.inf
         ]
         if self._unconfirmed_index >= 0 and state.phase == "settling":
             reasons.append(f"no referee has verified its copy of step {state.step} of stage {self._unconfirmed_index}")

@@ -187,17 +187,18 @@ class LeaderService:
             self._await_referees()
 
     def _await_referees(self) -> None:
-        """A failover loses the checks that the log lacks, and a referee that is down may store a flag from one."""
         if self.leader and self._state.step >= 0:
-            self.leader.awaited_ids = {contact.node_id for contact in list_referees(self._lab.description, self._state)}
+            self.copies.await_verdicts()
 
     async def _handle_confirmation(self, message: ConfirmVerdicts) -> None:
-        self._get_leader().awaited_ids.discard(message.referee_id)
+        self._get_leader()
+        self.copies.confirm_verdicts(message.referee_id)
 
     def _handle_save_delay(self, connection: Connection, message: DelaySaves) -> None:
         """Every coordinator records the delay, since it may be the leader before the next repetition."""
-        for node_id in message.node_ids:
-            self.copies.delay_saves(node_id)
+        for node_id, entry_count in message.entry_counts.items():
+            if self._state.accepts_flag(entries.Flag(node_id, "", b"", entry_count)):
+                self.copies.delay_saves(node_id)
         contacts, index = self._lab.description.coordinators, self._state.leader_index
         if self.leader is None and connection.peer.role == "referee" and index in range(len(contacts)):
             self._endpoint.send(contacts[index], message)  # The referee may not reach the leader.

@@ -22,6 +22,9 @@ class RollbackRound(Round):
             request = RestoreWeights(self.round_id, self.step, self._weights_root, node_id in self._seed_ids)
             self.stage.send(node_id, request)
 
+    def permits_download(self, node_id: int, root: bytes) -> bool:
+        return node_id in self._seed_ids and root == self._weights_root
+
     def create_record(self, audits: AuditOutcomes) -> StageRecord:
         tiles = [TileRecord()] * len(self.stage.layout.tiles)
         return msgspec.structs.replace(super().create_record(audits), update_root=b"", tiles=tiles)

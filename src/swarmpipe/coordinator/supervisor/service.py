@@ -25,6 +25,7 @@ from swarmpipe.coordinator.supervisor.holders import list_fallback_sources
 from swarmpipe.coordinator.supervisor.incarnations import IncarnationRegistry
 from swarmpipe.coordinator.supervisor.leases import LeasePool
 from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
+from swarmpipe.coordinator.supervisor.weights_proxy import WeightsProxy
 from swarmpipe.data.mixture import Mixture, get_dataset_index
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
@@ -33,6 +34,7 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
 from swarmpipe.protocol.handover_messages import HandoverStatus, RequestHandover
 from swarmpipe.protocol.hosts import get_network
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens, redact_accounts
@@ -52,7 +54,7 @@ from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.certificates import Peer
-from swarmpipe.transport.endpoint import Connection, Endpoint
+from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 
 TICK_INTERVAL_S = 0.02
 STALL_THRESHOLD_S = 0.5
@@ -98,10 +100,12 @@ class SupervisorService:
         )
         self.referees = RefereeRouter(endpoint, lab.description, state, self._retry_referee_tasks)
         self._handovers = HandoverService(RefereeRoutes(endpoint, lab.description.coordinators), self.referees.monitor)
+        self._weights_proxy = WeightsProxy(endpoint, self.referees.monitor)
         endpoint.on_close = self._handle_close
         endpoint.register(messages.Register, self._handle_register, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
         endpoint.register(RequestHandover, self._handle_handover, WORKERS)
+        endpoint.register(FetchChunks, self._handle_fetch, WORKERS, Priority.BULK)
         endpoint.register(messages.GetCredit, self._handle_credit_request, WORKERS)
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
@@ -331,6 +335,12 @@ class SupervisorService:
     async def _handle_handover(self, connection: Connection, message: RequestHandover) -> HandoverStatus:
         node = self._get_node(connection)
         return await self._handovers.handle_request(self._get_supervisor(node.stage_index).stage, node.node_id)
+
+    async def _handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
+        node = self._get_node(connection)
+        return await self._weights_proxy.fetch_chunks(
+            self._get_supervisor(node.stage_index).round, node.node_id, request
+        )
 
     def _handle_audit_message(self, connection: Connection, message: Any) -> None:
         sender_id = connection.peer.node_id

@@ -1,0 +1,20 @@
+# `admin finish` waited without end
+
+**Found by** the developers, as a known limit.
+
+**How it showed.** The settlement never ended if a referee stayed down after a failover, or if most workers had vanished. In the second case, `status` said only that the last
+audits were in progress.
+
+**Cause.** A new leader waits for every referee, since one that is down may store a flag, and that wait had no bound. An audit's deadline runs only while most workers answer.
+
+**Fix, in part.** The leader waits for a disconnected referee for `audit_deadline_s`, as for an absent worker, and names it meanwhile. A further failover restarts that time.
+Some referee must still hash the last step. The end of the run now also waits for a conviction whose evidence is being stored, as a step does.
+While no deadline runs, `status` and `admin finish` give the stage and the reason.
+
+**What remains.** Without most workers, the run waits until they return or until `--force`. No timeout can be right. The lab observes the same silence when the workers have
+left and when its own uplink, firewall or DNS has failed, for any length of time. Ending the wait either voids the escrow behind the open audits, so that the lab's outage costs honest pay,
+or releases it, which pays sampled work without a pass. Both break rule 6, and a finish is final. Only the operator can tell the two cases apart.
+
+**Cost.** A flag that only a referee stores is lost if that referee stays down for `audit_deadline_s` after the last audit.
+
+**Test.** The tests of a finish in `tests/testbed/test_lifecycle_stalls.py`. The remaining wait is in `tests/known_bugs/test_stalls.py`.

@@ -8,7 +8,6 @@ from tests.coordinator.scripted_stage import ScriptedStage
 from tests.testbed.trust_cases import start_case
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_tile_check
-from tests.verification.test_dispute_failover import is_consumer_admitted
 from tests.verification.test_routine_checks import RARE_SAMPLES, end_training
 
 
@@ -36,28 +35,6 @@ def test_aggregator_that_restarts_without_the_evidence_of_a_failed_tile_loses_it
     harness.report_all("withheld")
     harness.save_step()
     assert harness.get_credit().void
-
-
-@mark_open("K12: the values of a node that answers no screen are saved")
-def test_consumers_of_a_silent_node_wait():
-    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
-    harness.submit()
-    for _ in range(2):  # The referee repeats the screen.
-        harness.report("unanswered")
-    harness.stage.state.config = Harness(audit_rate=0.0).stage.config  # The consumer waits for no screen of its own.
-    harness.advance(0)
-    assert not is_consumer_admitted(harness)
-
-
-@mark_open("K13: after a false alarm, a new alarm defers no consumer until a replay has failed")
-def test_second_alarm_on_a_node_defers_its_consumers():
-    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
-    harness.submit()
-    harness.report("failed")
-    harness.report_all("passed")
-    harness.submit()
-    harness.report("failed")
-    assert harness.audits.suspect_ids == {SUBJECT_ID}
 
 
 @mark_open("K19: a partner's zero gradients buy cheap paid hops", strict=False)

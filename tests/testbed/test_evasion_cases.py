@@ -41,7 +41,8 @@ def test_open_check_does_not_excuse_unserved_screens(tmp_path, monkeypatch, is_f
     if not is_forgery_served:
         monkeypatch.setattr(DecoyCheck, "handle_fetch", withhold_from_referee)
         monkeypatch.setattr(DecoyCheck, "submit_update", record_update)
-    with start_case(tmp_path, "decoy_check", RARE_SAMPLES, stage=0) as case:
+    # A node that never serves a screen gets no update saved, and so has no credit to lose.
+    with start_case(tmp_path, "decoy_check", RARE_SAMPLES, stage=0, start_s=8.0) as case:
         (cheater_id,), state = case.list_cheater_ids(), case.state
         case.wait_until(lambda: state.ledger.get_credit(cheater_id).void, lambda: "void credit", 60)
         assert state.ledger.get_credit(cheater_id).final == 0

@@ -25,7 +25,8 @@ def test_zero_gradients_between_partners_cost_one_of_them_its_credit(tmp_path):
 
 
 def test_withholding_the_evidence_of_contributions_costs_the_credit(tmp_path):
-    with start_case(tmp_path, "withheld_contribution", {"audit_rate": 0.2}) as case:
+    """This cheater serves no screen either, so with screens it would never contribute."""
+    with start_case(tmp_path, "withheld_contribution", {"audit_rate": 0.2, "screening": False}) as case:
         case.wait_for_steps(10)
         (cheater_id,) = case.list_cheater_ids()
         assert case.list_events("cheated")

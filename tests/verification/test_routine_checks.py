@@ -83,6 +83,7 @@ def open_paid_pass_check(source):
     update = harness.submit()
     if source == "screen":
         harness.report("withheld", errors={"screen_gradient": 9.0})
+        harness.report("passed")  # The referee repeats the screen, so the update is saved.
     harness.save_step()
     assert isinstance(harness.pop_task()[1].task, ReceiptTask)
     assert harness.get_retention().checked_ids == [update.update_id]

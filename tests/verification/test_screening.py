@@ -3,11 +3,14 @@
 import pytest
 
 from swarmpipe.coordinator.audit.sampling import ALARM_RATE
+from swarmpipe.coordinator.supervisor.stage import MIN_SCREEN_WAIT_S
 from swarmpipe.protocol.audit_messages import ReceiptTask, ScreenTask, UpdateTask
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog.entries import TrainingEnded
 from swarmpipe.runlog.messages import StageStatus
+from tests.coordinator.scripted_stage import ScriptedStage
 from tests.verification.audit_harness import SUBJECT_ID, Harness
+from tests.verification.test_dispute_failover import fail_over
 
 
 @pytest.fixture
@@ -16,14 +19,25 @@ def harness():
     return Harness(screening=True, screen_interval_hops=1, audit_rate=1e-9, probation_audit_rate=0.0, max_staleness=2)
 
 
-def test_update_waits_for_its_screen_unless_it_would_become_stale(harness):
+def test_update_waits_for_its_screen_even_if_it_becomes_stale(harness):
     update = harness.submit()
     assert not harness.list_admitted() and update.update_id in harness.get_retention().screened_ids
     assert isinstance(harness.report("passed")[1], ScreenTask)
     assert harness.list_admitted() == [update]
-    update = harness.submit()
-    harness.save_step(2)
-    assert harness.list_admitted() == [update]
+    harness.save_step()
+    harness.submit()
+    for is_expiring in (False, False, True, False):
+        assert not harness.list_admitted() and harness.admission.has_expiring_update(harness.stage.now) == is_expiring
+        assert not harness.admission.has_expiring_update(harness.stage.now - 1)
+        harness.save_step()
+
+
+def test_cutoff_waits_a_bounded_time_for_the_screen_of_an_expiring_update():
+    stage = ScriptedStage()
+    stage.save_steps(1)
+    stage.supervisor.admission.has_expiring_update = lambda cutoff_time: True
+    assert stage.prepare_record(MIN_SCREEN_WAIT_S - 0.1) is None and stage.supervisor.round is None
+    assert stage.prepare_record(MIN_SCREEN_WAIT_S)
 
 
 def test_alarm_on_a_consumed_receipt_defers_the_updates_that_depend_on_its_signer(harness):
@@ -176,12 +190,84 @@ def test_silent_subject_is_excluded_once_the_referee_has_repeated_its_screen(har
     assert harness.audits.excluded_ids == expected_ids
 
 
-def test_second_false_alarm_on_a_node_defers_only_its_own_updates(harness):
-    for expected_ids in ({SUBJECT_ID}, set()):
-        harness.submit()
-        harness.report("failed")
-        assert (harness.audits.suspect_ids, harness.audits.excluded_ids) == (expected_ids, {SUBJECT_ID})
-        harness.report_all("passed")
+def submit_consumer_update(harness):
+    update = harness.submit(103, upstream_id=SUBJECT_ID)
+    harness.report("passed")
+    return update
+
+
+@pytest.mark.parametrize("outcome", ["unanswered", "withheld", "missing_step"])
+@pytest.mark.parametrize("referee_outcome", ["unanswered", "withheld", "deferred"])
+def test_consumers_of_a_node_that_serves_no_screen_wait_for_its_check(harness, outcome, referee_outcome):
+    updates = {submit_consumer_update(harness), harness.submit()}
+    for reported_outcome in (outcome, referee_outcome):
+        harness.report(reported_outcome)
+        assert not harness.list_admitted() and harness.audits.excluded_ids == {SUBJECT_ID}
+    harness.report_all("passed")
+    assert set(harness.list_admitted()) == updates
+
+
+def test_silent_node_stays_a_suspect_after_a_failover(harness):
+    harness.submit()
+    for _ in range(2):
+        harness.report("unanswered")
+    fail_over(harness)
+    assert harness.audits.suspect_ids == {SUBJECT_ID}
+
+
+def test_node_that_disconnects_during_its_screen_releases_no_consumer(harness):
+    submit_consumer_update(harness)
+    harness.submit()
+    del harness.stage.members[SUBJECT_ID]
+    harness.report("unanswered")
+    for _ in range(4):
+        harness.advance(1)
+        assert not harness.list_admitted()
+        harness.save_step()
+
+
+@pytest.mark.parametrize("is_referee_available", [True, False])
+@pytest.mark.parametrize("outcome", ["unanswered", "withheld"])
+def test_false_report_defers_updates_only_until_a_second_screen_passes(harness, outcome, is_referee_available):
+    harness.stage.is_referee_available = is_referee_available
+    updates = {submit_consumer_update(harness), harness.submit()}
+    reporter_id, task = harness.report(outcome)
+    verifier_id, repeated_task = harness.report("passed")
+    assert repeated_task == task and verifier_id != reporter_id and (verifier_id == REFEREE_ID) == is_referee_available
+    assert set(harness.list_admitted()) == updates
+
+
+def test_unserved_screens_exclude_at_most_a_third_of_a_stage(harness):
+    for node_id in harness.signers:
+        harness.submit(node_id)
+    for _ in harness.signers:
+        harness.report("unanswered")
+    assert harness.audits.suspect_ids == harness.audits.excluded_ids == {100, 101}
+
+
+@pytest.mark.parametrize(("referee_outcome", "expected_ids"), [("failed", {SUBJECT_ID}), ("passed", set())])
+def test_alarm_after_a_false_alarm_defers_consumers_unless_the_referee_refutes_it(
+    harness, referee_outcome, expected_ids
+):
+    harness.submit()
+    harness.report("failed")
+    harness.report_all("passed")
+    submit_consumer_update(harness)
+    harness.submit()
+    _, task = harness.report("failed")
+    assert harness.audits.suspect_ids == {SUBJECT_ID} and not harness.list_admitted()
+    assert harness.report(referee_outcome) == (REFEREE_ID, task)
+    assert harness.audits.suspect_ids == harness.audits.excluded_ids == expected_ids
+
+
+@pytest.mark.parametrize("screener_id", [105, REFEREE_ID])
+def test_second_open_alarm_of_one_screener_defers_consumers(harness, screener_id):
+    for node_id, member in harness.stage.members.items():
+        member.is_accepting = node_id == screener_id
+    for node_id in (SUBJECT_ID, 103):
+        harness.submit(node_id)
+    assert [harness.report("failed")[0] for _ in range(2)] == [screener_id] * 2
+    assert harness.audits.suspect_ids == {SUBJECT_ID, 103}
 
 
 def test_screener_whose_timeouts_the_referee_refutes_loses_its_duty():

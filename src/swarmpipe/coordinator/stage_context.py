@@ -34,6 +34,7 @@ class SubmittedUpdate:
     refusal: RefusalReason | None = None  # It is set if the update was refused at its submission.
     is_sampled: bool = False
     admission: Signed | None = None
+    arrival_time: float = 0.0
 
 
 @dataclass(eq=False, slots=True)

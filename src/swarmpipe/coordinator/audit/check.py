@@ -49,7 +49,7 @@ class Progress(msgspec.Struct, array_like=True):
     was_delayed: bool = False  # The referee failed to judge it while the subject was connected.
     unanswered_s: float = 0.0  # The subject was absent or silent for this long while the lab was reachable.
     settlement_s: float = 0.0  # The part of unanswered_s since training ended, without that of uploads in progress.
-    is_alarm_repeated: bool = False  # Only an alarm disputes it, and an earlier alarm on its subject was false.
+    is_screen_unresolved: bool = False  # Its screen has no accepted result, so its subject is a suspect.
     screener_id: int = 0  # This node raised an alarm on the statement.
     # Check.create_progress sets the other fields.
     is_overdue: bool = False
@@ -64,8 +64,8 @@ class Progress(msgspec.Struct, array_like=True):
 
     @property
     def defers_consumers(self) -> bool:
-        """A node that provokes false alarms could otherwise make its consumers' updates stale again and again."""
-        return self.is_disputed and not self.is_alarm_repeated
+        """A forger could otherwise prevent every alarm by serving no screen."""
+        return self.is_disputed or self.is_screen_unresolved
 
 
 class Origin(msgspec.Struct, frozen=True, array_like=True):

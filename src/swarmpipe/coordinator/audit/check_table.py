@@ -88,7 +88,7 @@ class CheckTable:
         self._proxied_ids: set[int] = set()  # The referee's latest attempt on its own route to these got no answer.
         self._tick_time = stage.now
 
-    def open_check(self, origin: Origin, sequence: int = -1, screener_id: int = 0, is_repeated: bool = False) -> None:
+    def open_check(self, origin: Origin, sequence: int = -1, screener_id: int = 0) -> None:
         """Check a statement, unless it has a result. A screener_id disputes it, even if its check is already open."""
         state = self._stage.state
         origin = replace(origin, update_sequence=self._edges.find_sequence(origin.task))
@@ -100,14 +100,21 @@ class CheckTable:
             check.remove_excuse()
         if screener_id and not check.progress.is_disputed:
             check.progress.screener_id = screener_id
-            self._open_dispute(check, is_repeated)
+            self._open_dispute(check)
             if isinstance(check.phase, WithPeer):
                 self._end_attempt(check, None)
+
+    def set_screen_unresolved(self, check_id: bytes, is_unresolved: bool) -> None:
+        """Start or end the suspicion that a screen without a result causes. It also ends if the check passes."""
+        if check := self.checks.get(check_id):
+            check.progress.is_screen_unresolved = is_unresolved
+            self._update_exclusions()
 
     def record_silence(self, check_id: bytes) -> None:
         """The subject has not answered the referee's screen of this statement, which makes its check overdue."""
         if check := self.checks.get(check_id):
             check.failures.append((REFEREE_ID, "unanswered"))
+            check.is_durable |= not check.origin.is_last_update
 
     def list_retained_checks(self, node_id: int) -> list[Check]:
         """A closed check is included until the log has its result, because a failover would reopen it."""
@@ -345,9 +352,8 @@ class CheckTable:
                 self._advance_deadlines(check.node_id, waiting_s, can_end_settlement=not verdict.has_progress)
         self._update_exclusions()
 
-    def _open_dispute(self, check: Check, is_alarm_repeated: bool = False) -> None:
+    def _open_dispute(self, check: Check) -> None:
         check.progress.is_disputed = check.is_durable = True
-        check.progress.is_alarm_repeated = is_alarm_repeated
         self._update_exclusions()
 
     # Deadlines
@@ -405,13 +411,14 @@ class CheckTable:
             node_ids &= stage.members.keys()
             return node_ids if len(node_ids) <= MAX_EXCLUDED_SHARE * len(stage.members) else set()
 
+        self._limit_unresolved_screens()
         disputes = [check for check in checks if check.progress.is_disputed]
         closures = [closed for results in self._results.values() for _, closed in results.values()]
         self.unjudged_ids = {closed.node_id for closed in closures if closed.suspicion_step >= stage.state.step}
         self.unjudged_ids.update(
             key for key in stage.state.ledger.suspicion_steps if stage.state.nodes[key].stage_index == stage.stage_index
         )
-        self.suspect_ids = self.unjudged_ids.union(c.node_id for c in disputes if c.progress.defers_consumers)
+        self.suspect_ids = self.unjudged_ids.union(c.node_id for c in checks if c.progress.defers_consumers)
         disputed_ids = self.unjudged_ids.union(check.node_id for check in disputes)
         self.party_ids = disputed_ids.union(*((c.progress.screener_id, *c.read_witnesses()) for c in disputes))
         overdue_ids = limit_ids({check.node_id for check in checks if check.is_overdue})
@@ -426,7 +433,16 @@ class CheckTable:
             {key for key in subject_ids if len(self._list_unserved_ids(key)) >= PEER_ATTEMPT_COUNT}
         )
         expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}
-        self.excluded_ids = disputed_ids | overdue_ids | probation_ids | expired_ids
+        self.excluded_ids = self.suspect_ids | overdue_ids | probation_ids | expired_ids
+
+    def _limit_unresolved_screens(self) -> None:
+        """Keep MAX_EXCLUDED_SHARE of the members as such suspects: first the overdue ones, and then the oldest."""
+        members = self._stage.members
+        checks = [c for c in self.checks.values() if c.progress.is_screen_unresolved and c.node_id in members]
+        node_ids = list(dict.fromkeys(c.node_id for c in sorted(checks, key=lambda check: not check.is_overdue)))
+        kept_ids = node_ids[: max(1, int(MAX_EXCLUDED_SHARE * len(members)))]
+        for check in checks:
+            check.progress.is_screen_unresolved = check.node_id in kept_ids
 
     # Results
 
@@ -489,7 +505,7 @@ class CheckTable:
 
     def _close_check(self, check: Check, closed: CheckClosed) -> None:
         self._remove_check(check)
-        if check.progress.is_disputed and closed.outcome != "passed":  # The node's values are stale after this step.
+        if check.progress.defers_consumers and closed.outcome != "passed":  # Its values are stale after this step.
             closed = replace(closed, suspicion_step=self._stage.state.step + self._stage.config.pipeline.max_staleness)
         self._results[check.node_id][check.check_id] = check, closed
         if check.node_id in self.excluded_ids:

@@ -25,7 +25,7 @@ MAX_OPEN_SCREENS = 4  # of one subject
 MAX_INTERVAL_STEPS = 3  # A screen has a fixed cost, so nodes with short passes skip some steps.
 DRIFT_RATIO = 1.5  # An activation's error must exceed the upper quartile of the stage's passed screens by this factor.
 DRIFT_SAMPLE_COUNT = 32
-FALSE_ALARM_STEPS = 256  # A screener gets no screen for this long after a check has refuted its alarm.
+FALSE_ALARM_STEPS = 256  # A screener gets no screen for this long after its alarm was refuted.
 
 
 class OpenScreen(NamedTuple):
@@ -34,7 +34,13 @@ class OpenScreen(NamedTuple):
     incarnation: int  # of the subject
     screener_id: int
     due_s: float = 0.0
-    reporter_id: int = 0  # The referee repeats the screen because this node reported a timeout.
+    reporter_id: int = 0  # The screen is repeated because this node's report did not resolve it.
+    check_id: bytes = b""  # That report opened this check.
+    is_alarm_repeated: bool = False  # That report was an alarm.
+
+    @property
+    def is_last_attempt(self) -> bool:
+        return bool(self.reporter_id) or self.screener_id == REFEREE_ID
 
 
 class FalseAlarm(NamedTuple):
@@ -119,9 +125,12 @@ class ScreenTable:
         else:  # The screen of an update covers its receipts too.
             self._due_steps[node_id, Receipt] = stage.state.step + MAX_INTERVAL_STEPS + 1
             self._due_steps[node_id, statement_type] = stage.state.step + MAX_INTERVAL_STEPS
-        unusable_ids = self._checks.party_ids | {alarm.screener_id for alarm in self.false_alarms.values()}
-        screener_id = self._verifiers.select_verifier(node_id, unusable_ids)
-        self._start_screen(task_id, OpenScreen(task, evidence_ids, stage.members[node_id].incarnation, screener_id))
+        incarnation, screener_id = stage.members[node_id].incarnation, self._select_screener(node_id)
+        self._start_screen(task_id, OpenScreen(task, evidence_ids, incarnation, screener_id))
+
+    def _select_screener(self, node_id: int, reporter_id: int = 0) -> int:
+        unusable_ids = {reporter_id, *(alarm.screener_id for alarm in self.false_alarms.values())}
+        return self._verifiers.select_verifier(node_id, unusable_ids | self._checks.party_ids)
 
     def _start_screen(self, task_id: bytes, screen: OpenScreen) -> None:
         due_s = self._verifiers.start_attempt(screen.screener_id, task_id, screen.task, is_urgent=True)
@@ -135,33 +144,44 @@ class ScreenTable:
         return screen
 
     def _close_screen(self, task_id: bytes, verdict: Verdict) -> None:
-        """An unserved or inconclusive screen causes a check of its statement.
-
-        A silent subject would keep working until that check's timeout, so the referee repeats the screen meanwhile.
-        """
-        screen = self._remove_screen(task_id, verdict)
-        node_id = screen.task.node_id
+        """Open a check after an alarm or an unserved screen. Its subject is a suspect until a verifier passes it."""
+        stage, screen = self._stage, self._remove_screen(task_id, verdict)
+        node_id, screener_id = screen.task.node_id, screen.screener_id
         error = verdict.errors.get("screen_activation", math.inf)
         if verdict.outcome == "passed" and error <= TOLERANCES["screen_activation"]:
-            self._drifts.append((node_id, screen.screener_id, error))
+            self._drifts.append((node_id, screener_id, error))
         if screen.reporter_id:  # False reports would otherwise occupy the referee at no cost.
-            self._stage.offenses.record_outcome("auditing", screen.reporter_id, verdict.outcome == "passed", node_id)
+            stage.offenses.record_outcome("auditing", screen.reporter_id, verdict.outcome == "passed", node_id)
+        if screen.is_alarm_repeated and verdict.outcome == "passed":
+            self.false_alarms[node_id] = FalseAlarm(screen.reporter_id, stage.state.step)
+        if verdict.outcome in ("passed", "failed"):
+            self._checks.set_screen_unresolved(screen.check_id, False)
         if verdict.outcome in ("passed", "deferred"):
             return
         update_id = screen.evidence_ids[0] if screen.task.tiles_root else b""
         origin = Origin(self._select_task(screen.task, verdict), screen.incarnation, update_id=update_id)
-        if verdict.outcome == "failed" and not self._is_drift(node_id, verdict):
-            is_party = screen.screener_id in self._checks.party_ids  # One screener makes one suspect at a time.
-            screener_id = 0 if is_party else screen.screener_id
-            self._checks.open_check(origin, screener_id=screener_id, is_repeated=node_id in self.false_alarms)
+        # A worker opens one dispute at a time, and none against a node whose partners may be raising false alarms.
+        is_doubted = screener_id in self._checks.party_ids or node_id in self.false_alarms
+        if verdict.outcome == "failed" and self._is_drift(node_id, verdict):
+            self._checks.open_check(origin)
+        elif verdict.outcome == "failed" and (screen.is_last_attempt or not is_doubted):
+            self._checks.open_check(origin, screener_id=screener_id)
         else:
             self._checks.open_check(origin)
-        member = self._stage.members.get(node_id)
-        if verdict.outcome == "unanswered" and member and member.incarnation == screen.incarnation:
-            if screen.screener_id != REFEREE_ID:
-                self._start_screen(task_id, screen._replace(screener_id=REFEREE_ID, reporter_id=screen.screener_id))
-            elif not verdict.has_progress:
-                self._checks.record_silence(origin.task.statement.compute_id())
+            self._repeat_screen(task_id, screen._replace(check_id=origin.task.statement.compute_id()), verdict)
+
+    def _repeat_screen(self, task_id: bytes, screen: OpenScreen, verdict: Verdict) -> None:
+        """Suspect the subject, and request a second screen if possible, which passes long before a check."""
+        stage, node_id = self._stage, screen.task.node_id
+        is_connected = node_id in stage.members and stage.members[node_id].incarnation == screen.incarnation
+        is_silent = verdict.outcome == "unanswered" and not verdict.has_progress
+        if is_connected and not screen.is_last_attempt:
+            next_id = REFEREE_ID if stage.is_referee_available else self._select_screener(node_id, screen.screener_id)
+            repeated = screen._replace(reporter_id=screen.screener_id, is_alarm_repeated=verdict.outcome == "failed")
+            self._start_screen(task_id, repeated._replace(screener_id=next_id))
+        elif is_connected and is_silent and screen.screener_id == REFEREE_ID:
+            self._checks.record_silence(screen.check_id)
+        self._checks.set_screen_unresolved(screen.check_id, True)
 
     def _is_drift(self, node_id: int, verdict: Verdict) -> bool:
         """Return whether local weights explain the alarm. They move far in the first steps, and before a late save."""

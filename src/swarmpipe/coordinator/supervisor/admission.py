@@ -48,7 +48,7 @@ class AdmissionControl:
             raise ProtocolError(f"the hop records of update {header.sequence} do not match its hops_root")
         records = [decode(chunk, HopRecord) for chunk in message.hop_records]
         grants = self._grants.read_submission(node_id, header, [record.grant.body for record in records])
-        update = SubmittedUpdate(node_id, message.header.compute_id(), header)
+        update = SubmittedUpdate(node_id, message.header.compute_id(), header, arrival_time=stage.now)
         grant_key = stage.secret.grant_signer.public_key
         earlier = message.admission.verify(Admission, grant_key) if message.admission else None
         if earlier and earlier.update_id != update.update_id:
@@ -77,13 +77,20 @@ class AdmissionControl:
         suspect_ids = self._list_suspects()
 
         def is_deferred(update: SubmittedUpdate) -> bool:
-            """A routine screen never makes an update stale."""
-            can_wait = state.step - update.header.version < state.config.pipeline.max_staleness
-            if update.node_id in self._audits.excluded_ids or (can_wait and self._audits.is_screen_open(update)):
+            if update.node_id in self._audits.excluded_ids or self._audits.is_screen_open(update):
                 return True
             return bool(suspect_ids) and not suspect_ids.isdisjoint(unpack_ids(update.header.dependencies))
 
         return admit_updates(state, stage_index, replicas, is_deferred)
+
+    def has_expiring_update(self, cutoff_time: float) -> bool:
+        """Return whether a screen from before cutoff_time defers an update that is stale after the next step."""
+        stage, version = self._stage, self._stage.state.step - self._stage.config.pipeline.max_staleness
+        return any(
+            any(update.header.version == version for update in updates)
+            and any(update.arrival_time <= cutoff_time and self._audits.is_screen_open(update) for update in updates)
+            for updates in (member.submitted.values() for member in stage.members.values())
+        )
 
     def list_blocking_suspects(self) -> set[int]:
         """Return the suspects that hold back work of this stage until more steps are saved."""

@@ -47,7 +47,7 @@ class OutcomeRecorder:
     def _is_urgent(self, event: CheckEvent) -> bool:
         """The other stages defer updates from the opening of a dispute in the log to its result there."""
         logged = self._stage.state.ledger.get_balance(event.node_id).open_checks.get(event.check_id)
-        return isinstance(event, CheckProgress) or read_progress(logged).is_disputed
+        return isinstance(event, CheckProgress) or read_progress(logged).defers_consumers
 
     def _can_wait_for_step(self, event: CheckEvent) -> bool:
         """A failover reopens a check whose pass is not in the log, so its subject must be able to serve it again."""

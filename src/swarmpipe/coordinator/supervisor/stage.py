@@ -43,6 +43,8 @@ REDO_DELAY_S = 0.2
 SUBJECT_TIMEOUT_S = 30.0  # A node without a session repeats its registration several times meanwhile.
 SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 FIRST_CUTOFF_WAIT_STEPS = 20
+SCREEN_WAIT_STEPS = 0.1  # A cutoff waits this long for the screens of updates that it would make stale.
+MIN_SCREEN_WAIT_S = 1.0
 RECENT_STEP_COUNT = 2
 SALVAGE_STEPS = 0.4  # After a flag, replicas get this long to repeat the valid hops of their dropped updates.
 MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with one or two contributors is repeated without them
@@ -341,6 +343,9 @@ class Supervisor:
         """The first stage waits for a gradient, since an empty step would only age the microbatches in flight."""
         stage = self.stage
         if stage.now < self._cutoff_time:
+            return False
+        screen_wait_s = max(MIN_SCREEN_WAIT_S, SCREEN_WAIT_STEPS * stage.state.step_interval_s)
+        if stage.now < self._cutoff_time + screen_wait_s and self.admission.has_expiring_update(self._cutoff_time):
             return False
         is_waiting = (
             stage.layout.is_first

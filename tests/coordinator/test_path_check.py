@@ -133,6 +133,14 @@ def test_loss_of_a_batch_is_accepted_once_and_only_from_its_claimant(tmp_path):
     assert list(map(bool, claims)) == [False, True, False]
 
 
+@pytest.mark.parametrize("replica_count", range(1, 6))
+def test_training_loss_is_unknown_until_true_reports_outnumber_one_false_report(replica_count):
+    training_loss = TrainingLoss()
+    for node_id, loss, expected_loss in ((100, 1.3, 0.0), (101, 6.9, 0.0), (102, 7.0, 6.9)):
+        training_loss.add_loss(node_id, loss, step=1)
+        assert training_loss.compute_median(1, replica_count) == expected_loss
+
+
 def test_one_replica_cannot_choose_the_training_loss():
     training_loss = TrainingLoss()
     for _ in range(1000):

@@ -6,7 +6,7 @@ from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import RunFinished
 from tests.coordinator.scripted_stage import ScriptedStage
 from tests.testbed.trust_cases import start_case
-from tests.verification.audit_harness import SUBJECT_ID, Harness
+from tests.verification.audit_harness import Harness
 from tests.verification.test_checks import open_tile_check
 from tests.verification.test_routine_checks import RARE_SAMPLES, end_training
 

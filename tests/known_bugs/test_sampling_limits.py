@@ -6,7 +6,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.coordinator.supervisor.training_loss import TrainingLoss
 from swarmpipe.protocol.audit_messages import ScreenTask, Verdict
 from swarmpipe.protocol.session_messages import StageView, Wiring
 from swarmpipe.runlog import entries
@@ -155,14 +154,6 @@ def test_no_optimizer_state_keeps_a_gradient_that_crossed_a_flagged_node():
     stage.save_steps(3)  # Each of its updates depends on UPSTREAM_ID.
     stage.apply_entry(entries.NodesFlagged([entries.Flag(UPSTREAM_ID, "reason", b"evidence")]))
     assert not any(tile.state_root for tile in stage.state.stages[1].optimizer.tiles)
-
-
-@expect_failure("K18: one of two reporting replicas moves the displayed training loss", strict=True)
-def test_one_cheater_does_not_move_the_training_loss():
-    loss = TrainingLoss()
-    loss.add_loss(100, 6.9, step=1)
-    loss.add_loss(101, 1.3, step=1)
-    assert loss.compute_median(step=1, replica_count=4) in (0.0, 6.9)
 
 
 @expect_failure("K20: partners that audit each other are paid without a replay, and pass forged updates")

@@ -3,6 +3,7 @@
 import statistics
 
 REPORT_LIFETIME_STEPS = 3
+MIN_REPORT_COUNT = 3  # With one false report among these, the median lies between two true ones.
 SMOOTHING_WEIGHT = 0.02  # of one microbatch among those of all replicas
 MAX_REPLICA_WEIGHT = 0.25
 
@@ -21,7 +22,7 @@ class TrainingLoss:
         self._reports = {}
 
     def compute_median(self, step: int, replica_count: int) -> float:
-        """Return 0, which means unknown, unless over a third of the replicas have a recent report."""
+        """Return 0, which means unknown, unless MIN_REPORT_COUNT and over a third of the replicas have reported."""
         self._reports = {key: item for key, item in self._reports.items() if item[1] + REPORT_LIFETIME_STEPS > step}
         losses = [loss for loss, _ in self._reports.values()]
-        return statistics.median(losses) if 3 * len(losses) > replica_count else 0.0
+        return statistics.median(losses) if len(losses) >= max(MIN_REPORT_COUNT, replica_count // 3 + 1) else 0.0

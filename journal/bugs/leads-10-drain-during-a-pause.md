@@ -6,8 +6,13 @@
 
 **Cause.** A step needs the worker's own contribution, a paused run saves no step, and the drain's timeout was silent.
 
-**Fix.** Partial: the drain says how many hops are unpaid. They are still lost. Saving a step after the pause would break the promise that a pause stops saves, and waiting for the resumption has no bound.
+**Fix.** The timeout of `volunteer drain` does not run while a connected worker has unsaved hops and the run is paused. The command says so, and ends after the step that saves them.
+On real processes, it waited through a pause of 80 s and lost no hop.
 
-**Cost.** None.
+**What remains.** SIGTERM, `--hours` and the other caps cannot wait without a bound. Those drains still time out, and say how many hops are unpaid. A finish during the pause loses the hops too.
+Saving them before the pause takes up to `max_staleness + 1` further steps, whereas `admin pause` promises to stop after the step in progress. That was not built.
 
-**Test.** `test_drain_during_a_pause_counts_the_hops_that_no_step_has_saved` and `test_drain_says_what_it_could_not_finish`.
+**Cost.** `volunteer drain` and `uninstall` last as long as the pause.
+
+**Test.** `test_drain_command_during_a_pause_loses_no_hop`, `test_drain_during_a_pause_counts_the_hops_that_no_step_has_saved` and `test_drain_says_what_it_could_not_finish`.
+The remaining loss is in `tests/known_bugs/test_honest_pay.py`.

@@ -1,4 +1,4 @@
-"""Open bugs of a restore and of payout dates."""
+"""Open bugs of a restore."""
 
 import shutil
 from types import SimpleNamespace
@@ -7,11 +7,8 @@ import pytest
 
 from swarmpipe.operations import backup
 from swarmpipe.operations.former_lab import REPLACED_MARKER_NAME
-from swarmpipe.runlog import entries
-from tests.cli.commands import run_command
 from tests.compatibility.archives import extract_archive
 from tests.ledger.paying_lab import PayingLab
-from tests.ledger.run_log import START_TIME, RunLog
 
 
 @pytest.fixture
@@ -48,23 +45,3 @@ def test_old_coordinator_that_was_off_on_another_machine_does_not_start_after_a_
     directory = shutil.move(lab.coordinator_directory, lab.root / "other-machine")
     lab.restore_backup(path)
     assert (directory / REPLACED_MARKER_NAME).exists()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="core-4: skipped step numbers end penalties")
-def test_penalty_outlasts_a_restore(lab):
-    penalty = entries.Penalty(100, "proven", ("wire",), 0, lab.state.step + 16, 104)
-    lab.append_entry(entries.AuditsRecorded(0, entries.AuditOutcomes(penalties=[penalty]), False))
-    lab.restore_backup(lab.write_backup(), "--log", lab.directory)
-    lab.save_step()
-    assert lab.state.penalties.is_barred(100, "a", "wire", lab.state.step)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K31: an export from a directory cannot log its date")
-def test_date_that_was_exported_from_a_directory_keeps_its_step_after_the_clock_is_corrected(tmp_path):
-    log, command = RunLog(tmp_path, ["ada", "bob"], audit_rate=0.0), ["ledger", "export", tmp_path]
-    for step in range(1, 4):
-        log.save_step(log.create_work(100, [1]), unix_time=START_TIME + (step + 60 * (step == 3)) * 86400)
-    expected = run_command(*command, "--before", "2026-02-01")
-    while log.state.step < 50:
-        log.save_step(log.create_work(100, [1]))
-    assert run_command(*command, "--before", "2026-02-01") == expected

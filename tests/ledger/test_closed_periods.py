@@ -117,7 +117,7 @@ def test_exported_date_keeps_its_step_after_the_only_clock_is_corrected(tmp_path
         log.append_entry(entry)
 
     live = SimpleNamespace(execute=lambda operation: asyncio.run(operation(SimpleNamespace(commit_entry=commit_entry))))
-    location = SimpleNamespace(live=live, open_archive=lambda: log.archive)
+    location = SimpleNamespace(live=live, archive_paths=[], open_archive=lambda: log.archive)
     monkeypatch.setattr("swarmpipe.cli.ledger.get_run_location", lambda _: location)
 
     def export_payable(*options):
@@ -131,3 +131,13 @@ def test_exported_date_keeps_its_step_after_the_only_clock_is_corrected(tmp_path
     assert export_payable("--before", "2026-02-01") == export_payable("--before", "2026-01-25") == 2
     assert 2 + export_payable("--since", "2026-02-01", "--before", "2026-03-01") == export_payable("--to-step", 44)
     assert find_operator_rejection(log.state, entries.PeriodClosed(START_TIME + 17 * 86400, 2), False)
+
+
+def test_date_that_was_exported_from_a_directory_keeps_its_step_after_the_clock_is_corrected(tmp_path):
+    log, command = RunLog(tmp_path, ["ada", "bob"], audit_rate=0.0), ["ledger", "export", tmp_path]
+    for step in range(1, 4):
+        log.save_step(log.create_work(100, [1]), unix_time=START_TIME + (step + 60 * (step == 3)) * 86400)
+    expected = run_command(*command, "--before", "2026-02-01")
+    while log.state.step < 50:
+        log.save_step(log.create_work(100, [1]))
+    assert run_command(*command, "--before", "2026-02-01") == expected

@@ -211,3 +211,16 @@ def test_replaced_coordinator_does_not_start_until_the_new_directory_is_copied_o
         check_not_replaced(LabDirectory.open(directory))
     shutil.copytree(lab.coordinator_directory, directory, dirs_exist_ok=True)
     check_not_replaced(LabDirectory.open(directory))
+
+
+def test_penalty_outlasts_a_restore(lab):
+    penalty = entries.Penalty(100, "proven", ("wire",), 0, lab.state.step + 16, 104)
+    lab.append_entry(entries.AuditsRecorded(0, entries.AuditOutcomes(penalties=[penalty]), False))
+    lab.restore_backup(lab.write_backup(), "--log", lab.directory)
+    lab.save_step()
+    assert lab.state.penalties.is_barred(100, "a", "wire", lab.state.step)
+    for _ in range(14):
+        lab.save_step()
+    assert all(lab.state.penalties.is_barred(node_id, "a", "wire", lab.state.step) for node_id in (100, 104))
+    lab.save_step()
+    assert not any(lab.state.penalties.is_barred(node_id, "a", "wire", lab.state.step) for node_id in (100, 104))

@@ -73,3 +73,19 @@ def test_drain_during_a_pause_counts_the_hops_that_no_step_has_saved(tmp_path):
         progress, balance = worker.get_progress(), case.state.ledger.get_balance(case.get_node(machine).node_id)
     saved_count = balance.final_hop_count + sum(lot.hop_count for lot in balance.pending_lots)
     assert progress.unsaved_hop_count == progress.hop_count - saved_count > 0
+
+
+def test_drain_command_during_a_pause_loses_no_hop(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        case.wait_for_steps(3)
+        case.operate_run(PauseChanged(True))
+        case.advance_time(5.0)
+        machine = next(item for item in case.world.workers if item.worker.replica.trainer.updates)
+        machine.worker.may_await_resumption = True
+        worker = start_drain(case, machine)
+        case.advance_time(1.99 * process.MIN_DRAIN_TIMEOUT_S)
+        assert machine.process and worker.get_progress().condition == "awaiting_resumption"
+        case.operate_run(PauseChanged(False))
+        wait_for_exit(case, machine)
+        progress, balance = worker.get_progress(), case.state.ledger.get_balance(case.get_node(machine).node_id)
+    assert balance.final_hop_count + sum(lot.hop_count for lot in balance.pending_lots) == progress.hop_count

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from swarmpipe.ledger.statements import AccountRow, NodeRow, Period, Statements
     from swarmpipe.ledger.unverified import UnverifiedRow
     from swarmpipe.operations.runs import RunLocation
+    from swarmpipe.storage.archive import Archive
 
     Row = AccountRow | NodeRow | UnverifiedRow
 
@@ -127,18 +128,36 @@ def get_payout_period(arguments: argparse.Namespace, statements: "Statements") -
     return period
 
 
+def load_statements(location: "RunLocation", archive: "Archive") -> "Statements":
+    """Return the statements of archive, with the exported dates that it has not logged yet."""
+    from swarmpipe.ledger.statements import Statements
+    from swarmpipe.operations.unlogged_dates import is_date_loggable, read_dates
+
+    statements = Statements(archive)
+    for entry in read_dates(path.parent for path in location.archive_paths):
+        if is_date_loggable(period_ends := statements.state.period_ends, entry):
+            period_ends.date_steps[entry.unix_time] = entry.first_step
+    return statements
+
+
 def record_period_end(location: "RunLocation", statements: "Statements", date: datetime) -> None:
-    """Log the step that date stands for, so that a corrected clock cannot move it. A stopped run has no leader."""
+    """Log the step that date stands for, so that a corrected clock cannot move it. Without a leader, write a file."""
+    from swarmpipe.operations.unlogged_dates import write_date
     from swarmpipe.runlog.entries import PeriodClosed
 
     entry = PeriodClosed(date.timestamp(), statements.find_first_step(date))
-    if location.live and entry.unix_time not in statements.state.period_ends.date_steps:
+    if entry.unix_time in statements.state.period_ends.date_steps:
+        return
+    if location.live:
         try:
             location.live.execute(lambda client: client.commit_entry(entry))
+            return
         except UnavailableError:
             if not location.archive_paths:
                 raise
-            print_notice(f"the log cannot record this date now; the next period has --from-step {entry.first_step}")
+    write_date((path.parent for path in location.archive_paths), entry)
+    if location.live or statements.state.phase != "finished":
+        print_notice(f"the log cannot record this date now; the next period has --from-step {entry.first_step}")
 
 
 def print_notice(text: str) -> None:
@@ -156,10 +175,10 @@ def print_rows(rows: "Sequence[Row]", row_type: "type[Row]", row_format: str) ->
 @suspend_garbage_collection()  # collections would take three quarters of the time to load the state
 def run_export(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.formats import write_rows
-    from swarmpipe.ledger.statements import AccountRow, NodeRow, Statements, sum_by_account
+    from swarmpipe.ledger.statements import AccountRow, NodeRow, sum_by_account
 
     location = get_run_location(arguments)
-    statements = Statements(archive := location.open_archive())
+    statements = load_statements(location, archive := location.open_archive())
     period = get_payout_period(arguments, statements)
     if arguments.before:
         record_period_end(location, statements, arguments.before)
@@ -179,9 +198,10 @@ def run_export(arguments: argparse.Namespace) -> None:
 @suspend_garbage_collection()
 def run_explain(arguments: argparse.Namespace) -> None:
     from swarmpipe.ledger.explanation import explain_balances, select_node_ids
-    from swarmpipe.ledger.statements import Period, Statements
+    from swarmpipe.ledger.statements import Period
 
-    statements = Statements(get_run_location(arguments).open_archive())
+    location = get_run_location(arguments)
+    statements = load_statements(location, location.open_archive())
     state, period = statements.state, get_period(arguments, statements)
     node_ids = select_node_ids(state, arguments.account, arguments.node)
     if arguments.from_step is None and not arguments.since:

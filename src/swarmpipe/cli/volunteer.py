@@ -1,6 +1,7 @@
 """The `volunteer` commands."""
 
 import argparse
+import contextlib
 import json
 import os
 import sys
@@ -73,13 +74,19 @@ def run_resume(arguments: argparse.Namespace) -> None:
 
 
 def run_drain(arguments: argparse.Namespace) -> None:
+    from swarmpipe.volunteer.progress import PAUSED_DRAIN_TEXT
     from swarmpipe.volunteer.state_files import VolunteerFiles
 
     files = VolunteerFiles(arguments.directory)
     if files.is_running():
         files.drain_request.touch()
         print("Draining; this takes a few steps.", flush=True)
+        is_pause_reported = False
         while files.is_running():
+            with contextlib.suppress(OSError):
+                if not is_pause_reported and PAUSED_DRAIN_TEXT in files.progress.read_text("utf-8", "replace"):
+                    is_pause_reported = True
+                    print(f"Still {PAUSED_DRAIN_TEXT}.", flush=True)
             time.sleep(DRAIN_POLL_INTERVAL_S)
     run_status(arguments)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import sys
 import time
@@ -16,6 +17,8 @@ from swarmpipe.operations.former_lab import check_not_replaced
 from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME, refill_log
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
+from swarmpipe.operations.unlogged_dates import is_date_loggable, read_dates
+from swarmpipe.runlog.entries import PeriodClosed, Proposal
 from swarmpipe.runlog.lab_directories import Address, LabDirectory, format_address
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.files import write_durably
@@ -45,6 +48,18 @@ def _store_dashboard_password(lab: LabDirectory) -> str:
     return password
 
 
+async def _log_exported_dates(coordinator: Coordinator) -> None:
+    def propose_date(entry: PeriodClosed) -> Proposal | None:
+        return (entry, []) if is_date_loggable(coordinator.state.period_ends, entry) else None
+
+    for entry in read_dates([coordinator.lab.path]):
+        while propose_date(entry):
+            try:
+                await coordinator.log.append(functools.partial(propose_date, entry))
+            except UnavailableError:
+                await asyncio.sleep(STATE_POLL_INTERVAL_S)
+
+
 async def run_coordinator(
     directory: Path,
     listen_host: str | None,
@@ -66,6 +81,7 @@ async def run_coordinator(
     asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     gc.freeze()  # A collection that scans the imported modules would block the event loop for 0.1 to 0.2 s.
     coordinator = Coordinator(settings)
+    coordinator.on_start.append(_log_exported_dates)
     service = OperatorService(coordinator)
     host, port = dashboard_address or ("127.0.0.1", own_contact.port + DASHBOARD_PORT_OFFSET)
     async with contextlib.AsyncExitStack() as stack:

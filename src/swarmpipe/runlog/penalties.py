@@ -24,6 +24,15 @@ class PenaltyHistory(msgspec.Struct, array_like=True):
         for duty in penalty.duties:
             self.until_steps[duty] = max(self.until_steps.get(duty, 0), penalty.until_step)
 
+    def extend_penalties(self, step: int, step_count: int) -> None:
+        """Add step_count steps to each penalty that has not ended at step."""
+        for kind, penalty in self.latest.items():
+            if step < penalty.until_step:
+                self.latest[kind] = msgspec.structs.replace(penalty, until_step=penalty.until_step + step_count)
+        for duty, until_step in self.until_steps.items():
+            if step < until_step:
+                self.until_steps[duty] += step_count
+
     def is_barred(self, duty: Duty, step: int) -> bool:
         return step < self.until_steps.get(duty, step)
 
@@ -41,6 +50,10 @@ class PenaltyTable(msgspec.Struct):
     def add_penalty(self, penalty: Penalty, account: str) -> None:
         self.nodes.setdefault(penalty.node_id, PenaltyHistory()).add_penalty(penalty)
         self.accounts.setdefault(account, PenaltyHistory()).add_penalty(penalty)
+
+    def extend_penalties(self, step: int, step_count: int) -> None:
+        for history in (*self.nodes.values(), *self.accounts.values()):
+            history.extend_penalties(step, step_count)
 
     def suspend_account(self, account: str, end_step: int) -> None:
         self.accounts.setdefault(account, PenaltyHistory()).suspension_end_step = end_step

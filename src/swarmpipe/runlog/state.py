@@ -497,10 +497,11 @@ class RunState(msgspec.Struct):
         )
 
     def _skip_steps(self, step_count: int, extends_holding: bool) -> None:
-        """If extends_holding, each escrow, suspension and recent flag keeps the number of steps that it had left."""
+        """If extends_holding, each escrow, penalty, suspension and recent flag keeps the steps that it had left."""
         self.skipped_step_count += step_count
         if not extends_holding:
             return
+        self.penalties.extend_penalties(self.step, step_count)
         for node_id in self.ledger.holding_ids:
             self.ledger.balances[node_id].last_work_step += step_count
         self.recent_flag_steps = {node_id: step + step_count for node_id, step in self.recent_flag_steps.items()}

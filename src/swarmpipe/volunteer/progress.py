@@ -18,6 +18,10 @@ if TYPE_CHECKING:
 
 LOG_INTERVAL_S = 30.0
 MIN_LOG_INTERVAL_S = 2.0
+PAUSED_DRAIN_TEXT = (
+    "draining: the run is paused, and saves its last hops once it resumes "
+    "(Ctrl-C or SIGTERM of the worker forfeits them)"
+)
 
 
 def describe_activity(progress: "WorkerProgress") -> str:
@@ -28,6 +32,7 @@ def describe_activity(progress: "WorkerProgress") -> str:
         "working": "working",
         "paused": "paused",
         "draining": "draining: saving its work and answering its audits",
+        "awaiting_resumption": PAUSED_DRAIN_TEXT,
     }[progress.condition]
     if progress.copy_warning:
         text = f"handing over its weights: {progress.copy_warning}"

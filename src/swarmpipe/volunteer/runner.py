@@ -123,6 +123,9 @@ class VolunteerRunner:
                 if is_paused or is_joining:  # A paused session earns nothing that would repay its download.
                     self._join_bytes = 0 if is_paused else self._counted_bytes
                 suspension = self._find_suspension()
+                worker.may_await_resumption = self.files.drain_request.exists() and not (
+                    suspension or self._is_shutting_down
+                )
                 if suspension is None and self._is_drain_requested():
                     suspension = Suspension("drain", "it then exits")
                 if worker.replica:

@@ -62,7 +62,8 @@ REPLY_PRIORITIES: dict[type, Priority | Callable[[Any], Priority]] = {
 
 @dataclass(frozen=True, kw_only=True)
 class WorkerProgress:
-    condition: str  # "connecting", "waiting" (for step 0), "downloading", "working", "paused" or "draining"
+    # "connecting", "waiting" (for step 0), "downloading", "working", "paused", "draining" or "awaiting_resumption"
+    condition: str
     detail: str = ""  # the latest error, while it persists
     node_id: int = 0
     stage_index: int = -1
@@ -90,6 +91,7 @@ class Worker:
         self.final_credit: Credit | None = None
         self._is_paused = False
         self._is_draining = False
+        self.may_await_resumption = False  # If set, a drain with unsaved hops does not time out in a paused run.
         self._hands_over = False
         self._handover = Handover()
         self._leave_request = asyncio.Event()
@@ -149,7 +151,7 @@ class Worker:
         if self.session.supervisor is None:
             condition, detail = "connecting", self.session.last_error
         elif self._is_draining:
-            condition = "draining"
+            condition = "awaiting_resumption" if self._awaits_resumption(replica) else "draining"
         elif replica.base_step < 0:
             condition = "waiting" if replica.context.saved_step < 0 else "downloading"
         else:
@@ -357,12 +359,19 @@ class Worker:
             if is_due or not (self._is_draining and self.get_progress().may_have_audits):
                 return
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
-        deadline = start_time + max(MIN_DRAIN_TIMEOUT_S, DRAIN_STEP_COUNT * self.replica.context.view.step_interval_s)
+        timeout_s = max(MIN_DRAIN_TIMEOUT_S, DRAIN_STEP_COUNT * self.replica.context.view.step_interval_s)
+        deadline = start_time + timeout_s
+
+        def restart_timeout() -> None:
+            nonlocal deadline
+            deadline = time.monotonic() + timeout_s
+            timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
+
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(deadline - time.monotonic()):
+            async with asyncio.timeout(deadline - time.monotonic()) as timeout:
                 replica = None
                 while replica is not self.replica:  # New settings or a move replace it, and its audits stay open.
-                    await self._drain_replica(replica := self.replica)
+                    await self._drain_replica(replica := self.replica, restart_timeout)
         if not self.is_run_finished:
             deadline = max(deadline, time.monotonic() + MIN_HANDOVER_TIMEOUT_S)
             await self._hand_over(lambda: deadline if self._hands_over else 0.0)
@@ -384,7 +393,13 @@ class Worker:
             else:
                 self._handover.warning = UNCONFIRMED_WARNING
 
-    async def _drain_replica(self, replica: Replica) -> None:
+    def _awaits_resumption(self, replica: Replica) -> bool:
+        """Only a step with this node's contribution can save its hops."""
+        view, has_hops = replica.context.view, bool(replica.trainer.hops or replica.trainer.updates)
+        is_run_paused = view.is_paused and view.phase == "training" and self.session.supervisor is not None
+        return self.may_await_resumption and is_run_paused and has_hops
+
+    async def _drain_replica(self, replica: Replica, restart_timeout: Callable[[], None]) -> None:
         """Wait for saved work and closed audits. An aggregator also waits for a step that takes over its state."""
         context, handover_step = replica.context, -1
         last_step = context.saved_step + HANDOVER_STEP_COUNT
@@ -396,6 +411,8 @@ class Worker:
             is_busy = is_aggregator or replica.has_unsaved_work or self._evidence.may_be_checked
             if replica is not self.replica or not is_busy:
                 return
+            if self._awaits_resumption(replica):
+                restart_timeout()
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     def _count_passes(self) -> tuple[int, int]:

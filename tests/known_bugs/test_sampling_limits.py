@@ -159,7 +159,7 @@ def test_no_optimizer_state_keeps_a_gradient_that_crossed_a_flagged_node():
 @expect_failure("K20: partners that audit each other are paid without a replay, and pass forged updates")
 def test_partners_cannot_pass_each_others_forged_updates(start_coalition):
     with start_coalition((PartialWeightGradient, PartnerAuditor), [1], replica_counts=3, count=3) as case:
-        case.wait_for_steps(4)
+        case.wait_until(lambda: case.state.flags or case.oracle.step >= 4, lambda: "step 4")  # A flag stops the stage.
         assert list_forged_batches(case)
     assert not any(case.state.ledger.get_balance(node_id).pass_count for node_id in case.list_cheater_ids())
 

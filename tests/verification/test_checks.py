@@ -195,7 +195,7 @@ def test_restart_costs_duties_and_credit_only_if_the_evidence_had_to_be_on_disk(
     harness.report_all("withheld")
     assert not harness.is_allowed("wire")
     harness.save_step()
-    assert bool(harness.get_credit().void) == (open_check is open_update_check)
+    assert bool(harness.get_credit().void) == (open_check in (open_update_check, open_receipt_check))
 
 
 @pytest.mark.parametrize("delay_steps", [1, 20])

@@ -10,7 +10,6 @@ from swarmpipe.protocol.audit_messages import ReceiptTask
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.storage import files
 from swarmpipe.testbed.node.injection import Injector, drop_unsynced_writes
-from swarmpipe.worker.audit.evidence_files import Bundle
 from tests.verification.miniature import Miniature
 from tests.verification.test_evidence_store import apply_retention, create_task, get_store, restart_store
 
@@ -22,7 +21,7 @@ def swarm(tmp_path):
 
 
 def test_evidence_of_a_large_stage_survives_a_power_cut_before_its_sample_is_known(swarm, monkeypatch):
-    monkeypatch.setattr(Bundle, "byte_count", 100 << 20)
+    monkeypatch.setattr("swarmpipe.worker.audit.evidence_files.MAX_HEAP_BYTES", 0)
     task = create_task(swarm)
     asyncio.run(get_store(swarm).sync_bundles())
     drop_unsynced_writes(swarm.directory)

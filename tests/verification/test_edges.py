@@ -67,21 +67,50 @@ def test_pass_that_is_never_submitted_cannot_conceal_the_receipt_that_it_consume
     assert list_checked_receipts(harness) == [signed] * (disclosure != "valid")
 
 
-@pytest.mark.parametrize("is_absent", [False, True], ids=["restart", "absence"])
-def test_crash_before_a_check_opens_costs_no_credit_but_a_doubling_suspension(is_absent):
+def consume_second_activation(harness):
+    batch_id = harness.submit().header.batch_ids[0]
+    forward = replace(harness.sign_receipt(batch_id).read(Receipt), is_backward=False)
+    harness.consume_receipt(harness.signers[SUBJECT_ID].sign(forward))
+
+
+def exceed_audit_deadline(harness):
+    """Disconnect the subject for longer than audit_deadline_s, and return its Member."""
+    member = harness.stage.members.pop(SUBJECT_ID)
+    harness.save_step()
+    harness.record_outcomes()
+    assert harness.get_credit().open_audit_count
+    harness.advance(harness.stage.config.verification.audit_deadline_s + 1)
+    return member
+
+
+@pytest.mark.parametrize("absent_step_count", [1, LIFETIME_STEPS + 1])
+@pytest.mark.parametrize("outcome", ["passed", "withheld"])
+def test_no_crash_excuses_the_evidence_of_an_unsubmitted_pass(absent_step_count, outcome):
+    harness = Harness(**RARE_SAMPLES)
+    harness.save_step()
+    consume_second_activation(harness)
+    member = harness.stage.members[SUBJECT_ID]
+    harness.save_step()
+    del harness.stage.members[SUBJECT_ID]
+    harness.save_step(absent_step_count)
+    harness.advance(1)
+    assert "lacks the evidence of 1 open audits" in harness.audits.find_missing_evidence(SUBJECT_ID, [])
+    harness.stage.members[SUBJECT_ID] = member
+    harness.restart_member()
+    harness.advance(1)
+    assert harness.report_all(outcome)
+    harness.save_step()
+    assert (harness.get_credit().void, harness.is_allowed("wire")) == ((0, True) if outcome == "passed" else (1, False))
+
+
+def test_absence_until_the_deadline_of_an_unsubmitted_pass_costs_no_credit_but_a_doubling_suspension():
     harness, step_counts = Harness(**RARE_SAMPLES), []
     harness.save_step()
     for _ in range(3):
-        batch_id = harness.submit().header.batch_ids[0]
-        forward = replace(harness.sign_receipt(batch_id).read(Receipt), is_backward=False)
-        harness.consume_receipt(harness.signers[SUBJECT_ID].sign(forward))
-        member = harness.stage.members.pop(SUBJECT_ID)
-        harness.save_step(LIFETIME_STEPS + 1 if is_absent else 1)
-        harness.advance(1)
-        harness.stage.members[SUBJECT_ID] = member
+        consume_second_activation(harness)
+        harness.stage.members[SUBJECT_ID] = exceed_audit_deadline(harness)
         harness.restart_member()
         harness.advance(1)
-        harness.report_all("withheld")
         step_counts += [item.until_step - harness.stage.state.step for item in harness.audits.get_outcomes().penalties]
         harness.save_step(step_counts[-1])
     assert step_counts == [2, 4, 8] and not harness.get_credit().void
@@ -120,7 +149,7 @@ def test_consumer_cannot_cause_a_check_of_evidence_that_an_honest_node_lacks(cau
 
 
 @pytest.mark.parametrize("has_restarted_between", [False, True])
-def test_crash_excuses_a_second_gradient_only_if_another_process_can_have_sent_it(has_restarted_between):
+def test_absence_excuses_a_second_gradient_only_if_another_process_can_have_sent_it(has_restarted_between):
     harness = Harness(**RARE_SAMPLES)
     harness.sample_updates(2)
     harness.consume_receipt(sent := harness.sign_receipt(output_root=b"sent"))
@@ -128,8 +157,7 @@ def test_crash_excuses_a_second_gradient_only_if_another_process_can_have_sent_i
         harness.restart_member()
     harness.submit(receipts=[harness.sign_receipt(sent.read(Receipt).batch_id)])
     harness.save_step()
-    harness.restart_member()
-    assert harness.report_all("withheld")
+    exceed_audit_deadline(harness)
     harness.save_step()
     assert harness.get_credit().void == (0 if has_restarted_between else 3)
 
@@ -174,8 +202,8 @@ def test_gradient_of_an_earlier_process_or_lease_is_excused(cause):
     harness.stage.state.min_version = int(cause == "new settings")
     harness.submit(receipts=[harness.sign_receipt(0)])
     harness.save_step()
-    harness.restart_member()
-    assert harness.report_all("withheld") and "expired" not in harness.list_outcomes()
+    exceed_audit_deadline(harness)
+    assert harness.list_outcomes() == ["cancelled"]
 
 
 @pytest.mark.parametrize("age_steps", [1, 3, 4])
@@ -188,8 +216,8 @@ def test_old_version_hides_a_second_gradient_only_if_it_is_of_an_earlier_lease(a
     harness.save_step(3)
     harness.submit(receipts=[committed])
     harness.save_step()
-    harness.restart_member()
-    harness.report_all("withheld")
+    del harness.stage.members[SUBJECT_ID]
+    harness.advance(harness.stage.config.verification.audit_deadline_s + 1)
     assert ("expired" in harness.list_outcomes()) == (age_steps <= 3)
 
 

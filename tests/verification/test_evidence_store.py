@@ -9,6 +9,7 @@ import pytest
 
 from swarmpipe.protocol.audit_messages import ReceiptTask, RetainEvidence, UpdateTask
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.work import Receipt
 from swarmpipe.storage import files
 from swarmpipe.testbed.node.injection import Injector, drop_unsynced_writes
 from swarmpipe.worker.audit import evidence
@@ -176,3 +177,60 @@ def test_aggregate_is_kept_until_its_step_is_saved_unless_it_is_checked(tmp_path
     for step, expected in ((0, [True, True]), (1, [True, False]), (LATE_STEP, [True, False])):
         apply_retention(store, step, checked_ids=[2 * roots[0]])
         assert [store.get(root) is not None for root in roots] == expected
+
+
+def sync_passes(swarm, stage_index=1):
+    """Run a microbatch on weights with an offset. Return the tasks of the passes whose receipts leave the stage."""
+    swarm.run_microbatch()
+    swarm.close_updates(is_sampled=False)
+    apply_retention(store := get_store(swarm, stage_index))
+    swarm.run_backward(hops := swarm.run_forward())
+    results = [result for result in hops[stage_index].list_passes() if result.output]
+    for result in results:
+        store.sync_pass(swarm.config, hops[stage_index], result, is_exact=swarm.device == "cpu")
+    return [ReceiptTask(stage_index, result.signed_receipt) for result in results]
+
+
+@pytest.mark.parametrize(("stage_index", "device"), [(0, "cpu"), (1, "cpu"), (2, "cpu"), (1, "torch")])
+def test_sent_pass_survives_a_power_cut_for_as_long_as_a_check_can_open(tmp_path, is_large, stage_index, device):
+    with Injector(tmp_path, "worker").install_hooks():
+        tasks = sync_passes(swarm := Miniature(tmp_path, device=device, inexact_accounts=["*"]), stage_index)
+        drop_unsynced_writes(tmp_path)
+        store, last_step = restart_store(swarm, stage_index), swarm.config.revertible_step_count
+        for step, expected in ((0, "passed"), (last_step, "passed"), (last_step + 1, "withheld")):
+            apply_retention(store, step)
+            assert {swarm.verify(task).outcome for task in tasks} == {expected}
+    assert not list((tmp_path / f"evidence-{stage_index}").rglob("*.blob"))
+
+
+def test_update_shares_the_files_of_its_passes_and_outlives_them(swarm, is_large):
+    input_root = sync_passes(swarm)[0].statement.read(Receipt).input_root
+    update, _ = swarm.trainers[1].close_update()
+    paths, chunk = list((swarm.directory / "evidence-1").rglob("*.blob")), get_store(swarm).get(input_root).chunks[0]
+    assert len(paths) == 3 and sum(bytes(chunk) in path.read_bytes() for path in paths) == 1
+    for step in (LATE_STEP, 2 * LATE_STEP):
+        apply_retention(get_store(swarm), step, checked_ids=[update.update_id])
+        apply_retention(get_store(swarm), step + evidence.FAILOVER_STEPS + 1, checked_ids=[update.update_id])
+        assert get_store(swarm).list_evidence_ids() == [update.update_id]
+        drop_unsynced_writes(swarm.directory)
+        restart_store(swarm)
+        assert swarm.verify_update(1, update).outcome == "passed"
+
+
+def test_bundle_whose_shared_file_is_missing_is_not_listed_as_stored(swarm):
+    forward_id, backward_id = (task.get_evidence_id() for task in sync_passes(swarm))
+    assert backward_id in restart_store(swarm).list_evidence_ids()
+    get_store(swarm)._bundles[forward_id].path.unlink()
+    assert backward_id not in restart_store(swarm).list_evidence_ids()
+
+
+def test_pass_fails_on_a_full_disk_until_a_retry_has_synced_it(swarm, monkeypatch):
+    hop, store = swarm.run_forward()[1], get_store(swarm)
+    with monkeypatch.context() as patch:
+        fill_disk(patch)
+        with pytest.raises(OSError, match="No space left"):
+            store.sync_pass(swarm.config, hop, hop.forward, is_exact=True)
+        apply_retention(store)
+        assert store.has_unsynced_pass
+    apply_retention(store)
+    assert not store.has_unsynced_pass and count_files(swarm) == 1

@@ -228,7 +228,8 @@ class Replica:
         """A step needs work, so each interval without a save allows one more bundle."""
         context, now = self.context, time.monotonic()
         interval_count = (now - context.commit_times.get(context.saved_step, now)) / context.view.step_interval_s
-        return not self._has_sync_failed and self.evidence.bundle_count < MAX_BUNDLE_COUNT + interval_count
+        has_sync_failed = self._has_sync_failed or self.evidence.has_unsynced_pass
+        return not has_sync_failed and self.evidence.bundle_count < MAX_BUNDLE_COUNT + interval_count
 
     async def _follow_view(self) -> None:
         """Rebase whenever this replica holds the viewed step and the view has changed."""

@@ -298,7 +298,9 @@ class AuditScheduler:
         return member is not None and member.incarnation == self._get_incarnation(node_id, step)
 
     def _open_check(self, task: CheckTask, step: int) -> None:
-        self._checks.open_check(Origin(task, self._get_incarnation(task.node_id, step)))
+        """An earlier supervisor can have released the evidence of a pass up to start_step."""
+        is_stored = isinstance(task, ReceiptTask) and step > self._start_step
+        self._checks.open_check(Origin(task, self._get_incarnation(task.node_id, step), is_stored=is_stored))
 
     def _is_authentic(self, signed: Signed) -> bool:
         with contextlib.suppress(ProtocolError):

@@ -159,7 +159,9 @@ class ScreenTable:
         if verdict.outcome in ("passed", "deferred"):
             return
         update_id = screen.evidence_ids[0] if screen.task.tiles_root else b""
-        origin = Origin(self._select_task(screen.task, verdict), screen.incarnation, update_id=update_id)
+        origin = Origin(
+            self._select_task(screen.task, verdict), screen.incarnation, update_id=update_id, is_stored=True
+        )
         # A worker opens one dispute at a time, and none against a node whose partners may be raising false alarms.
         is_doubted = screener_id in self._checks.party_ids or node_id in self.false_alarms
         if verdict.outcome == "failed" and self._is_drift(node_id, verdict):

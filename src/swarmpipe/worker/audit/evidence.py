@@ -14,10 +14,9 @@ from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, Chunk, merge_partial_blobs
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Admission
-from swarmpipe.storage.files import delete_file
 from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.verification.sums import select_offset_tiles
-from swarmpipe.worker.audit.evidence_files import Bundle, BundleKey, EvidenceFiles
+from swarmpipe.worker.audit.evidence_files import Bundle, BundleKey, EvidenceFiles, has_all_chunks
 from swarmpipe.worker.work_items import Hop, LocalUpdate, Pass, encode_receipt
 
 FAILOVER_STEPS = 2  # A new supervisor may learn of an open check this many steps after it started.
@@ -37,7 +36,7 @@ class EvidenceStore:
     """The coroutines and apply_retention belong to the event loop; any thread may call the other methods.
 
     The index is weak, so a blob is served for as long as anything holds it. A bundle is synced as soon as its check
-    opens, and that of an update before its submission.
+    opens, that of a pass before its receipt is sent, and that of an update before its submission.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -52,6 +51,8 @@ class EvidenceStore:
         self._updates: dict[bytes, UnsavedUpdate] = {}  # by update id
         self._bundles = {bundle.key.evidence_id: bundle for bundle in self._files.load_bundles(self._register_stored)}
         self._released: list[Bundle] = []  # These may have files, which the next flush deletes.
+        self._failed_pass_id = b""  # the evidence id of the latest pass that sync_pass could not store
+        self._syncing_pass: Bundle | None = None  # sync_pass is writing it, so it is not released
 
     @property
     def pinned_count(self) -> int:
@@ -67,8 +68,13 @@ class EvidenceStore:
         with self._lock:
             return self.pinned_count > 0 or any(unsaved.admission is None for unsaved in self._updates.values())
 
+    @property
+    def has_unsynced_pass(self) -> bool:
+        """Whether sync_pass has failed, and so has every retry by sync_bundles."""
+        return (bundle := self._bundles.get(self._failed_pass_id)) is not None and not bundle.is_synced
+
     def list_evidence_ids(self) -> list[bytes]:
-        return [bundle.key.evidence_id for bundle in self._list_bundles()]
+        return [bundle.key.evidence_id for bundle in self._list_bundles() if bundle.is_complete]
 
     def list_pinned_steps(self, stage_index: int, step_span: int) -> set[int]:
         """Return the saved steps of a stage that an open check can need."""
@@ -108,6 +114,23 @@ class EvidenceStore:
         blobs = [*filter(None, tensors), *(blob for weights in result.weights for blob in weights.list_blobs())]
         blobs += [self.register(encode_receipt(signed)) for signed in hop.list_sources()]
         return self._add_bundle(Bundle(key, blobs, step + config.revertible_step_count))
+
+    def sync_pass(self, config: RunConfig, hop: Hop, result: Pass, is_exact: bool) -> None:
+        """Make the evidence of a receipt survive a power cut. After an OSError, it must not be sent. Blocking."""
+        with self._lock:
+            bundle = self._bundles[self.retain_pass(config, hop, result).key.evidence_id]
+            if bundle.is_synced:
+                return
+            self._syncing_pass = bundle
+        if is_exact and result.output not in (hop.input, hop.gradient) and not bundle.path:
+            bundle.unstored_blob = result.output
+        try:
+            self._files.sync_bundle(bundle)
+        except OSError:
+            bundle.needs_sync, self._failed_pass_id = True, bundle.key.evidence_id
+            raise
+        finally:
+            self._syncing_pass = None
 
     def retain_aggregate(self, round_step: int, blobs: list[Blob]) -> None:
         """blobs begins with the inputs and the next optimizer state. Its sample is known once round_step is saved."""
@@ -158,7 +181,11 @@ class EvidenceStore:
                 bundle.is_checked = evidence_id in message.checked_ids
                 if bundle.is_checked:
                     bundle.needs_sync = True
-                elif evidence_id not in listed_ids and message.step > bundle.last_step:
+                elif (
+                    evidence_id not in listed_ids
+                    and message.step > bundle.last_step
+                    and bundle is not self._syncing_pass
+                ):
                     self._release_bundle(bundle)
 
     def sync_unanswered_bundles(self) -> None:
@@ -168,9 +195,9 @@ class EvidenceStore:
     async def sync_bundles(self) -> None:
         """Sync the bundles that are due, and delete the released files. After an OSError, memory serves them."""
         async with self._files_lock:
-            paths, self._released = [bundle.path for bundle in self._released if bundle.path], []
-            if (bundles := self._list_unsynced_bundles()) or paths:
-                await asyncio.to_thread(self._sync_bundles, bundles, paths)
+            released, self._released = [bundle for bundle in self._released if bundle.path], []
+            if (bundles := self._list_unsynced_bundles()) or released:
+                await asyncio.to_thread(self._sync_bundles, bundles, released)
 
     async def sync_update(self, update_id: bytes) -> bool:
         """Return whether the evidence of this update survives a power cut. A later call tries again."""
@@ -221,7 +248,7 @@ class EvidenceStore:
         return blobs
 
     def _register_stored(self, blob: Blob) -> Blob:
-        if all(map(len, blob.chunks)):
+        if has_all_chunks(blob):
             return self.register(blob)
         self._partial_blobs.add(blob)
         return blob
@@ -233,10 +260,9 @@ class EvidenceStore:
     def _list_unsynced_bundles(self) -> list[Bundle]:
         return [bundle for bundle in self._list_bundles() if bundle.needs_sync and not bundle.is_synced]
 
-    def _sync_bundles(self, bundles: Iterable[Bundle], released_paths: Iterable[Path] = ()) -> None:
-        for path in released_paths:
-            with contextlib.suppress(OSError):
-                delete_file(path)
+    def _sync_bundles(self, bundles: Iterable[Bundle], released: Iterable[Bundle] = ()) -> None:
+        for bundle in released:
+            self._files.release_bundle(bundle)
         for bundle in bundles:
             with contextlib.suppress(OSError):
                 self._files.sync_bundle(bundle)

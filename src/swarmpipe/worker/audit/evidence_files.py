@@ -1,7 +1,10 @@
 """A worker's audit evidence on disk: one file for each bundle."""
 
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+import contextlib
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -34,10 +37,16 @@ class Bundle:
     is_synced: bool = False
     has_failed_sync: bool = False
     path: Path | None = None
+    shared_paths: dict[bytes, Path] = field(default_factory=dict)  # By root, the other files that have its blobs.
+    unstored_blob: Blob | None = None  # Only a screen reads this member of blobs, so the file omits it.
+    is_complete: bool = True  # False if an earlier process wrote it, and one of its shared blobs is in no file.
 
-    @property
-    def byte_count(self) -> int:
-        return sum(blob.byte_count for blob in self.blobs)
+    def list_paths(self) -> list[Path]:
+        return [self.path, *self.shared_paths.values()] if self.path else []
+
+    def list_stored_blobs(self, shared_paths: dict[bytes, Path]) -> list[Blob]:
+        """Return the blobs that belong in the bundle's own file."""
+        return [blob for blob in self.blobs if blob is not self.unstored_blob and blob.root not in shared_paths]
 
 
 class FileIndex(msgspec.Struct, frozen=True, array_like=True):
@@ -45,6 +54,8 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True):
 
     key: BundleKey
     blobs: list[tuple[bytes, int]]  # These are the digests and the chunk count of each blob.
+    last_step: int = -1  # of the bundle
+    shared_roots: list[bytes] = []  # Other files have these blobs of the bundle.
 
 
 def has_stored_bundles(directory: Path) -> bool:
@@ -53,20 +64,56 @@ def has_stored_bundles(directory: Path) -> bool:
 
 
 class EvidenceFiles:
-    """Every method blocks, and may run in any thread."""
+    """Every method blocks, and may run in any thread.
+
+    A file omits the blobs that a synced file already has, and is deleted once no bundle refers to it.
+    """
 
     def __init__(self, directory: Path) -> None:
         self._files = BlobDirectory(directory / RECORDS_DIRECTORY_NAME)
+        self._lock = threading.Lock()
+        self._reference_counts: Counter[Path] = Counter()
+        self._synced_paths: dict[bytes, Path] = {}  # by the root of a whole blob in the file
+        self._synced_roots: dict[Path, list[bytes]] = {}  # the inverse of _synced_paths
 
     def write_bundle(self, bundle: Bundle, durable: bool = False) -> None:
         """Raises OSError."""
-        blobs = bundle.blobs
-        index = encode(FileIndex(bundle.key, [(blob.digests, len(blob.chunks)) for blob in blobs]))
-        digests = [blob.digests if all(map(len, blob.chunks)) else hash_chunks(blob.chunks) for blob in blobs]
+        with self._lock:
+            roots = (blob.root for blob in bundle.list_stored_blobs({}))
+            shared_paths = {root: self._synced_paths[root] for root in roots if root in self._synced_paths}
+            self._reference_counts.update(shared_paths.values())
+        blobs = bundle.list_stored_blobs(shared_paths)
+        table = [(blob.digests, len(blob.chunks)) for blob in blobs]
+        index = encode(FileIndex(bundle.key, table, bundle.last_step, list(shared_paths)))
+        digests = [blob.digests if has_all_chunks(blob) else hash_chunks(blob.chunks) for blob in blobs]
         chunks = [index, *(chunk for blob in blobs for chunk in blob.chunks)]
         packed = Blob(chunks, hash_chunks([index]) + b"".join(digests))
-        self._files.put(packed, durable=durable)
-        bundle.path = self._files.get_path(packed.root)
+        with self._lock:
+            self._reference_counts[path := self._files.get_path(packed.root)] += 1
+        unused_paths = [path, *shared_paths.values()]
+        try:
+            self._files.put(packed, durable=durable)
+            with self._lock:
+                unused_paths, bundle.shared_paths, bundle.path = bundle.list_paths(), shared_paths, path
+        finally:
+            self._release_paths(unused_paths)
+
+    def release_bundle(self, bundle: Bundle) -> None:
+        """Delete the files that only this bundle refers to."""
+        with self._lock:
+            paths, bundle.path = bundle.list_paths(), None
+        self._release_paths(paths)
+
+    def _release_paths(self, paths: Iterable[Path]) -> None:
+        """Remove one reference to each file."""
+        for path in paths:
+            with self._lock, contextlib.suppress(OSError):
+                self._reference_counts[path] -= 1
+                if not self._reference_counts[path]:
+                    del self._reference_counts[path]
+                    for root in self._synced_roots.pop(path, ()):
+                        del self._synced_paths[root]
+                    files.delete_file(path)
 
     def sync_bundle(self, bundle: Bundle) -> None:
         """Make bundle survive a power cut, or raise OSError. The first sync of a written one succeeds on a full disk.
@@ -81,23 +128,48 @@ class EvidenceFiles:
         except OSError:
             bundle.has_failed_sync = True
             raise
-        assert bundle.path is not None
         bundle.is_synced, bundle.has_failed_sync = True, False
+        with self._lock:
+            if (path := bundle.path) is None:  # Another thread has released it.
+                return
+            blobs = bundle.list_stored_blobs(bundle.shared_paths)
+            for blob in blobs:
+                if blob.root not in self._synced_paths and has_all_chunks(blob):
+                    self._synced_paths[blob.root] = path
+                    self._synced_roots.setdefault(path, []).append(blob.root)
         # A check can stay open for days, so a large bundle moves off the heap.
-        if bundle.byte_count > MAX_HEAP_BYTES and (stored := self._files.get(bytes.fromhex(bundle.path.stem))):
-            for blob, copy in zip(bundle.blobs, _unpack_blobs(stored), strict=True):
+        is_large = sum(blob.byte_count for blob in blobs) > MAX_HEAP_BYTES
+        if is_large and (stored := self._files.get(bytes.fromhex(path.stem))):
+            for blob, copy in zip(blobs, _unpack_blobs(stored), strict=True):
                 blob.chunks = copy.chunks
 
-    def load_bundles(self, register: Callable[[Blob], Blob]) -> Iterator[Bundle]:
-        """Yield the intact bundles of earlier processes, and delete the other files."""
+    def load_bundles(self, register: Callable[[Blob], Blob]) -> list[Bundle]:
+        """Return the bundles of earlier processes, the complete ones last, and delete the damaged files."""
+        shared_roots: dict[Bundle, list[bytes]] = {}
+        sources: dict[bytes, tuple[Blob, Path]] = {}  # by root
         for packed in filter(None, map(self._files.get_verified, self._files.list_roots())):
             path = self._files.get_path(packed.root)
             try:
-                key = decode(packed.chunks[0], FileIndex).key
+                index = decode(packed.chunks[0], FileIndex)
             except ProtocolError:
                 files.delete_file(path)
-            else:
-                yield Bundle(key, list(map(register, _unpack_blobs(packed))), -1, True, is_checked=True, path=path)
+                continue
+            blobs = list(map(register, _unpack_blobs(packed)))
+            sources.update({blob.root: (blob, path) for blob in blobs if has_all_chunks(blob)})
+            bundle = Bundle(index.key, blobs, index.last_step, needs_sync=True, is_checked=True, path=path)
+            shared_roots[bundle] = index.shared_roots
+        for bundle, roots in shared_roots.items():
+            for root in filter(sources.__contains__, roots):
+                blob, bundle.shared_paths[root] = sources[root]
+                bundle.blobs.append(blob)
+            bundle.is_complete = len(bundle.shared_paths) == len(roots)
+            self._reference_counts.update(bundle.list_paths())
+        return sorted(shared_roots, key=lambda bundle: bundle.is_complete)
+
+
+def has_all_chunks(blob: Blob) -> bool:
+    """Return False for a result of Blob.select_chunks that omits a chunk."""
+    return all(map(len, blob.chunks))
 
 
 def _unpack_blobs(packed: Blob) -> Iterator[Blob]:

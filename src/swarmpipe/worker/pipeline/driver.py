@@ -32,7 +32,7 @@ from swarmpipe.worker.pipeline.effects import Call, Connect, Effect, Emit, JobRe
 from swarmpipe.worker.pipeline.machine import PipelineMachine
 from swarmpipe.worker.pipeline.open_hop import OpenHop
 from swarmpipe.worker.pipeline.trainer import Trainer
-from swarmpipe.worker.work_items import JobOutput
+from swarmpipe.worker.work_items import Hop, JobOutput
 
 TENSOR_MESSAGE_TYPES = (Forward, ForwardSegment, Backward, BackwardSegment, Repair)
 MIN_TICK_DELAY_S = 0.001  # the event loop rounds its timers to this
@@ -150,12 +150,20 @@ class Pipeline:
 
     def _submit_job(self, job: RunJob) -> None:
         hop = job.open_hop.hop if job.open_hop else None
-        run = partial(self.trainer.run_job, job.kind, hop, job.segment_index, job.chunks)
+        run = partial(self._run_job, job, hop)
         kind = "backward" if job.kind in ("recompute", "accumulate") else job.kind
         on_result = partial(self.context.tasks.call_service, self._complete_job, job)
         should_repeat = self._has_partial_gradient if job.kind == "accumulate" else bool
         urgency = Urgency.SCREEN if hop and self.state.is_expiring(hop.version) else Urgency.PASS
         self.context.compute.submit(Job(urgency, kind, run, on_result, lambda: self._is_stopped, should_repeat))
+
+    def _run_job(self, job: RunJob, hop: Hop | None) -> JobOutput:
+        """Runs on the compute thread. No crash excuses a receipt, so a pass ends once its evidence is synced."""
+        output = self.trainer.run_job(job.kind, hop, job.segment_index, job.chunks)
+        if hop and (result := {"forward": hop.forward, "backward": hop.backward}.get(job.kind)) and result.output:
+            is_exact = self.trainer.executor.arithmetic != "inexact"
+            self.context.evidence.sync_pass(self.context.config, hop, result, is_exact)
+        return output
 
     def _has_partial_gradient(self) -> bool:
         """The scheduler needs a result only when a hop's last slice has freed its buffer."""

@@ -1,0 +1,25 @@
+"""A restarted worker answers the checks of the passes that its previous process sent and never submitted."""
+
+from swarmpipe.testbed.node.injection import drop_unsynced_writes
+from tests.testbed.honest_cases import start_honest_case
+
+
+def list_pass_outcomes(case, machine):
+    node_id = case.get_node(machine).node_id
+    verdicts = (event for event in case.list_events("audit_verdict") if event["subject_id"] == node_id)
+    return {event["outcome"] for event in verdicts if event["task"] == "ReceiptTask"}
+
+
+def test_unsubmitted_passes_are_checked_after_a_power_cut(tmp_path):
+    with start_honest_case(tmp_path, {"audit_rate": 1.0, "screening": False, "max_staleness": 3}) as case:
+        case.wait_for_steps(2)
+        machine = max(case.world.workers, key=lambda item: case.get_credit(item).pending)
+        machine.worker.replica.submit_update = lambda update: None
+        case.wait_for_steps(2)
+        assert not list_pass_outcomes(case, machine)
+        case.world.kill_machine(machine, is_silent=False)
+        drop_unsynced_writes(machine.directory)
+        case.world.start_machine(machine)
+        case.wait_for_steps(5)
+    assert list_pass_outcomes(case, machine) == {"passed"}
+    assert case.list_losses() == []

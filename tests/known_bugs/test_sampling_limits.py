@@ -174,8 +174,9 @@ def test_worker_that_skips_local_updates_and_screens_loses_credit(start_coalitio
     assert credit.void or cheater_id in case.state.penalties.nodes or not credit.final + credit.pending
 
 
-@expect_failure("K29: an inexact account can skip 24% of a weight gradient", strict=True)
-def test_partial_weight_gradient_of_an_inexact_account_fails_its_audit(tmp_path):
+@expect_failure("K29: an inexact account can skip terms that are smaller than the error of bf16", strict=True)
+def test_partial_weight_gradient_of_an_inexact_account_fails_its_audit(tmp_path, monkeypatch):
+    monkeypatch.setattr("swarmpipe.testbed.cheaters.weight_gradients.SKIPPED_TOKEN_FRACTION", 0.02)
     swarm = Miniature(tmp_path, {1: "partial_weight_gradient"}, device="torch", inexact_accounts=["*"])
     assert swarm.verify_update(1, swarm.create_updates()[1]).outcome == "failed"
 

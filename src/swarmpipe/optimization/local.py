@@ -28,16 +28,23 @@ def encode_local_update(layout: StageLayout, accumulator: Sums) -> Iterator[byte
 
     Raises FloatingPointError before the first payload if `accumulator` is not finite.
     """
+    scales, bits = compute_matrix_scales(layout, accumulator), layout.config.optimizer.update_bits
+    yield from map_tiles(
+        lambda tile: encode_tile(get_tile_rows(accumulator, tile), bits, scales[tile.matrix_index]), layout.tiles
+    )
 
-    def get_rows(tile: Tile) -> Sums:
-        return accumulator[tile.start : tile.stop].reshape(tile.row_count, tile.column_count)
 
+def get_tile_rows(accumulator: Sums, tile: Tile) -> Sums:
+    return accumulator[tile.start : tile.stop].reshape(tile.row_count, tile.column_count)
+
+
+def compute_matrix_scales(layout: StageLayout, accumulator: Sums) -> dict[int, float]:
+    """Return by matrix index the factor that gives it unit RMS. Raises FloatingPointError if one is not finite."""
     tiles, square_sums = layout.tiles, defaultdict[int, list[float]](list)
-    for tile, sums in zip(tiles, map_tiles(lambda tile: sum_row_squares(get_rows(tile)), tiles), strict=True):
+    tile_sums = map_tiles(lambda tile: sum_row_squares(get_tile_rows(accumulator, tile)), tiles)
+    for tile, sums in zip(tiles, tile_sums, strict=True):
         square_sums[tile.matrix_index] += sums
-    scales = {index: _get_scale(sums, layout.matrices[index].column_count) for index, sums in square_sums.items()}
-    bits = layout.config.optimizer.update_bits
-    yield from map_tiles(lambda tile: encode_tile(get_rows(tile), bits, scales[tile.matrix_index]), tiles)
+    return {index: _get_scale(sums, layout.matrices[index].column_count) for index, sums in square_sums.items()}
 
 
 def _get_scale(square_sums: Sequence[float], column_count: int) -> float:

@@ -6,8 +6,11 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from swarmpipe.compression.activations import measure_tensor_excess
+from swarmpipe.compression.tiles import measure_tile_excess
 from swarmpipe.config.run import RunConfig
-from swarmpipe.runtime.arrays import Floats, Payload
+from swarmpipe.model.layout import StageLayout
+from swarmpipe.optimization.local import compute_matrix_scales, get_tile_rows
+from swarmpipe.runtime.arrays import Floats, Payload, Sums
 
 # For inexact work and screens. Every inexact device gets the bf16 tolerance, whatever its precision.
 TOLERANCES = {
@@ -17,6 +20,7 @@ TOLERANCES = {
     "gradient_row": 0.15,
     "loss": 0.004,
     "update": 0.25,
+    "update_excess": 0.02,
     "screen_activation": 0.55,
     "screen_gradient": 0.75,
     "screen_update": 0.9,
@@ -62,3 +66,16 @@ def measure_output_errors(config: RunConfig, kind: str, chunks: Sequence[Payload
         kind: math.sqrt(float(np.mean(excess**2)) / mean_square),
         f"{kind}_row": float(np.max(excess / np.sqrt(np.maximum(squared_norms, mean_square)))),
     }
+
+
+def measure_update_excess(layout: StageLayout, payloads: Sequence[Payload], accumulator: Sums) -> float:
+    """Return the error of a whole update beyond its quantization cells, relative to the float32 sums of its replay.
+
+    The difference of two quantized updates is no substitute: it grows with the square root of a small error.
+    """
+    scales, excess_norms, exact_norms = compute_matrix_scales(layout, accumulator), [], []
+    for tile, payload in zip(layout.tiles, payloads, strict=True):
+        exact = (get_tile_rows(accumulator, tile) * np.float64(scales[tile.matrix_index])).astype(np.float32)
+        excess_norms.append(measure_norm(measure_tile_excess(payload, exact, layout.config.optimizer.update_bits)))
+        exact_norms.append(measure_norm(exact))
+    return math.hypot(*excess_norms) / max(math.hypot(*exact_norms), 1e-30)

@@ -20,7 +20,7 @@ from swarmpipe.verification.links import validate_header, validate_hop
 from swarmpipe.verification.materials import MissingWeightsError, WithheldError
 from swarmpipe.verification.passes import PassReplay, check_passes, open_passes, run_passes
 from swarmpipe.verification.task_context import TaskContext
-from swarmpipe.verification.tolerances import Errors, measure_relative_error
+from swarmpipe.verification.tolerances import Errors, measure_relative_error, measure_update_excess
 
 MAX_RECORD_BYTES = len(HopRecord.__struct_fields__) * MAX_STATEMENT_BYTES
 
@@ -82,7 +82,7 @@ async def _compare_inexact_tiles(
             measure_relative_error(*(decode_tile(item, tile.row_count, tile.column_count, bits) for item in payloads))
             for tile, *payloads in zip(layout.tiles, claimed, encode_local_update(layout, accumulator), strict=True)
         ]
-        return {"update": max(errors)}
+        return {"update": max(errors), "update_excess": measure_update_excess(layout, claimed, accumulator)}
 
     async def measure_control() -> Errors:
         control = _create_sums(context, "bf16")

@@ -10,6 +10,7 @@ from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol import session_messages as messages
+from swarmpipe.protocol.audit_messages import Attestation, AuditAssignment, AuditReport, Verdict, get_replay_id
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
@@ -83,6 +84,25 @@ class ScriptedMember:
                 self.roots.add(statement.state_root)
                 if backup_id := plan.tiles[statement.tile_index].backup_id:
                     self.send_backup(self.stage.members[backup_id], statement.state_root)
+
+    def handle_assignment(self, assignment):
+        """Answer the replays of a round, and ignore the sampled checks."""
+        if assignment.task_id == get_replay_id(assignment.task.statement):
+            for signed in (assignment.task.statement, *assignment.other_statements):
+                if outcome := self.stage.members[signed.signer_id].get_replay_outcome(self.node_id):
+                    self.report_replay(signed, outcome)
+
+    def get_replay_outcome(self, verifier_id):
+        """Return what verifier_id finds for this member's tiles, or None if it gets no reply."""
+        return "passed" if self.node_id in self.stage.context.members else None
+
+    def report_replay(self, signed, outcome):
+        statement, witness = signed.read(AggregateStatement), b"witness" * (outcome == "passed")
+        if witness and not statement.parent_state_root:
+            self.hold_backup(statement.state_root)
+        attestation = self.signer.sign(Attestation(signed.compute_id(), witness))
+        report = AuditReport(get_replay_id(signed), 1, Verdict(outcome, witness=witness), attestation)
+        self.stage.supervisor.audits.handle(self.node_id, report)
 
     def handle_tiles_due(self):
         pass
@@ -179,6 +199,8 @@ class ScriptedStage:
             self.record = message.record
         elif isinstance(message, messages.RoundPlan):
             self.members[node_id].handle_plan(message)
+        elif isinstance(message, AuditAssignment) and node_id in self.members:
+            self.members[node_id].handle_assignment(message)
         elif isinstance(message, messages.TilesDue):
             self.members[node_id].handle_tiles_due()
         elif isinstance(message, messages.RoundResult):

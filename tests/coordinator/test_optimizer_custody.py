@@ -8,7 +8,7 @@ from swarmpipe.coordinator.leader.rebalancing import DRAIN_STEPS, MAX_DRAIN_STEP
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.session_messages import Heartbeat, StatesHeld
 from swarmpipe.runlog import entries
-from tests.coordinator.scripted_stage import LAYOUT, UPSTREAM_ID, ScriptedStage
+from tests.coordinator.scripted_stage import LAYOUT, UPSTREAM_ID, ScriptedMember, ScriptedStage
 
 
 @pytest.fixture
@@ -70,7 +70,7 @@ def test_replica_that_is_about_to_move_hands_its_tiles_over(stage):
 def test_move_waits_for_a_backup_but_not_forever(monkeypatch, has_backups, expected_step_count):
     stage = ScriptedStage()
     for member in () if has_backups else stage.members.values():
-        member.send_backup = lambda *_: None
+        member.hold_backup = lambda root: None
     stage.save_steps(2)
     stage.state.training_s = 1e9
     monkeypatch.setattr(rebalancing, "plan_moves", lambda *_: {100: 0})
@@ -134,7 +134,7 @@ def test_drains_overlap_and_an_obsolete_one_is_cancelled(monkeypatch):
 def test_loss_of_the_latest_state_is_counted_as_a_rollback_and_of_all_copies_as_a_reset(stage):
     first, second = get_lineage(stage).tiles[:2]
     for member in stage.members.values():
-        member.roots -= {first.state_root, second.state_root, second.backup_root}
+        member.roots -= {first.state_root, *second.list_roots()}
         member.register()
     (record,) = stage.save_steps()
     assert [tile.parent_state_root for tile in record.tiles[:2]] == [first.backup_root, b""]
@@ -263,3 +263,24 @@ def test_flag_of_a_node_without_saved_work_keeps_the_states(stage):
     stage.apply_entry(entries.NodesAdmitted([entries.NodeRecord(200, bytes(32), "newcomer", b"", "", 0)]))
     flag_node(stage, 200)
     save_continuous_step(stage)
+
+
+def test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit(monkeypatch):
+    stage, pending_backups, create_heartbeat = ScriptedStage(), [], ScriptedMember.create_heartbeat
+
+    def send_backup_slowly(member, target, root):
+        pending_backups.append((stage.context.now + 0.4, member, target, root))
+
+    def deliver_due_backups(member):
+        while pending_backups and pending_backups[0][0] <= stage.context.now:
+            _, sender, target, root = pending_backups.pop(0)
+            if sender.node_id in stage.context.members:
+                target.hold_backup(root)
+        return create_heartbeat(member)
+
+    monkeypatch.setattr(ScriptedMember, "send_backup", send_backup_slowly)
+    monkeypatch.setattr(ScriptedMember, "create_heartbeat", deliver_due_backups)
+    _, record = stage.save_steps(2)
+    stage.supervisor.remove_member(record.tiles[0].aggregator_id, "disconnected")
+    stage.save_steps(2)
+    assert stage.state.stages[1].optimizer.reset_count == 0

@@ -22,6 +22,7 @@ from swarmpipe.runlog.state import RunState
 from tests.coordinator.scripted_stage import WEIGHTS, ScriptedStage
 
 CHEATER_ID = 100
+COLLUDER_IDS = {100, 101, 102}
 
 
 def create_member(node_id, host_id=None, step=0):
@@ -262,3 +263,33 @@ def test_round_of_417_replicas_of_20b_costs_the_lab_under_a_megabyte():
     assert len(stage.layout.tiles) == 960 and len(sizes) == 2 * len(replicas)
     assert len({duty.aggregator_id for duty in current.plan.tiles}) == MAX_AGGREGATOR_COUNT
     assert sum(sizes) < 1e6
+
+
+def test_three_colluders_never_aggregate_a_whole_large_stage():
+    stage = ScriptedStage(member_count=60)
+    stage.save_steps(2)
+    submit_update, stage.context.timeout_count = stage._submit_update, 4
+    stage._submit_update = lambda node_id: node_id in COLLUDER_IDS and submit_update(node_id)
+    aggregator_ids = {tile.aggregator_id for tile in stage.prepare_record().tiles}
+    assert not aggregator_ids <= COLLUDER_IDS
+
+
+def test_three_of_sixty_replicas_that_are_alone_in_a_round_cannot_choose_its_root():
+    stage = ScriptedStage(member_count=60)
+    stage.save_steps(2)
+    others = {member for node_id, member in stage.context.members.items() if node_id not in COLLUDER_IDS}
+    stage.supervisor.partitions.handle_unsaved_round(others)
+    for member in map(stage.members.get, COLLUDER_IDS):
+        member.handle_result = lambda result, send=member.send: send(messages.StepStored(result.round_id, bytes(32)))
+    assert stage.prepare_record().weights_root == WEIGHTS.root
+    assert stage.list_events("round_restarted")[0]["reason"] == "fewer than 15 hosts stored step 2 in time"
+
+
+def test_three_sole_contributors_that_fail_every_round_do_not_stop_the_saves():
+    stage = ScriptedStage(member_count=60)
+    stage.save_steps(2)
+    submit_update = stage._submit_update
+    stage._submit_update = lambda node_id: node_id in COLLUDER_IDS and submit_update(node_id)
+    for node_id in COLLUDER_IDS:
+        stage.members[node_id].contributes_to = COLLUDER_IDS.__contains__
+    assert not stage.prepare_record().has_work

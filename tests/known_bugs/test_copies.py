@@ -8,7 +8,6 @@ from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT, drop_unsynced_writes
 from swarmpipe.testbed.scenario import CheaterGroup
 from swarmpipe.worker.saver import Saver
-from tests.coordinator.scripted_stage import ScriptedMember, ScriptedStage
 from tests.testbed.copy_cases import start_copy_case
 
 
@@ -48,25 +47,3 @@ def test_lab_has_each_step_that_is_saved_while_its_referee_is_down(tmp_path):
         )
         case.advance_time(15.0)
     assert all(has_copies)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K7: a tile's first optimizer state has no backup")
-def test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit(monkeypatch):
-    stage, pending_backups, create_heartbeat = ScriptedStage(), [], ScriptedMember.create_heartbeat
-
-    def send_backup_slowly(member, target, root):
-        pending_backups.append((stage.context.now + 0.4, member, target, root))
-
-    def deliver_due_backups(member):
-        while pending_backups and pending_backups[0][0] <= stage.context.now:
-            _, sender, target, root = pending_backups.pop(0)
-            if sender.node_id in stage.context.members:
-                target.hold_backup(root)
-        return create_heartbeat(member)
-
-    monkeypatch.setattr(ScriptedMember, "send_backup", send_backup_slowly)
-    monkeypatch.setattr(ScriptedMember, "create_heartbeat", deliver_due_backups)
-    _, record = stage.save_steps(2)
-    stage.supervisor.remove_member(record.tiles[0].aggregator_id, "disconnected")
-    stage.save_steps(2)
-    assert stage.state.stages[1].optimizer.reset_count == 0

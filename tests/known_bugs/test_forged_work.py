@@ -2,7 +2,6 @@
 
 import pytest
 
-from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import RunFinished
 from tests.coordinator.scripted_stage import ScriptedStage
 from tests.testbed.trust_cases import start_case
@@ -13,16 +12,6 @@ from tests.verification.test_routine_checks import RARE_SAMPLES, end_training
 
 def mark_open(reason, strict=True):
     return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
-
-
-@mark_open("K10: a tile is saved before its check ends")
-def test_tile_with_an_open_check_is_not_saved():
-    stage = ScriptedStage()
-    stage.supervisor.audits.sampler.sample_tiles = list
-    stage.save_steps(1)
-    record, checks = stage.prepare_record(), stage.supervisor.audits._checks.checks.values()
-    tile_indices = [check.task.statement.read(AggregateStatement).tile_index for check in checks]
-    assert record is None or not any(record.tiles[index].aggregator_id for index in tile_indices)
 
 
 @mark_open("K11: a feigned crash excuses the evidence of a tile")
@@ -71,3 +60,13 @@ def test_false_accusation_reaches_the_referee_after_a_crash_of_the_lab():
     auditor_id, _ = harness.report("failed")
     harness.start_scheduler()
     assert [signed.signer_id for signed in harness.pop_task()[1].attestations] == [auditor_id]
+
+
+@mark_open("K10: a partner that is drawn as the auditor of a forged tile can pass it")
+def test_forged_tile_that_only_a_partner_passes_is_not_saved():
+    stage = ScriptedStage()
+    stage.save_steps(2)
+    stage.members[100].get_replay_outcome = lambda verifier_id: "passed" if verifier_id == 101 else "failed"
+    for node_id in stage.members.keys() - {100, 101}:  # This leaves one eligible auditor.
+        stage.members[node_id].is_accepting = False
+    assert 100 not in {tile.aggregator_id for tile in stage.prepare_record().tiles}

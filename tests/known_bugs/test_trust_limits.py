@@ -15,18 +15,7 @@ from tests.coordinator.scripted_stage import ScriptedStage
 from tests.transport.network import Echo, Network, add_subflows
 from tests.worker.test_identity import IdentityNetwork
 
-COLLUDER_IDS = {100, 101, 102}
 PROBE_COUNT = 100
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K48: three sole contributors get all tiles in the end")
-def test_three_colluders_never_aggregate_a_whole_large_stage():
-    stage = ScriptedStage(member_count=60)
-    stage.save_steps(2)
-    submit_update, stage.context.timeout_count = stage._submit_update, 4
-    stage._submit_update = lambda node_id: node_id in COLLUDER_IDS and submit_update(node_id)
-    aggregator_ids = {tile.aggregator_id for tile in stage.prepare_record().tiles}
-    assert not aggregator_ids <= COLLUDER_IDS
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="K50: a stolen authority key outlasts a restore")

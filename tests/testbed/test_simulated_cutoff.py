@@ -13,5 +13,7 @@ def test_first_step_includes_the_last_local_update_of_each_replica(tmp_path):
     simulation.oracle.listeners.append(
         lambda _, records: update_counts.extend(len(work.updates) for record in records or () for work in record.work)
     )
-    simulation.run_unchecked()
+    with simulation.enter_environment():
+        simulation.start_swarm()
+        simulation.wait_until(lambda: simulation.oracle.step >= 1, lambda: "step 1")
     assert update_counts == [scenario.create_run_config().optimizer.local_steps] * 9

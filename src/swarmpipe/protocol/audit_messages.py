@@ -80,6 +80,11 @@ def get_terms_id(statement: ContributionStatement | AggregateStatement) -> bytes
     return hash_bytes(encode((statement.round_id, statement.tile_index)))
 
 
+def get_replay_id(statement: Signed) -> bytes:
+    """Return the task id of the replay that precedes a tile's save. A sampled check of it has the statement's id."""
+    return hash_bytes(b"replay" + statement.compute_id())
+
+
 class Attestation(Statement, frozen=True):
     """The signer replayed the statement with this id and obtained witness. An empty witness declares it false."""
 
@@ -112,6 +117,7 @@ class AuditAssignment(Message, frozen=True):
     max_step: int | None = None  # A true statement that was signed before its check opened names no later step.
     update_sequence: int = -1  # for the subject's Flag
     proxy_id: int = 0  # If it is set, the referee fetches the evidence through this supervisor.
+    other_statements: list[Signed] = []  # A worker repeats a TileTask for each, and reports under its get_replay_id.
 
 
 class ProxyFetch(Message, frozen=True):

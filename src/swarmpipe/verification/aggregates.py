@@ -24,7 +24,7 @@ async def verify_tile(context: TaskContext, task: TileTask) -> None:
     parent_state = await fetcher.fetch_chunk(parent_root, get_state_size(tile)) if parent_root else None
     input_chunks = await input_download
 
-    def replay_aggregate() -> list[Signed]:
+    def replay_aggregate() -> tuple[list[Signed], Blob]:
         inputs = [decode(chunk, AggregateInput) for chunk in input_chunks]
         for contributor_id, item in zip(contributor_ids, inputs, strict=True):
             if item.statement.signer_id != contributor_id:
@@ -33,8 +33,11 @@ async def verify_tile(context: TaskContext, task: TileTask) -> None:
             validate_contribution(context.config, tile, statement.round_id, task.admitted[contributor_id], item)
         contributions = [(item.payload, item.hop_counts) for item in inputs]
         payload, state = aggregate_tile(context.config, tile, contributions, parent_state, context.add_to_witness)
-        if (hash_bytes(payload), Blob([state]).root) != (statement.payload_digest, statement.state_root):
+        state_blob = Blob([state])
+        if (hash_bytes(payload), state_blob.root) != (statement.payload_digest, statement.state_root):
             raise ProtocolError(f"the aggregate of tile {tile.index} differs from its replay")
-        return [item.statement for item in inputs if item.statement.signer_id in task.sampled_ids]
+        return [item.statement for item in inputs if item.statement.signer_id in task.sampled_ids], state_blob
 
-    context.contributions = await context.replayer.compute(replay_aggregate)
+    context.contributions, next_state = await context.replayer.compute(replay_aggregate)
+    if not parent_root and context.materials.store_first_state:
+        await context.materials.store_first_state(next_state)

@@ -15,7 +15,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.blobs import DIGEST_SIZE, Chunk, hash_bytes, hash_chunks
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, hash_bytes, hash_chunks
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES
@@ -232,6 +232,7 @@ class Materials:
     # Returns the layout that work of a version was computed with, or raises MissingWeightsError. None: layout.
     select_layout: Callable[[int], StageLayout] | None = None
     account: str = ""  # of the subject; only the referee knows it
+    store_first_state: Callable[[Blob], Awaitable[None]] | None = None  # gets that of a true tile without a parent
 
 
 async def gather_in_order(awaitables: Iterable[Awaitable[T]]) -> list[T]:

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout
@@ -17,7 +19,9 @@ from swarmpipe.protocol.audit_messages import (
     ReceiptsConsumed,
     RetainEvidence,
     ScreenTask,
+    TileTask,
     Verdict,
+    get_replay_id,
 )
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS
@@ -46,6 +50,8 @@ T = TypeVar("T")
 
 STEP_WAIT_S = 2.0
 FLUSH_INTERVAL_S = 2.0
+MAX_REPLAYED_VALUES = 1 << 28  # in the contributions to the tiles that one assignment replays at a time
+MAX_REPLAYED_TILE_COUNT = 16
 
 
 class WorkerReplayer:
@@ -121,9 +127,24 @@ class WorkerReplayer:
                 trainer.weights = local_weights
 
 
+class TileReplayer(WorkerReplayer):
+    """A save waits for the replay of a tile, so it does not queue behind passes."""
+
+    async def compute(self, function: Callable[[], T]) -> T:
+        return await self._context.compute.run_beside("averaging", function)
+
+
 class Auditor:
-    def __init__(self, context: ReplicaContext, trainer: Trainer, checkpoints: Checkpoints) -> None:
+    def __init__(
+        self,
+        context: ReplicaContext,
+        trainer: Trainer,
+        checkpoints: Checkpoints,
+        store_backup: Callable[[Blob], Awaitable[None]],
+    ) -> None:
+        """store_backup gets each first optimizer state that a replay computes, since no earlier one can replace it."""
         self.context = context
+        self._store_backup = store_backup
         self._checkpoints = checkpoints
         self._former_checkpoints = [  # of the stages that this worker moved from
             Checkpoints(directory, create_layout(context.config, index))
@@ -194,21 +215,36 @@ class Auditor:
             self._has_new_pins.set()
 
     def handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
-        self.context.tasks.spawn(self._run_task(assignment))
+        task, statements, concurrent_count = assignment.task, assignment.other_statements, 1
+        others = (replace(assignment, task_id=get_replay_id(s), task=replace(task, statement=s)) for s in statements)
+        remaining = iter([assignment, *others])
+        if isinstance(task, TileTask):
+            value_count = max(1, len(task.admitted)) * max(tile.size for tile in self.context.layout.tiles)
+            concurrent_count = min(1 + len(statements), 1 + MAX_REPLAYED_VALUES // value_count, MAX_REPLAYED_TILE_COUNT)
+
+        async def run_remaining() -> None:
+            for item in remaining:
+                if (await self._run_task(item)).outcome != "passed":
+                    return
+
+        for _ in range(concurrent_count):
+            self.context.tasks.spawn(run_remaining())
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         context, is_screen = self.context, isinstance(assignment.task, ScreenTask)
         extension_count = 0 if is_screen else MAX_EXTENSION_COUNT
         requester = create_requester(context.endpoint, assignment.contact, (extension_count + 1) * assignment.timeout_s)
         budget = context.evidence.heap_budget
+        replayer_class = TileReplayer if isinstance(assignment.task, TileTask) else WorkerReplayer
         materials = Materials(
             context.layout,
             ChunkFetcher(requester, context.config, context.spill_directory, not assignment.is_urgent, budget),
-            WorkerReplayer(context, self._trainer, is_screen, self._replay_lock),
+            replayer_class(context, self._trainer, is_screen, self._replay_lock),
             assignment.public_keys,
             context.grant_public_key,
             context.precision,
             select_layout=self._select_layout,
+            store_first_state=self._store_backup,
         )
         try:
             while True:
@@ -227,8 +263,9 @@ class Auditor:
             raise MissingWeightsError(f"version={version} may have other settings than this replica")
         return context.layout
 
-    async def _run_task(self, assignment: AuditAssignment) -> None:
+    async def _run_task(self, assignment: AuditAssignment) -> Verdict:
         verdict, attestation = await self.verify_assignment(assignment), None
         if verdict.outcome in ("passed", "failed") and not isinstance(assignment.task, ScreenTask):
-            attestation = self.context.signer.sign(Attestation(assignment.task_id, verdict.witness))
+            attestation = self.context.signer.sign(Attestation(assignment.task.statement.compute_id(), verdict.witness))
         self.context.session.send(AuditReport(assignment.task_id, assignment.stage_index, verdict, attestation))
+        return verdict

@@ -51,7 +51,7 @@ class Replica:
         self.pipeline = self.pipeline_class(context, self.trainer)
         self.averager = self.averager_class(context, lambda: self.trainer.updates)
         self.saver = self.saver_class(context, self.saved, self.averager)
-        self.auditor = self.auditor_class(context, self.trainer, self.saver.checkpoints)
+        self.auditor = self.auditor_class(context, self.trainer, self.saver.checkpoints, self.averager.store_backup)
         self.is_enabled = True  # False while the volunteer pauses or drains
         self.is_audit_only = False  # it serves evidence, but follows no step
         self.base_step = -1  # of the local weights

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from swarmpipe.coordinator.audit.check import Check, Origin, Queued, WithPeer, WithReferee, read_progress
 from swarmpipe.coordinator.audit.edges import EdgeTable
 from swarmpipe.coordinator.audit.sampling import Sampler
-from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
+from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers, verify_attestation
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.audit_messages import (
@@ -37,7 +37,6 @@ from swarmpipe.protocol.work import UpdateHeader, get_checked_steps
 from swarmpipe.runlog.credit.balance import OpenCheck
 from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckOutcome, CheckProgress
 from swarmpipe.runlog.penalties import FORGIVENESS_STEPS
-from swarmpipe.runtime.errors import ProtocolError
 
 PEER_ATTEMPT_COUNT = 2  # More attempts would let a subject refuse auditors until its partner is chosen.
 UNSERVED_OUTCOMES = ("unanswered", "withheld")
@@ -154,7 +153,20 @@ class CheckTable:
                 check.failures.append(failure)
                 check.phase = check.phase._replace(due_s=self._stage.now + check.phase.timeout_s)
             else:
-                self._apply_peer_verdict(check, report.verdict, self._verify_attestation(sender_id, report))
+                attestation = verify_attestation(self._stage, sender_id, report, check.task.statement)
+                self._apply_peer_verdict(check, report.verdict, attestation)
+
+    def add_attestation(self, signed: Signed) -> None:
+        """Add the result of a replay that this table did not assign, if its statement has an open check."""
+        check = self.checks.get(signed.read(Attestation).statement_id)
+        if check is None or signed.signer_id in check.read_witnesses():
+            return
+        check.attestations.append(signed)
+        check.is_durable |= check.is_contested
+        if isinstance(check.phase, WithPeer) and (check.is_contested or check.phase.auditor_id == signed.signer_id):
+            self._end_attempt(check, None)
+        if check.has_failed_replay:
+            self._open_dispute(check)
 
     def retry_referee_tasks(self, running_ids: Collection[bytes]) -> None:
         """A referee has started or stopped, so only running_ids are still being replayed."""
@@ -294,19 +306,6 @@ class CheckTable:
             self._apply_peer_verdict(check, NO_REPORT, None)
         elif isinstance(phase, WithReferee) and phase.due_s <= stage.now:
             self._apply_referee_verdict(check, phase, NO_REPORT)
-
-    def _verify_attestation(self, auditor_id: int, report: AuditReport) -> Signed | None:
-        """Return None if the report has no result."""
-        signed, verdict = report.attestation, report.verdict
-        if verdict.outcome not in ("passed", "failed"):
-            return None
-        if signed is None or signed.signer_id != auditor_id:
-            raise ProtocolError(f"the report of node {auditor_id} lacks its attestation")
-        attestation = signed.verify(Attestation, self._stage.state.nodes[auditor_id].public_key)
-        is_consistent = bool(verdict.witness) == (verdict.outcome == "passed")
-        if attestation != Attestation(report.task_id, verdict.witness) or not is_consistent:
-            raise ProtocolError(f"the attestation of node {auditor_id} contradicts its report")
-        return signed
 
     def _apply_peer_verdict(self, check: Check, verdict: Verdict, attestation: Signed | None) -> None:
         """Every attestation is sampled for a second replay, whose witness must be equal."""

@@ -10,10 +10,12 @@ from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.coordinator.audit.edges import EdgeTable
 from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.screening import ScreenTable, select_pass_task
+from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.coordinator.audit.verifiers import Verifiers
-from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
+from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.audit_messages import (
+    Attestation,
     AuditReport,
     CheckTask,
     ContributionTask,
@@ -80,6 +82,7 @@ class AuditScheduler:
         self._disclosure_time = stage.now + DISCLOSURE_TIMEOUT_S
         self._round_id = b""
         self._admitted: dict[int, list[SubmittedUpdate]] = {}
+        self._replays: TileReplays | None = None  # of the latest round, until a saved step releases its evidence
         self._checked_tiles: dict[bytes, tuple[bytes, int]] = {}  # get_terms_id and the tile index, by check id
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
         self._checks.follow_log()
@@ -104,6 +107,8 @@ class AuditScheduler:
             case AuditReport() if screen := self._screens.screens.get(message.task_id):
                 self._screens.handle_report(sender_id, message)
                 self._notify_subjects([screen.task.node_id])
+            case AuditReport() if self._replays and self._replays.has_task(message.task_id):
+                self._replays.handle_report(sender_id, message)
             case AuditReport() if check := self._checks.checks.get(message.task_id):
                 if isinstance(check.task, TileTask) and message.verdict.outcome == "passed":
                     self._validate_contributions(check.task, message.verdict.contributions)
@@ -211,21 +216,19 @@ class AuditScheduler:
     def on_round_started(self, round_id: bytes, admitted: dict[int, list[SubmittedUpdate]]) -> None:
         self._round_id, self._admitted = round_id, admitted
 
+    def follow_replays(self, replays: TileReplays) -> None:
+        self._replays, replays.on_result = replays, self._handle_replay_result
+
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
         """Orthogonalization limits a forged contribution to a block, so only the routine sample checks those."""
         stage, statements = self._stage, statements if round_id == self._round_id else []
         routine = self.sampler.sample_tiles(statements)
         for signed in routine + self.sampler.sample_damage([item for item in statements if item not in routine]):
             statement, sampled_ids = signed.read(AggregateStatement), []
-            admitted = {
-                node_id: [(update.update_id, len(update.header.batch_ids)) for update in self._admitted[node_id]]
-                for node_id in unpack_ids(statement.contributor_ids)
-            }
             if signed in routine or stage.layout.tiles[statement.tile_index].kind != "block":
                 self._checked_tiles[signed.compute_id()] = get_terms_id(statement), statement.tile_index
-                sampled_ids = self.sampler.sample_contributors(admitted)
-            task = TileTask(stage.stage_index, signed, admitted, sampled_ids)
-            self._checks.open_check(Origin(task, stage.members[task.node_id].incarnation))
+                sampled_ids = self.sampler.sample_contributors(unpack_ids(statement.contributor_ids))
+            self._open_tile_check(stage.members[signed.signer_id], signed, sampled_ids)
         self._notify_subjects()
 
     def on_loss(self, ticket: Ticket, path: bytes, loss: float, probe_index: int | None) -> None:
@@ -233,6 +236,7 @@ class AuditScheduler:
 
     def on_step_saved(self, record: StageRecord) -> None:
         stage, min_step = self._stage, self._stage.state.step - self._stage.config.revertible_step_count
+        self._replays = None
         self._checked_tiles = {key: tile for key, tile in self._checked_tiles.items() if key in self._checks.checks}
         min_step = min([min_step, *(self._checks.checks[key].opened.step for key in self._checked_tiles)])
         for node_id in self._processes.keys() & stage.members.keys():
@@ -301,6 +305,24 @@ class AuditScheduler:
         """An earlier supervisor can have released the evidence of a pass up to start_step."""
         is_stored = isinstance(task, ReceiptTask) and step > self._start_step
         self._checks.open_check(Origin(task, self._get_incarnation(task.node_id, step), is_stored=is_stored))
+
+    def _open_tile_check(self, subject: Member, signed: Signed, sampled_ids: list[int]) -> None:
+        admitted = {
+            node_id: [(update.update_id, len(update.header.batch_ids)) for update in self._admitted[node_id]]
+            for node_id in unpack_ids(signed.read(AggregateStatement).contributor_ids)
+        }
+        task = TileTask(self._stage.stage_index, signed, admitted, sampled_ids)
+        self._checks.open_check(Origin(task, subject.incarnation))
+
+    def _handle_replay_result(self, subject: Member, signed: Signed, attestation: Signed | None) -> None:
+        """A failed or unserved tile gets a check. The check of a sampled tile also tests the attestation."""
+        state = self._stage.state
+        is_passed = attestation is not None and attestation.read(Attestation).witness
+        if not is_passed and state.nodes[subject.node_id].stage_index == self._stage.stage_index:
+            self._open_tile_check(subject, signed, [])
+        if attestation:
+            self._checks.add_attestation(attestation)
+        self._notify_subjects()
 
     def _is_authentic(self, signed: Signed) -> bool:
         with contextlib.suppress(ProtocolError):

@@ -5,10 +5,12 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 
 from swarmpipe.compression.activations import get_nominal_size
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.protocol.audit_messages import (
     MAX_OPEN_TASKS,
+    Attestation,
     AuditAssignment,
+    AuditReport,
     ReceiptTask,
     ScreenTask,
     Task,
@@ -37,6 +39,33 @@ REPORT_DELAY_S = 3.0
 NO_REPORT = Verdict("deferred", "no report")
 
 
+def is_eligible_verifier(stage: StageContext, subject: Member, node_id: int) -> bool:
+    member = stage.members[node_id]
+    return (
+        member.host_id != subject.host_id
+        and stage.state.nodes[node_id].account != stage.state.nodes[subject.node_id].account
+        # This spares the relay. A "relayed" subject keeps all auditors, or it could choose the open ones.
+        and (member.contact.reachability != "relayed" or subject.contact.reachability == "open")
+        and (member.is_accepting or stage.state.has_training_ended)
+        and member.step >= max(stage.state.step - 1, 0)
+        and stage.offenses.is_allowed(node_id, "audit")
+    )
+
+
+def verify_attestation(stage: StageContext, auditor_id: int, report: AuditReport, statement: Signed) -> Signed | None:
+    """Return None if the report on statement has no result."""
+    signed, verdict = report.attestation, report.verdict
+    if verdict.outcome not in ("passed", "failed"):
+        return None
+    if signed is None or signed.signer_id != auditor_id:
+        raise ProtocolError(f"the report of node {auditor_id} lacks its attestation")
+    attestation = signed.verify(Attestation, stage.state.nodes[auditor_id].public_key)
+    is_consistent = bool(verdict.witness) == (verdict.outcome == "passed")
+    if attestation != Attestation(statement.compute_id(), verdict.witness) or not is_consistent:
+        raise ProtocolError(f"the attestation of node {auditor_id} contradicts its report")
+    return signed
+
+
 class Verifiers:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
@@ -44,23 +73,12 @@ class Verifiers:
 
     def select_verifier(self, subject_id: int, unusable_ids: Collection[int]) -> int:
         """Return a random replica on another host and account, or the referee if none is eligible."""
-        stage = self._stage
-        subject, subject_account = stage.get_subject(subject_id), stage.state.nodes[subject_id].account
+        stage, subject = self._stage, self._stage.get_subject(subject_id)
         assert subject is not None
 
         def is_eligible(node_id: int) -> bool:
-            member = stage.members[node_id]
-            return (
-                self._task_counts[node_id] < MAX_OPEN_TASKS
-                and node_id not in unusable_ids
-                and member.host_id != subject.host_id
-                and stage.state.nodes[node_id].account != subject_account
-                # This spares the relay. A "relayed" subject keeps all auditors, or it could choose the open ones.
-                and (member.contact.reachability != "relayed" or subject.contact.reachability == "open")
-                and (member.is_accepting or stage.state.has_training_ended)
-                and member.step >= max(stage.state.step - 1, 0)
-                and stage.offenses.is_allowed(node_id, "audit")
-            )
+            is_free = self._task_counts[node_id] < MAX_OPEN_TASKS and node_id not in unusable_ids
+            return is_free and is_eligible_verifier(stage, subject, node_id)
 
         def is_slow(node_id: int) -> bool:
             return 0 < SLOW_SERVICE_RATIO * stage.typical_service_s < stage.members[node_id].service_s

@@ -18,6 +18,8 @@ from swarmpipe.runlog.messages import StageStatus
 CHALLENGED_HOST_COUNT = 5  # two are spares, so that one slow proof does not delay the save
 CHALLENGE_TIMEOUT_S = 1.5  # after it, another replica is challenged too
 IDLE_WEIGHT = 0.25  # of a copy on a replica that has stopped training, as on a side that lacks another stage
+# Of a stage's ready replicas. Fewer may be colluders that feign a partition, and would then choose the weights root.
+MIN_SIDE_FRACTION = 0.25
 
 
 def count_hosts(members: Iterable[Member]) -> int:
@@ -60,7 +62,11 @@ def select_stored_tiles(held_masks: Mapping[Member, int], training_ids: Collecti
 
 
 class HolderTally:
-    """Counts the reports on one result. Unless weights_root is known in advance, a majority of voter_ids chooses it."""
+    """Counts the reports on one result.
+
+    Unless weights_root is known in advance, a majority of voter_ids chooses it. That majority must also be
+    MIN_SIDE_FRACTION of the stage's ready replicas, since colluders can make the others leave the round or the vote.
+    """
 
     def __init__(
         self, stage: StageContext, round_id: bytes, revision: int, replicas: Mapping[int, Member], weights_root: bytes
@@ -68,6 +74,7 @@ class HolderTally:
         self.revision = revision
         self.weights_root = weights_root
         self.voter_ids = set(replicas)
+        self._ready_ids = {key for key, item in stage.members.items() if stage.is_synced(item) and not item.is_silent}
         self._stage = stage
         self._round_id = round_id
         self._replicas = replicas  # the round removes those that leave
@@ -81,12 +88,21 @@ class HolderTally:
     def is_proven(self) -> bool:
         return count_hosts(self._list_proven()) >= MIN_HOLDER_COUNT
 
+    @property
+    def min_vote_count(self) -> int:
+        return max(MIN_HOLDER_COUNT, math.ceil(MIN_SIDE_FRACTION * len(self._ready_ids & self._stage.members.keys())))
+
     def list_holders(self) -> list[Holder]:
         return [Holder(member.node_id, member.host_id) for member in self._list_proven()]
 
     def handle_stored(self, node_id: int, weights_root: bytes) -> None:
         self._reported_roots.setdefault(node_id, weights_root)
         self.voter_ids.add(node_id)
+
+    def handle_failed_store(self, node_id: int) -> None:
+        """The replica's own disk has refused the step, which no other worker can cause."""
+        self.voter_ids.discard(node_id)
+        self._ready_ids.discard(node_id)
 
     def handle_proof(self, node_id: int, proof: StorageProof) -> None:
         if node_id not in self._challenges or node_id in self._proven_ids or not self._reported_roots[node_id]:
@@ -159,4 +175,4 @@ class HolderTally:
     def _find_agreed_root(self) -> bytes:
         root = self._get_leading_root()
         vote_count, voter_count = len(self._list_reporters(root)), len(self.voter_ids & self._replicas.keys())
-        return root if vote_count >= MIN_HOLDER_COUNT and 2 * vote_count > voter_count else b""
+        return root if 2 * vote_count > voter_count and vote_count >= self.min_vote_count else b""

@@ -4,13 +4,15 @@ from collections.abc import Callable, Collection, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.stage_context import Member, StageContext
-from swarmpipe.coordinator.supervisor.holders import count_hosts
+from swarmpipe.coordinator.supervisor.holders import MIN_SIDE_FRACTION, count_hosts
 from swarmpipe.runlog.entries import StageRecord
 
 STALLED_STEP_COUNT = 24  # step intervals in which the other stages try to join the side of the first
-# Three colluders can feign a side, and alone in a round they would choose its weights root and be its only holders.
-MIN_SIDE_FRACTION = 0.25
-SMALL_SIDE_TIMEOUT_COUNT = 4  # After this many failed rounds, every replica that gets microbatches contributes.
+
+
+def is_small_side(side_count: int, replica_count: int) -> bool:
+    """Return whether a side of a stage has too few replicas to choose a weights root."""
+    return side_count < max(MIN_HOLDER_COUNT, MIN_SIDE_FRACTION * replica_count)
 
 
 class PartitionTracker:
@@ -35,9 +37,9 @@ class PartitionTracker:
 
         A few contributors can cause timeouts themselves, and would then publish their tiles only to their partners.
         """
-        is_small = max(len(contributors), MIN_HOLDER_COUNT) < MIN_SIDE_FRACTION * len(replicas)
-        min_timeout_count = SMALL_SIDE_TIMEOUT_COUNT if is_small else 1 + (len(contributors) == 1)
-        return contributors if self._stage.timeout_count >= min_timeout_count else replicas
+        if is_small_side(max(len(contributors), MIN_HOLDER_COUNT), len(replicas)):
+            return replicas
+        return contributors if self._stage.timeout_count >= 1 + (len(contributors) == 1) else replicas
 
     def handle_unsaved_round(self, unreachable: set[Member]) -> None:
         self._left_out_steps = dict.fromkeys(unreachable, self._stage.state.next_step)
@@ -59,7 +61,7 @@ class PartitionTracker:
         if not (self._other_side and self._stage.layout.is_first):
             return False
         returned = [member for member in replicas if member in self._other_side]
-        is_large = len(returned) >= MIN_SIDE_FRACTION * len(replicas) and count_hosts(returned) >= MIN_HOLDER_COUNT
+        is_large = not is_small_side(len(returned), len(replicas)) and count_hosts(returned) >= MIN_HOLDER_COUNT
         if not (is_large and has_work(returned)):
             return False
         self._training_time = self._stage.now

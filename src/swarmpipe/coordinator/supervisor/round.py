@@ -1,6 +1,7 @@
 """One stage's preparation of the next step. Its phases are Aggregating, Storing and Prepared, or else Failed.
 
-A round omits each contribution or tile that misses its deadline. Only a fault of most of the stage can fail it.
+A round omits each contribution or tile that misses its deadline, and each tile that passes no replay. Only a fault of
+most of the stage can fail it.
 """
 
 import math
@@ -10,11 +11,12 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission
 from swarmpipe.coordinator.supervisor.aggregators import MIN_UPLOAD_RATIO, TileAssignment
 from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_stored_tiles
-from swarmpipe.coordinator.supervisor.round_plan import DocumentSender, create_plan
+from swarmpipe.coordinator.supervisor.round_plan import MIN_AWAITED_UPLOAD_RATIO, DocumentSender, create_plan
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.coordinator.supervisor.state_records import create_tile_records
 from swarmpipe.optimization.state import get_state_size
@@ -55,7 +57,7 @@ class Aggregating:
 
 @dataclass
 class Storing:
-    """The result is announced. Replicas store it, or report the tiles that they lack."""
+    """The result is announced. Replicas store it, or report the tiles that they lack, while auditors replay them."""
 
     tally: HolderTally
     end_time: float
@@ -102,6 +104,8 @@ class Round:
         self.statements: dict[int, AggregateStatement] = {}  # of the result's tiles, by index
         self.phase_times: dict[str, float] = {}  # in seconds since the cutoff
         self.unreachable: set[Member] = set()  # the replicas outside the side that a review has chosen
+        median_rate = get_reported_median([member.pipeline.upload_rate for member in replicas]) or math.inf
+        self.replays = TileReplays(stage, self.plan, self.replicas, MIN_AWAITED_UPLOAD_RATIO * median_rate)
         self._start_time = stage.now
         self._timeout_s = self.plan.schedule.timeout_s
         self._documents = DocumentSender(stage, self.plan)
@@ -149,6 +153,8 @@ class Round:
             member.state_roots.add(statement.state_root)
             member.state_sizes[statement.state_root] = get_state_size(self.stage.layout.tiles[index])
         self._reported.update({index: item for index, item in statements.items() if item.contributor_ids})
+        if nonempty := [signed for signed in message.statements if signed.read(AggregateStatement).contributor_ids]:
+            self.replays.start_replay(member, nonempty)
         phase.reporter_count += 1
         return message.statements
 
@@ -165,7 +171,7 @@ class Round:
             self.replicas[node_id].is_cut_off &= not self.statements
             phase.tally.handle_stored(node_id, message.weights_root)
         elif not message.tile_indices:
-            phase.tally.voter_ids.discard(node_id)
+            phase.tally.handle_failed_store(node_id)
         else:
             self._missing_masks[node_id] = self._missing_masks.get(node_id, 0) | _create_mask(message.tile_indices)
             self._schedule_review()
@@ -280,16 +286,35 @@ class Round:
     def _advance_storing(self, phase: Storing) -> None:
         stage, tally = self.stage, phase.tally
         if tally.is_proven:
-            self.phase, self.phase_times["proven_s"] = Prepared(tally), stage.now - self._start_time
+            self._await_replays(phase)
         elif stage.now >= phase.end_time:
             tally.attribute_timeout()
-            self._fail_round(f"fewer than {MIN_HOLDER_COUNT} hosts stored step {self.step} in time")
+            min_count = MIN_HOLDER_COUNT if tally.weights_root else tally.min_vote_count
+            self._fail_round(f"fewer than {min_count} hosts stored step {self.step} in time")
         elif stage.now >= phase.review_time:
             self._review_result(phase)
         else:
             tally.send_challenges()
             if tally.weights_root:
                 self.phase_times.setdefault("stored_s", stage.now - self._start_time)
+
+    def _await_replays(self, phase: Storing) -> None:
+        """Prepare the proven result once all its tiles have passed, or revise it without those that cannot."""
+        stage, elapsed_s = self.stage, self.stage.now - self._start_time
+        phase.end_time = max(phase.end_time, stage.now + self._timeout_s)  # for a holder that leaves meanwhile
+        owner_ids = set(map(self._get_owner_id, self.statements))
+        round_s = self.phase_times.setdefault("proven_s", elapsed_s)
+        if rejected_ids := self.replays.list_rejected_ids(owner_ids, self._list_supplied_replicas(), round_s):
+            stage.emit("tiles_rejected", step=self.step, aggregator_ids=sorted(rejected_ids))
+            self._failed_ids |= self.replays.unserved_ids & self.replicas.keys()
+            self._reported = {
+                i: item for i, item in self._reported.items() if self._get_owner_id(i) not in rejected_ids
+            }
+            statements = {index: item for index, item in self.statements.items() if index in self._reported}
+            self._announce_result(statements, phase.tally.revision + 1)
+            self._remove_unreachable_voters()
+        elif all(map(self.replays.has_passed, owner_ids)):
+            self.phase, self.phase_times["replayed_s"] = Prepared(phase.tally), elapsed_s
 
     def _schedule_review(self) -> None:
         """The other replicas get GRACE_S to report too, since the review assumes that a silent one lacks nothing."""
@@ -318,6 +343,9 @@ class Round:
             statements = {index: statement for index, statement in self._reported.items() if mask >> index & 1}
             self._announce_result(statements, phase.tally.revision + 1)
         self.unreachable = set(self.replicas.values()).difference(self._list_supplied_replicas())
+        self._remove_unreachable_voters()
+
+    def _remove_unreachable_voters(self) -> None:
         if isinstance(self.phase, Storing):
             self.phase.tally.voter_ids -= {member.node_id for member in self.unreachable}
 

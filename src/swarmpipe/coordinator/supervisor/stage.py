@@ -13,7 +13,7 @@ from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
-from swarmpipe.coordinator.supervisor.partitions import PartitionTracker
+from swarmpipe.coordinator.supervisor.partitions import PartitionTracker, is_small_side
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
 from swarmpipe.coordinator.supervisor.round import Failed, Prepared, Round
 from swarmpipe.coordinator.supervisor.stage_status import (
@@ -47,7 +47,7 @@ SCREEN_WAIT_STEPS = 0.1  # A cutoff waits this long for the screens of updates t
 MIN_SCREEN_WAIT_S = 1.0
 RECENT_STEP_COUNT = 2
 SALVAGE_STEPS = 0.4  # After a flag, replicas get this long to repeat the valid hops of their dropped updates.
-MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with one or two contributors is repeated without them
+MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with a few contributors is repeated without them
 
 ROUND_MESSAGE_TYPES = (
     messages.DocumentMissing,
@@ -383,9 +383,11 @@ class Supervisor:
         if stage.state.imposed_roots:
             self.round = RollbackRound(stage, replicas, {}, [])
         else:
-            replicas = self.partitions.select_replicas(replicas)
             failed_groups = self._failed_contributors[MAX_ATTEMPT_COUNT - 1 :]
-            omitted_ids = {node_id for group in failed_groups if len(group) < MIN_HOLDER_COUNT for node_id in group}
+            omitted_ids = {
+                node_id for group in failed_groups if is_small_side(len(group), len(replicas)) for node_id in group
+            }
+            replicas = self.partitions.select_replicas(replicas)
             admissions = self.admission.select_updates(item for item in replicas if item.node_id not in omitted_ids)
             contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
             candidates = self.partitions.select_aggregating_side(replicas, contributors)
@@ -393,6 +395,7 @@ class Supervisor:
             self.round = Round(stage, replicas, admissions, assignments)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
+        self.audits.follow_replays(self.round.replays)
 
     def _advance_round(self, current: Round) -> None:
         stage = self.stage

@@ -138,7 +138,9 @@ class Averager:
             decode_state(self.tiles[message.tile_index], message.state)
             return Blob([message.state])
 
-        blob = await self.context.compute.run_beside("averaging", validate_state)
+        await self.store_backup(await self.context.compute.run_beside("averaging", validate_state))
+
+    async def store_backup(self, blob: Blob) -> None:
         self.states.add(blob)
         if not self._is_report_due:
             self._is_report_due = True

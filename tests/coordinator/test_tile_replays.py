@@ -1,0 +1,118 @@
+"""No tile is saved before another node has replayed it."""
+
+import pytest
+
+from swarmpipe.protocol.audit_messages import AuditReport, Verdict, get_replay_id
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.runlog.entries import CheckOpened
+from swarmpipe.runtime.errors import ProtocolError
+from tests.coordinator.scripted_stage import ScriptedMember, ScriptedStage
+
+SUBJECT_ID = 100
+
+
+@pytest.fixture
+def stage():
+    stage = ScriptedStage()
+    assert SUBJECT_ID in list_aggregator_ids(stage.save_steps(3)[-1])
+    return stage
+
+
+def list_aggregator_ids(record):
+    return {tile.aggregator_id for tile in record.tiles}
+
+
+def list_checked_ids(stage):
+    return [event.node_id for event in stage.supervisor.audits.get_outcomes().checks if isinstance(event, CheckOpened)]
+
+
+def intercept_assignments(stage):
+    """Return a list that gets the verifier id and the assignment of each replay of SUBJECT_ID, which is not sent."""
+    assignments, send = [], stage.context.send
+
+    def send_others(node_id, message):
+        is_replay = hasattr(message, "task") and message.task.node_id == SUBJECT_ID
+        return assignments.append((node_id, message)) if is_replay else send(node_id, message)
+
+    stage.context.send = send_others
+    return assignments
+
+
+@pytest.mark.parametrize("outcome", ["failed", "withheld", "unanswered", None])
+def test_tile_without_a_passed_replay_is_not_saved_and_gets_a_check(stage, outcome):
+    previous = stage.state.stages[1].optimizer.tiles
+    stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: outcome
+    record = stage.prepare_record(timeout_s=3.0)
+    assert list_aggregator_ids(record) == {0, *stage.members} - {SUBJECT_ID}
+    assert all(
+        new.aggregator_id or new.state_root == old.state_root for new, old in zip(record.tiles, previous, strict=True)
+    )
+    assert list_checked_ids(stage) == [SUBJECT_ID]
+    assert stage.supervisor.audits.suspect_ids == ({SUBJECT_ID} if outcome == "failed" else set())
+    assert stage.state.find_record_fault(record) == ""
+
+
+def test_each_tile_of_an_aggregator_needs_a_pass_from_its_assigned_auditor(stage):
+    assignments = intercept_assignments(stage)
+    assert stage.prepare_record(timeout_s=0.2) is None
+    ((auditor_id, assignment),) = assignments
+    first, *others = assignment.task.statement, *assignment.other_statements
+    for signed in others:
+        stage.members[auditor_id].report_replay(signed, "passed")
+    for node_id in stage.members.keys() - {auditor_id}:
+        stage.members[node_id].report_replay(first, "passed")
+    with pytest.raises(ProtocolError, match="lacks its attestation"):
+        stage.supervisor.audits.handle(auditor_id, AuditReport(get_replay_id(first), 1, Verdict("passed")))
+    assert others and stage.prepare_record(timeout_s=0.1) is None
+    stage.members[auditor_id].report_replay(first, "passed")
+    assert list_aggregator_ids(stage.prepare_record(timeout_s=0.1)) == stage.members.keys()
+
+
+def test_referee_replays_the_tiles_that_two_auditors_have_ignored(stage):
+    assignments = intercept_assignments(stage)
+    assert stage.prepare_record(timeout_s=1.4) is None
+    assert [node_id == REFEREE_ID for node_id, _ in assignments[:3]] == [False, False, True]
+    for _, assignment in assignments[2:]:
+        stage.supervisor.audits.handle(REFEREE_ID, AuditReport(assignment.task_id, 1, Verdict("passed")))
+    assert list_aggregator_ids(stage.save_steps()[0]) == stage.members.keys() and not stage.list_offenses()
+
+
+def test_silent_auditor_costs_no_tile_and_loses_that_duty(stage):
+    stage.members[101].handle_assignment = lambda assignment: None
+    assert all(0 not in list_aggregator_ids(record) for record in stage.save_steps(20))
+    assert stage.list_offenses() == {(101, "auditing")}
+
+
+def test_aggregator_that_ignores_each_first_auditor_loses_that_duty(stage):
+    first_ids = {}  # by step
+
+    def get_replay_outcome(verifier_id):
+        return None if first_ids.setdefault(stage.state.step, verifier_id) == verifier_id else "passed"
+
+    stage.members[SUBJECT_ID].get_replay_outcome = get_replay_outcome
+    stage.save_steps(20)
+    assert stage.list_offenses() == {(SUBJECT_ID, "keeping_tiles")}
+
+
+def test_false_accusation_suspends_no_aggregator(stage):
+    for member in stage.members.values():
+        member.get_replay_outcome = lambda verifier_id: "failed" if verifier_id == 101 else "passed"
+    stage.save_steps(3)
+    assert stage.supervisor.audits.suspect_ids and not stage.list_offenses()
+
+
+def test_accusation_after_the_save_opens_no_check_since_the_evidence_is_released(stage):
+    assignments = intercept_assignments(stage)
+    stage.prepare_record(timeout_s=0.2)
+    ((auditor_id, assignment),) = assignments
+    ScriptedMember.handle_assignment(stage.members[auditor_id], assignment)
+    stage.save_steps()
+    stage.members[auditor_id].report_replay(assignment.task.statement, "failed")
+    assert not list_checked_ids(stage)
+
+
+def test_sampled_check_compares_the_attestation_of_the_replay(stage):
+    stage.supervisor.audits.sampler.sample_tiles = list
+    stage.prepare_record()
+    checks = stage.supervisor.audits._checks.checks.values()
+    assert checks and all(len(check.attestations) == 1 for check in checks)

@@ -1,12 +1,15 @@
 """What the runner does with a drain request while its worker does not work, and what it then prints."""
 
 import asyncio
+from datetime import datetime
 from unittest import mock
 
 import pytest
 
+from swarmpipe.runtime.machine import Memory
 from swarmpipe.volunteer import runner
-from swarmpipe.volunteer.limits import Limits, Suspension
+from swarmpipe.volunteer.limits import DailyHours, Limits, Suspension
+from swarmpipe.volunteer.yielding import MachineSample
 from swarmpipe.worker.process import WorkerProgress
 from swarmpipe.worker.settings import WorkerSettings
 
@@ -42,10 +45,25 @@ def run_drain(directory, monkeypatch, suspensions, progress):
     return drains, volunteer.files.progress.read_text()
 
 
-@pytest.mark.parametrize("serves_audits", [True, False], ids=["traffic cap", "hours"])
+@pytest.mark.parametrize("serves_audits", [True, False], ids=["traffic cap", "memory"])
 def test_suspended_volunteer_with_stored_evidence_drains_a_worker(tmp_path, monkeypatch, serves_audits):
     suspension = Suspension("drain", "a cap", serves_audits=serves_audits)
     assert run_drain(tmp_path, monkeypatch, [suspension], WorkerProgress(condition="draining"))[0] == [True]
+
+
+@pytest.mark.parametrize("cause", ["hours", "battery"])
+def test_suspended_volunteer_starts_a_worker_for_its_open_audits(tmp_path, monkeypatch, cause):
+    sample = MachineSample(memory=Memory(10**10, 10**10), worker_bytes=0, is_on_battery=cause == "battery")
+    monkeypatch.setattr(MachineSample, "read", lambda: sample)
+    monkeypatch.setattr(runner.Credentials, "is_stored", lambda _: True)
+    monkeypatch.setattr(runner, "Worker", create_worker := mock.Mock(side_effect=InterruptedError))
+    limits = Limits(hours=DailyHours.parse("22-7") if cause == "hours" else None)
+    settings = WorkerSettings(directory=tmp_path, invite=None)
+    volunteer = runner.VolunteerRunner(settings, limits, lambda: datetime(2027, 1, 9, 12))
+    volunteer.files.create_directory()
+    with pytest.raises(InterruptedError):
+        asyncio.run(asyncio.wait_for(volunteer.run(), 5))
+    assert create_worker.call_args.args[0].is_audit_only
 
 
 @pytest.mark.parametrize(

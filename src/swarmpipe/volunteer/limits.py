@@ -53,7 +53,7 @@ class Suspension(NamedTuple):
 
     departure: Literal["drain", "stop"]
     reason: str
-    serves_audits: bool = False  # it can outlast audit_deadline_s, so open audits are still answered
+    serves_audits: bool = True  # it can outlast audit_deadline_s or the run, so open audits are still answered
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -88,7 +88,6 @@ class Limits:
                     "stop" if month_traffic_bytes >= cap else "drain",
                     f"{format_bytes(month_traffic_bytes)} of the monthly {format_bytes(cap)} is used; "
                     f"work resumes on {resume_date}",
-                    serves_audits=True,
                 )
         if self.hours is not None and not self.hours.contains(local_time):
             return Suspension("drain", f"the local time is outside --hours {self.hours}")

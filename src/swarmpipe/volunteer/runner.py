@@ -63,7 +63,8 @@ class VolunteerRunner:
                         await self._run_worker(is_audit_only=True)
                         gc.collect()
                     elif suspension := self._find_suspension():
-                        self._publish_progress(f"suspended: {suspension.reason}")
+                        notice = "; open audits wait until then" if self._has_unanswered_audits() else ""
+                        self._publish_progress(f"suspended: {suspension.reason}{notice}")
                         await asyncio.sleep(POLL_INTERVAL_S)
                     elif await self._check_admission():
                         with keep.running(on_fail="pass"):  # A server has no idle sleep to prevent.

@@ -82,6 +82,7 @@ class OwnerGuard:
                 return Suspension(
                     "stop" if available_bytes < STOP_MEMORY_FRACTION * total_bytes else "drain",
                     f"the machine is short of memory; work resumes when {format_bytes(required_bytes)} is available",
+                    serves_audits=False,
                 )
             self._working_bytes = None
         return Suspension("drain", "the machine is on battery power") if sample.is_on_battery else None

@@ -9,7 +9,7 @@ audits were in progress.
 
 **Fix, in part.** The leader waits for a disconnected referee for `audit_deadline_s`, as for an absent worker, and names it meanwhile. A further failover restarts that time.
 Some referee must still hash the last step. The end of the run now also waits for a conviction whose evidence is being stored, as a step does.
-While no deadline runs, `status` and `admin finish` give the stage and the reason.
+`status` and `admin finish` count the absent workers with open audits, and say when their deadline runs.
 
 **What remains.** Without most workers, the run waits until they return or until `--force`. No timeout can be right. The lab observes the same silence when the workers have
 left and when its own uplink, firewall or DNS has failed, for any length of time. Ending the wait either voids the escrow behind the open audits, so that the lab's outage costs honest pay,

@@ -15,7 +15,7 @@ from swarmpipe.testbed.simulation.outcomes import MIN_GOODPUT_RATIO
 from swarmpipe.testbed.simulation.search import create_pool
 from swarmpipe.testbed.simulation.settings import SHORT_JOB_S, SimulationSettings
 from tests.testbed.honest_cases import HonestCase, start_honest_case
-from tests.testbed.test_drain_cases import start_drain, wait_for_exit
+from tests.testbed.test_drain_cases import count_resolved_hops, pause_with_unsaved_hops, start_drain, wait_for_exit
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, DEADLINE_S, wait_for_open_check
 from tests.verification.audit_harness import Harness
 
@@ -25,21 +25,6 @@ CHEATER_STAGES = range(3, 22, 3)
 
 def mark_open(reason, strict=True):
     return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
-
-
-def count_resolved_hops(case, machine):
-    """Return the hops that the ledger has as saved, and as refused."""
-    balance = case.state.ledger.get_balance(case.get_node(machine).node_id)
-    saved_count = balance.final_hop_count + sum(lot.hop_count for lot in balance.pending_lots)
-    return saved_count, sum(balance.refused_hops.values())
-
-
-def pause_with_unsaved_hops(case):
-    """Return a worker that has submitted hops that no step has saved."""
-    case.wait_for_steps(3)
-    case.operate_run(PauseChanged(True))
-    case.advance_time(5.0)
-    return next(machine for machine in case.world.workers if machine.worker.replica.trainer.updates)
 
 
 def simulate_run(directory, scenario):
@@ -91,10 +76,12 @@ def test_drain_during_a_pause_loses_no_hop(tmp_path):
     assert count_resolved_hops(case, machine)[0] == hop_count
 
 
-@mark_open("core-6: a submitted hop that no step resolves is not counted as refused")
-def test_each_submitted_hop_is_saved_or_refused_after_a_finish_during_a_pause(tmp_path):
+@mark_open("core-6: a submitted hop of a session that has ended is not counted as refused")
+def test_each_submitted_hop_is_saved_or_refused_after_its_session_has_ended(tmp_path):
     with start_honest_case(tmp_path) as case:
         node_id = case.get_node(machine := pause_with_unsaved_hops(case)).node_id
+        start_drain(case, machine)
+        wait_for_exit(case, machine)
         case.finish_run()
     updates = [event for event in case.list_events("update_lodged") if event["node_id"] == node_id]
     assert sum(count_resolved_hops(case, machine)) == sum(len(event["batch_ids"]) for event in updates)

@@ -21,6 +21,21 @@ def wait_for_exit(case, machine):
     case.wait_until(lambda: machine.process is None, lambda: "the end of the drain")
 
 
+def count_resolved_hops(case, machine):
+    """Return the hops that the ledger has as saved, and as refused."""
+    balance = case.state.ledger.get_balance(case.get_node(machine).node_id)
+    saved_count = balance.final_hop_count + sum(lot.hop_count for lot in balance.pending_lots)
+    return saved_count, sum(balance.refused_hops.values())
+
+
+def pause_with_unsaved_hops(case):
+    """Return a worker that has submitted hops that no step has saved."""
+    case.wait_for_steps(3)
+    case.operate_run(PauseChanged(True))
+    case.advance_time(5.0)
+    return next(machine for machine in case.world.workers if machine.worker.replica.trainer.updates)
+
+
 def test_drain_before_the_first_session_waits_for_the_lab(tmp_path):
     with start_honest_case(tmp_path, CHECKED_RUN) as case:
         world, machine = case.world, wait_for_open_check(case)
@@ -64,28 +79,29 @@ def test_worker_whose_release_is_too_old_answers_its_audits_before_it_exits(tmp_
 
 def test_drain_during_a_pause_counts_the_hops_that_no_step_has_saved(tmp_path):
     with start_honest_case(tmp_path) as case:
-        case.wait_for_steps(3)
-        case.operate_run(PauseChanged(True))
-        case.advance_time(5.0)
-        machine = next(item for item in case.world.workers if item.worker.replica.trainer.updates)
+        machine = pause_with_unsaved_hops(case)
         worker = start_drain(case, machine)
         wait_for_exit(case, machine)
-        progress, balance = worker.get_progress(), case.state.ledger.get_balance(case.get_node(machine).node_id)
-    saved_count = balance.final_hop_count + sum(lot.hop_count for lot in balance.pending_lots)
+        progress, (saved_count, _) = worker.get_progress(), count_resolved_hops(case, machine)
     assert progress.unsaved_hop_count == progress.hop_count - saved_count > 0
 
 
 def test_drain_command_during_a_pause_loses_no_hop(tmp_path):
     with start_honest_case(tmp_path) as case:
-        case.wait_for_steps(3)
-        case.operate_run(PauseChanged(True))
-        case.advance_time(5.0)
-        machine = next(item for item in case.world.workers if item.worker.replica.trainer.updates)
+        machine = pause_with_unsaved_hops(case)
         machine.worker.may_await_resumption = True
         worker = start_drain(case, machine)
         case.advance_time(1.99 * process.MIN_DRAIN_TIMEOUT_S)
         assert machine.process and worker.get_progress().condition == "awaiting_resumption"
         case.operate_run(PauseChanged(False))
         wait_for_exit(case, machine)
-        progress, balance = worker.get_progress(), case.state.ledger.get_balance(case.get_node(machine).node_id)
-    assert balance.final_hop_count + sum(lot.hop_count for lot in balance.pending_lots) == progress.hop_count
+        progress, (saved_count, _) = worker.get_progress(), count_resolved_hops(case, machine)
+    assert saved_count == progress.hop_count
+
+
+def test_each_submitted_hop_is_saved_or_refused_after_a_finish_during_a_pause(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        node_id = case.get_node(machine := pause_with_unsaved_hops(case)).node_id
+        case.finish_run()
+    updates = [event for event in case.list_events("update_lodged") if event["node_id"] == node_id]
+    assert sum(count_resolved_hops(case, machine)) == sum(len(event["batch_ids"]) for event in updates)

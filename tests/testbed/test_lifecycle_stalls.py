@@ -47,6 +47,19 @@ def test_finish_ends_after_a_failover_although_one_referee_is_lost(tmp_path, get
     assert case.state.phase == "finished"
 
 
+def test_finish_without_workers_gives_its_reason_and_ends_when_they_return(tmp_path, get_reasons):
+    with start_copy_case(tmp_path, audit_rate=1.0, audit_deadline_s=AUDIT_DEADLINE_S) as case:
+        case.wait_for_steps(1)
+        case.wait_until(lambda: any(case.state.ledger.iterate_open_checks()), lambda: "an open check")
+        case.remove_machines(case.world.workers)
+        case.operate_run(FinishRequested())
+        case.advance_time(2 * AUDIT_DEADLINE_S)
+        assert "workers with open audits are not connected" in get_reasons()
+        case.restart_machines(case.world.workers)
+        case.wait_until(lambda: case.state.phase == "finished", lambda: "the end of the run")
+    assert not any(case.state.ledger.get_credit(node_id).void for node_id in case.state.nodes)
+
+
 def test_referee_that_cannot_follow_the_log_delays_no_save_after_an_overturn(tmp_path, monkeypatch):
     cheaters = [CheaterGroup(strategy="random_update", stage=1, start_s=6.0)]
     with start_copy_case(tmp_path, 5, 1, cheaters, audit_rate=1.0) as case:

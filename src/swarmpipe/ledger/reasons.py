@@ -9,6 +9,7 @@ REFUSAL_DESCRIPTIONS = {
     "forfeited": "submitted before an audit voided the escrow",
     "mismatch": "a replay differed slightly; test this machine's memory",
     "undelivered": "under half was uploaded in time",
+    "training_ended": "training ended before a step saved them",
 }
 VOID_DESCRIPTIONS = {
     "flagged": "the node was flagged",

@@ -85,7 +85,7 @@ class OperatorService:
 
     async def _read_progress(self) -> RunProgress:
         state = await self._read_state()
-        referees = self.status.list_silent_referees() if state.phase == "settling" else []
+        referees = self.status.list_silent_referees() if state.phase == "settling" or state.rollback else []
         silences = [f"the referee at {contact.host}:{contact.port} does not answer" for contact in referees]
         return RunProgress(
             state.step,

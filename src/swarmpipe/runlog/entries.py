@@ -383,6 +383,7 @@ class AuditsRecorded(BaseEntry, frozen=True):
     stage_index: int
     audits: AuditOutcomes
     is_settled: bool  # the stage has no open audit
+    unsaved_hop_counts: dict[int, int] = {}  # By node id: the submitted hops that no step resolved before the end.
 
 
 class CommandRefused(BaseEntry, frozen=True):

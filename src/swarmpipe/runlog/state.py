@@ -425,6 +425,7 @@ class RunState(msgspec.Struct):
                 (self.settled_stages.add if entry.is_settled else self.settled_stages.discard)(entry.stage_index)
                 self._apply_penalties(entry.audits)
                 self.ledger.apply_outcomes(self.step, entry.stage_index, entry.audits)
+                self.ledger.apply_unsaved_hops(entry.unsaved_hop_counts)
             case entries.RunFinished():
                 self.phase = "finished"
                 self.ledger.apply_settlement(self.step, self.ledger.list_unsettled_ids())

@@ -41,8 +41,16 @@ class OutcomeRecorder:
             has_progress = any(map(self._is_urgent, outcomes.checks))
             is_due = has_progress or bool(outcomes.penalties) or stage.now >= self._logged_time + delay_s
         if is_due:
-            entry = AuditsRecorded(stage.stage_index, outcomes, is_settled)
+            entry = AuditsRecorded(stage.stage_index, outcomes, is_settled, self._count_unsaved_hops())
             stage.send(FIRST_COORDINATOR_ID + state.leader_index, RecordAudits(entry, state.entry_count))
+
+    def _count_unsaved_hops(self) -> dict[int, int]:
+        members = self._stage.members.values() if self._stage.state.has_training_ended else ()
+        return {
+            member.node_id: sum(len(update.header.batch_ids) for update in member.submitted.values())
+            for member in members
+            if member.submitted
+        }
 
     def _is_urgent(self, event: CheckEvent) -> bool:
         """The other stages defer updates from the opening of a dispute in the log to its result there."""

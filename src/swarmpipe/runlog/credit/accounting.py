@@ -36,6 +36,7 @@ from swarmpipe.runlog.tables import Table
 MIN_DELIVERED_SHARE = 0.5
 FULLY_PAID_RATIO = 0.9  # of the median delivered_share
 UNDELIVERED_REASON = "undelivered"
+TRAINING_ENDED_REASON = "training_ended"
 
 
 def is_delivered(work: NodeWork) -> bool:
@@ -96,6 +97,12 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     def apply_outcomes(self, step: int, stage_index: int, audits: AuditOutcomes) -> None:
         for event in audits.checks:
             self._apply_check_event(step, stage_index, event)
+
+    def apply_unsaved_hops(self, hop_counts: dict[int, int]) -> None:
+        """hop_counts has totals by node id, so repeating it changes nothing."""
+        for node_id, hop_count in hop_counts.items():
+            if hop_count > self.get_balance(node_id).refused_hops.get(TRAINING_ENDED_REASON, 0):
+                self._open_balance(node_id).refused_hops[TRAINING_ENDED_REASON] = hop_count
 
     def apply_flag(self, step: int, unix_time: float, flag: Flag) -> None:
         balance = self._open_balance(flag.node_id)

@@ -6,24 +6,11 @@ from swarmpipe.runlog.entries import RunFinished
 from tests.coordinator.scripted_stage import ScriptedStage
 from tests.testbed.trust_cases import start_case
 from tests.verification.audit_harness import Harness
-from tests.verification.test_checks import open_tile_check
 from tests.verification.test_routine_checks import RARE_SAMPLES, end_training
 
 
 def mark_open(reason, strict=True):
     return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
-
-
-@mark_open("K11: a feigned crash excuses the evidence of a tile")
-def test_aggregator_that_restarts_without_the_evidence_of_a_failed_tile_loses_its_escrow():
-    harness = Harness(audit_rate=1.0)
-    harness.sample_updates(2)
-    open_tile_check(harness)
-    harness.report("failed")
-    harness.restart_member()
-    harness.report_all("withheld")
-    harness.save_step()
-    assert harness.get_credit().void
 
 
 @mark_open("K19: a partner's zero gradients buy cheap paid hops", strict=False)

@@ -188,14 +188,24 @@ def test_withheld_evidence_voids_the_escrow_whichever_statement_is_checked(harne
 
 
 @pytest.mark.parametrize("open_check", [open_update_check, *UNPAID_OPENERS])
-def test_restart_costs_duties_and_credit_only_if_the_evidence_had_to_be_on_disk(harness, open_check):
+def test_restart_excuses_no_evidence(harness, open_check):
     harness.sample_updates(2)
     open_check(harness)
     harness.restart_member()
     harness.report_all("withheld")
     assert not harness.is_allowed("wire")
     harness.save_step()
-    assert bool(harness.get_credit().void) == (open_check in (open_update_check, open_receipt_check))
+    assert harness.get_credit().void
+
+
+def test_aggregator_that_restarts_without_the_evidence_of_a_failed_tile_loses_its_escrow(harness):
+    harness.sample_updates(2)
+    open_tile_check(harness)
+    harness.report("failed")
+    harness.restart_member()
+    harness.report_all("withheld")
+    harness.save_step()
+    assert harness.get_credit().void
 
 
 @pytest.mark.parametrize("delay_steps", [1, 20])
@@ -697,8 +707,10 @@ def test_second_lost_check_of_a_tile_costs_only_that_unpaid_duty_for_long(harnes
         assert harness.is_allowed("aggregate")
         harness.sample_updates(2)
         open_check(harness)
+        member = harness.stage.members.pop(SUBJECT_ID)
+        harness.advance(harness.stage.config.verification.audit_deadline_s + 1)
+        harness.stage.members[SUBJECT_ID] = member
         harness.restart_member()
-        harness.report_all("withheld")
         harness.save_step(100)
     assert harness.is_allowed("wire") and harness.is_allowed("aggregate") == (open_check is not open_tile_check)
 

@@ -48,6 +48,7 @@ def create_task(swarm, stage_index=1):
     swarm.run_microbatch()
     update, _ = swarm.trainers[stage_index].close_update()
     swarm.trainers[stage_index].rebase(0, update.header.sequence)
+    get_store(swarm, stage_index).apply_retention(RetainEvidence(0, update.header.sequence - 1))
     return UpdateTask(stage_index, update.signed_header)
 
 
@@ -68,12 +69,14 @@ def fill_disk(patch):
     patch.setattr(files, "write_file", fail_write)
 
 
-def test_unsampled_update_is_released_by_its_admission(swarm, is_large):
+def test_unsampled_update_is_released_once_the_log_resolves_it(swarm, is_large):
     task = create_task(swarm)
     apply_retention(get_store(swarm))
     assert swarm.verify(task).outcome == "passed" and count_files(swarm) == 1
     admission = swarm.sign_admission(task.get_evidence_id(), is_sampled=False)
-    apply_retention(get_store(swarm), resolved_sequence=1, admissions=[admission])
+    apply_retention(get_store(swarm), admissions=[admission])
+    assert count_files(swarm) == 1
+    apply_retention(get_store(swarm), resolved_sequence=1)
     assert swarm.verify(task).outcome == "withheld" and count_files(swarm) == 0
 
 
@@ -169,6 +172,25 @@ def test_saved_update_keeps_a_checked_tile_for_as_long_as_it_is_listed(swarm):
     assert store.get(root) is None
 
 
+@pytest.mark.parametrize("phase", ["unlisted", "listed", "full disk"])
+def test_terms_of_a_contribution_survive_a_power_cut(swarm, is_large, monkeypatch, phase):
+    swarm.run_microbatch()
+    update, store = swarm.close_updates(is_sampled=False)[1], get_store(swarm)
+    apply_retention(store)
+    with monkeypatch.context() as patch:
+        if phase == "full disk":
+            fill_disk(patch)
+        for step in () if phase == "unlisted" else (1, 2):
+            apply_retention(store, step, 0, checked_tiles={b"terms": 3})
+    assert count_files(swarm) == 1
+    drop_unsynced_writes(swarm.directory)
+    store = restart_store(swarm)
+    for step in (LATE_STEP, 2 * LATE_STEP, 3 * LATE_STEP):
+        apply_retention(store, step, 0, checked_tiles={b"terms": 3})
+    assert store.get(update.update_id) and store.list_evidence_ids() == [b"terms"]
+    assert [bytes(chunk) for chunk in store.get(update.tiles.root).chunks if chunk] == [bytes(update.tiles.chunks[3])]
+
+
 def test_aggregate_is_kept_until_its_step_is_saved_unless_it_is_checked(tmp_path):
     store, names = EvidenceStore(tmp_path), (b"checked", b"unchecked")
     roots = [Blob([name]).root for name in names]
@@ -207,7 +229,7 @@ def test_update_shares_the_files_of_its_passes_and_outlives_them(swarm, is_large
     input_root = sync_passes(swarm)[0].statement.read(Receipt).input_root
     update, _ = swarm.trainers[1].close_update()
     paths, chunk = list((swarm.directory / "evidence-1").rglob("*.blob")), get_store(swarm).get(input_root).chunks[0]
-    assert len(paths) == 3 and sum(bytes(chunk) in path.read_bytes() for path in paths) == 1
+    assert len(paths) == 4 and sum(bytes(chunk) in path.read_bytes() for path in paths) == 1
     for step in (LATE_STEP, 2 * LATE_STEP):
         apply_retention(get_store(swarm), step, checked_ids=[update.update_id])
         apply_retention(get_store(swarm), step + evidence.FAILOVER_STEPS + 1, checked_ids=[update.update_id])

@@ -66,6 +66,13 @@ class Process:
     unchecked_header: Signed | None = None  # Of its latest update, which is checked if training ends while it is fresh.
 
 
+def _has_all_terms(task: CheckTask, evidence_ids: Collection[bytes]) -> bool:
+    """Until a node learns that a contribution may be checked, its evidence is part of that of its updates."""
+    return isinstance(task, ContributionTask) and all(
+        update_id in evidence_ids for update_id in task.statement.read(ContributionStatement).update_ids
+    )
+
+
 class AuditScheduler:
     """A state machine without I/O."""
 
@@ -155,6 +162,7 @@ class AuditScheduler:
             check.evidence_id
             for check in self._checks.list_retained_checks(node_id)
             if check.check_id in checks and (check.origin.survives_restart or check.opened.sequence >= 0)
+            if not _has_all_terms(check.task, evidence_ids)
         }
         if not (missing_ids := required_ids.difference(evidence_ids)):
             return ""
@@ -303,7 +311,7 @@ class AuditScheduler:
 
     def _open_check(self, task: CheckTask, step: int) -> None:
         """An earlier supervisor can have released the evidence of a pass up to start_step."""
-        is_stored = isinstance(task, ReceiptTask) and step > self._start_step
+        is_stored = isinstance(task, ContributionTask) or step > self._start_step
         self._checks.open_check(Origin(task, self._get_incarnation(task.node_id, step), is_stored=is_stored))
 
     def _open_tile_check(self, subject: Member, signed: Signed, sampled_ids: list[int]) -> None:
@@ -312,7 +320,7 @@ class AuditScheduler:
             for node_id in unpack_ids(signed.read(AggregateStatement).contributor_ids)
         }
         task = TileTask(self._stage.stage_index, signed, admitted, sampled_ids)
-        self._checks.open_check(Origin(task, subject.incarnation))
+        self._checks.open_check(Origin(task, subject.incarnation, is_stored=True))
 
     def _handle_replay_result(self, subject: Member, signed: Signed, attestation: Signed | None) -> None:
         """A failed or unserved tile gets a check. The check of a sampled tile also tests the attestation."""

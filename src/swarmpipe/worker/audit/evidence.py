@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import StageLayout, list_screened_tiles
+from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, Chunk, merge_partial_blobs
 from swarmpipe.protocol.signing import Signed
@@ -24,7 +24,7 @@ FAILOVER_STEPS = 2  # A new supervisor may learn of an open check this many step
 
 @dataclass
 class UnsavedUpdate:
-    """A submitted update, whose tiles the check of a contribution may need."""
+    """A submitted update that the log has not resolved."""
 
     update: LocalUpdate
     receipt_ids: list[bytes]
@@ -35,8 +35,8 @@ class UnsavedUpdate:
 class EvidenceStore:
     """The coroutines and apply_retention belong to the event loop; any thread may call the other methods.
 
-    The index is weak, so a blob is served for as long as anything holds it. A bundle is synced as soon as its check
-    opens, that of a pass before its receipt is sent, and that of an update before its submission.
+    The index is weak, so a blob is served for as long as anything holds it. A bundle is synced before its
+    statement is sent.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -92,7 +92,8 @@ class EvidenceStore:
 
     def register_terms(self, layout: StageLayout, offset: Blob, updates: Iterable[LocalUpdate]) -> list[Blob]:
         """Return the parts of updates that a check of offset reads. The caller must keep the result."""
-        return self._select_tiles(updates, select_offset_tiles(layout, offset.root, offset.chunks))
+        terms = ((update.header_blob, update.tiles) for update in updates)
+        return self._select_tiles(terms, select_offset_tiles(layout, offset.root, offset.chunks))
 
     def get(self, root: bytes) -> Blob | None:
         with self._lock:
@@ -132,12 +133,18 @@ class EvidenceStore:
         finally:
             self._syncing_pass = None
 
-    def retain_aggregate(self, round_step: int, blobs: list[Blob]) -> None:
-        """blobs begins with the inputs and the next optimizer state. Its sample is known once round_step is saved."""
-        self._add_bundle(Bundle(BundleKey(blobs[0].root + blobs[1].root, round_step), blobs, round_step - 1))
+    def retain_aggregate(self, round_step: int, blobs: list[Blob]) -> bytes:
+        """Keep the evidence of a tile until round_step is saved, and return its id for is_synced.
+
+        blobs begins with the inputs and the next optimizer state.
+        """
+        key, next_state = BundleKey(blobs[0].root + blobs[1].root, round_step), blobs[1]
+        unstored_blob = next_state if blobs.count(next_state) == 1 else None  # It can equal the parent state.
+        self._add_bundle(Bundle(key, blobs, round_step - 1, needs_sync=True, unstored_blob=unstored_blob))
+        return key.evidence_id
 
     def write_update(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> None:
-        """Keep the evidence of update until its sample is known. After an OSError, update must not be submitted.
+        """Keep the evidence of update until the log resolves it. After an OSError, update must not be submitted.
 
         sync_update must succeed before the submission. Blocking.
         """
@@ -149,12 +156,11 @@ class EvidenceStore:
             self._updates[update.update_id] = UnsavedUpdate(update, receipt_ids, last_step)
         pass_blobs = (blob for item in passes for blob in item.blobs)
         blobs = dict.fromkeys([update.header_blob, update.hop_records, update.tiles, *pass_blobs])
-        if header.arithmetic != "inexact":  # An exact check compares hashes, so it reads no result.
+        if header.arithmetic != "inexact":  # An exact check compares hashes, so it reads no output of a pass.
             inputs = {blob for hop in hops for blob in (hop.input, hop.gradient)}
-            outputs = {update.tiles, *(result.output for hop in hops for result in hop.list_passes())} - inputs
-            screened = self._select_tiles([update], [tile.index for tile in list_screened_tiles(layout)])
-            blobs = dict.fromkeys([*screened, *(blob for blob in blobs if blob not in outputs)])
-        key = BundleKey(update.update_id, header.version, layout.stage_index)
+            outputs = {result.output for hop in hops for result in hop.list_passes()} - inputs
+            blobs = dict.fromkeys(blob for blob in blobs if blob not in outputs)
+        key = BundleKey(update.update_id, header.version, layout.stage_index, header.tiles_root)
         bundle = Bundle(key, list(blobs), header.version + config.revertible_step_count, needs_sync=True)
         try:
             self._files.write_bundle(bundle)
@@ -169,10 +175,13 @@ class EvidenceStore:
         with self._lock:
             for signed in message.admissions:
                 self._apply_admission(signed)
-            updates = [unsaved.update for unsaved in self._updates.values()]
+            keys = [bundle.key for bundle in self._bundles.values() if bundle.key.tiles_root]
             for terms_id in message.checked_tiles.keys() - self._bundles.keys():
-                blobs = self._select_tiles(updates, [message.checked_tiles[terms_id]])
-                self._add_bundle(Bundle(BundleKey(terms_id, message.step), blobs, -1))
+                terms = ((self._index.get(key.evidence_id), self._index.get(key.tiles_root)) for key in keys)
+                blobs = self._select_tiles(
+                    ((header, tiles) for header, tiles in terms if header and tiles), [message.checked_tiles[terms_id]]
+                )
+                self._add_bundle(Bundle(BundleKey(terms_id, message.step), blobs, -1, needs_sync=bool(blobs)))
             self._remove_resolved_updates(message)
             listed_ids = {*message.checked_ids, *message.screened_ids, *message.checked_tiles}
             for evidence_id, bundle in list(self._bundles.items()):
@@ -195,22 +204,32 @@ class EvidenceStore:
     async def sync_bundles(self) -> None:
         """Sync the bundles that are due, and delete the released files. After an OSError, memory serves them."""
         async with self._files_lock:
-            released, self._released = [bundle for bundle in self._released if bundle.path], []
-            if (bundles := self._list_unsynced_bundles()) or released:
-                await asyncio.to_thread(self._sync_bundles, bundles, released)
+            await self._delete_released_files()
+            if bundles := self._list_unsynced_bundles():
+                await asyncio.to_thread(self._sync_bundles, bundles)
+                await self._delete_released_files()
+
+    async def _delete_released_files(self) -> None:
+        """The file of an update stays until the tiles that were selected from it have files of their own."""
+        unsynced_roots = {blob.root for bundle in self._list_unsynced_bundles() for blob in bundle.blobs}
+        stored = [bundle for bundle in self._released if bundle.path]
+        self._released = [bundle for bundle in stored if bundle.key.tiles_root in unsynced_roots]
+        if released := [bundle for bundle in stored if bundle not in self._released]:
+            await asyncio.to_thread(lambda: list(map(self._files.release_bundle, released)))
 
     async def sync_update(self, update_id: bytes) -> bool:
         """Return whether the evidence of this update survives a power cut. A later call tries again."""
         await self.sync_bundles()
-        return (bundle := self._bundles.get(update_id)) is not None and bundle.is_synced
+        return self.is_synced(update_id)
+
+    def is_synced(self, evidence_id: bytes) -> bool:
+        return (bundle := self._bundles.get(evidence_id)) is not None and bundle.is_synced
 
     def _apply_admission(self, signed: Signed) -> None:
         admission = signed.read(Admission)
         if (unsaved := self._updates.get(admission.update_id)) and unsaved.admission is None:
             unsaved.admission = signed
             self.admission_count += 1
-            if not admission.is_sampled and (bundle := self._bundles.get(admission.update_id)):
-                bundle.last_step = -1
 
     def _remove_resolved_updates(self, message: RetainEvidence) -> None:
         """The receipts of an admitted update are matched, so they are checked only with it.
@@ -222,6 +241,8 @@ class EvidenceStore:
             if unsaved.update.header.sequence <= message.resolved_sequence or unsaved.last_step < message.step:
                 del self._updates[update_id]
                 matched_ids.update(unsaved.receipt_ids if unsaved.admission else ())
+                if unsaved.admission and not unsaved.admission.read(Admission).is_sampled:
+                    matched_ids.add(update_id)
         if matched_ids:
             matched_ids.difference_update(*(unsaved.receipt_ids for unsaved in self._updates.values()))
         for bundle in filter(None, map(self._bundles.get, matched_ids)):
@@ -238,13 +259,13 @@ class EvidenceStore:
         if bundle.path or self._files_lock.locked():
             self._released.append(bundle)
 
-    def _select_tiles(self, updates: Iterable[LocalUpdate], indices: Sequence[int]) -> list[Blob]:
-        """Return the headers of updates, and their tiles at indices."""
+    def _select_tiles(self, terms: Iterable[tuple[Blob, Blob]], indices: Sequence[int]) -> list[Blob]:
+        """Each term has the header and the tiles of an update. Return the headers, and the tiles at indices."""
         blobs = []
         with self._lock:
-            for update in updates:
-                self._partial_blobs.add(tiles := update.tiles.select_chunks(set(indices)))
-                blobs += [update.header_blob, tiles]
+            for header, all_tiles in terms:
+                self._partial_blobs.add(tiles := all_tiles.select_chunks(set(indices)))
+                blobs += [header, tiles]
         return blobs
 
     def _register_stored(self, blob: Blob) -> Blob:
@@ -260,9 +281,7 @@ class EvidenceStore:
     def _list_unsynced_bundles(self) -> list[Bundle]:
         return [bundle for bundle in self._list_bundles() if bundle.needs_sync and not bundle.is_synced]
 
-    def _sync_bundles(self, bundles: Iterable[Bundle], released: Iterable[Bundle] = ()) -> None:
-        for bundle in released:
-            self._files.release_bundle(bundle)
+    def _sync_bundles(self, bundles: Iterable[Bundle]) -> None:
         for bundle in bundles:
             with contextlib.suppress(OSError):
                 self._files.sync_bundle(bundle)

@@ -23,6 +23,7 @@ class BundleKey(msgspec.Struct, frozen=True, array_like=True):
     evidence_id: bytes
     step: int  # This is the oldest saved step that the statement names.
     stage_index: int | None = None  # It is set if a replay needs the saved weights of this stage.
+    tiles_root: bytes = b""  # It is set for an update.
 
 
 @dataclass(eq=False)
@@ -38,7 +39,7 @@ class Bundle:
     has_failed_sync: bool = False
     path: Path | None = None
     shared_paths: dict[bytes, Path] = field(default_factory=dict)  # By root, the other files that have its blobs.
-    unstored_blob: Blob | None = None  # Only a screen reads this member of blobs, so the file omits it.
+    unstored_blob: Blob | None = None  # No check reads this member of blobs, so the file omits it.
     is_complete: bool = True  # False if an earlier process wrote it, and one of its shared blobs is in no file.
 
     def list_paths(self) -> list[Path]:
@@ -133,7 +134,7 @@ class EvidenceFiles:
             if (path := bundle.path) is None:  # Another thread has released it.
                 return
             blobs = bundle.list_stored_blobs(bundle.shared_paths)
-            for blob in blobs:
+            for blob in () if bundle.key.tiles_root else blobs:  # A shared header would keep all tiles of an update.
                 if blob.root not in self._synced_paths and has_all_chunks(blob):
                     self._synced_paths[blob.root] = path
                     self._synced_roots.setdefault(path, []).append(blob.root)

@@ -47,7 +47,7 @@ class Aggregator:
         self._backups = backups
         self._compute_aggregate = compute_aggregate
         self._tiles = [tile for tile in context.layout.tiles if plan.tiles[tile.index].aggregator_id == context.node_id]
-        self._statements: list[Signed] = []
+        self._statements: list[tuple[Signed, bytes]] = []  # with the id of each one's evidence
         self._next_states: dict[int, Blob] = {}  # by tile index
         self._publications: list[Publish] = []
         self._publication_changes = Notifier()
@@ -71,7 +71,9 @@ class Aggregator:
         publishing = asyncio.create_task(self._publish_to_replicas())
         try:
             await asyncio.gather(*tasks)
-            context.session.send(TilesAggregated(plan.round_id, self._statements))
+            await context.evidence.sync_bundles()  # No crash excuses the evidence of a reported tile.
+            statements = [signed for signed, evidence_id in self._statements if context.evidence.is_synced(evidence_id)]
+            context.session.send(TilesAggregated(plan.round_id, statements))
             await asyncio.gather(publishing, *map(self._store_state, list(self._next_states)))
         except OSError as error:
             raise UnavailableError(f"cannot aggregate: {error}") from error
@@ -92,9 +94,9 @@ class Aggregator:
         statement, payload, state, blobs = await context.compute.run_beside(
             "averaging", self._sign_aggregate, context.layout.tiles[index], closed.inputs, parent_state
         )
-        context.evidence.retain_aggregate(self._plan.step, blobs)
+        evidence_id = context.evidence.retain_aggregate(self._plan.step, blobs)
         self._tile_states.add(state)
-        self._statements.append(statement)
+        self._statements.append((statement, evidence_id))
         self._next_states[index] = state
         return payload
 

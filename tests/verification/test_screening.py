@@ -4,7 +4,7 @@ import pytest
 
 from swarmpipe.coordinator.audit.sampling import ALARM_RATE
 from swarmpipe.coordinator.supervisor.stage import MIN_SCREEN_WAIT_S
-from swarmpipe.protocol.audit_messages import ReceiptTask, ScreenTask, UpdateTask
+from swarmpipe.protocol.audit_messages import MAX_OPEN_TASKS, ReceiptTask, ScreenTask, UpdateTask
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog.entries import TrainingEnded
 from swarmpipe.runlog.messages import StageStatus
@@ -268,6 +268,15 @@ def test_second_open_alarm_of_one_screener_defers_consumers(harness, screener_id
         harness.submit(node_id)
     assert [harness.report("failed")[0] for _ in range(2)] == [screener_id] * 2
     assert harness.audits.suspect_ids == {SUBJECT_ID, 103}
+
+
+def test_open_checks_do_not_displace_a_screen_to_the_referee():
+    harness = Harness(node_count=4, screening=True, screen_interval_hops=1, audit_rate=1.0)
+    for _ in range(2 * MAX_OPEN_TASKS):
+        harness.submit()
+        screener_id, task = harness.report("passed")
+        assert screener_id == 103 and isinstance(task, ScreenTask)
+        assert isinstance(harness.pop_task()[1].task, UpdateTask)
 
 
 def test_screener_whose_timeouts_the_referee_refutes_loses_its_duty():

@@ -130,7 +130,7 @@ class ScreenTable:
 
     def _select_screener(self, node_id: int, reporter_id: int = 0) -> int:
         unusable_ids = {reporter_id, *(alarm.screener_id for alarm in self.false_alarms.values())}
-        return self._verifiers.select_verifier(node_id, unusable_ids | self._checks.party_ids)
+        return self._verifiers.select_verifier(node_id, unusable_ids | self._checks.party_ids, is_screen=True)
 
     def _start_screen(self, task_id: bytes, screen: OpenScreen) -> None:
         due_s = self._verifiers.start_attempt(screen.screener_id, task_id, screen.task, is_urgent=True)

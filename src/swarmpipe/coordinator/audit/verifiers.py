@@ -69,15 +69,18 @@ def verify_attestation(stage: StageContext, auditor_id: int, report: AuditReport
 class Verifiers:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
-        self._task_counts: Counter[int] = Counter()
+        self._task_counts: Counter[tuple[int, bool]] = Counter()  # by verifier id and is_screen
 
-    def select_verifier(self, subject_id: int, unusable_ids: Collection[int]) -> int:
-        """Return a random replica on another host and account, or the referee if none is eligible."""
+    def select_verifier(self, subject_id: int, unusable_ids: Collection[int], is_screen: bool = False) -> int:
+        """Return a random replica on another host and account, or the referee if none is eligible.
+
+        Checks never displace a screen to the referee, which has no local weights and so raises more false alarms.
+        """
         stage, subject = self._stage, self._stage.get_subject(subject_id)
         assert subject is not None
 
         def is_eligible(node_id: int) -> bool:
-            is_free = self._task_counts[node_id] < MAX_OPEN_TASKS and node_id not in unusable_ids
+            is_free = self._task_counts[node_id, is_screen] < MAX_OPEN_TASKS and node_id not in unusable_ids
             return is_free and is_eligible_verifier(stage, subject, node_id)
 
         def is_slow(node_id: int) -> bool:
@@ -125,13 +128,13 @@ class Verifiers:
             proxy_id=FIRST_COORDINATOR_ID + stage.state.supervisor_indices[stage.stage_index] if is_proxied else 0,
         )
         stage.send(verifier_id, assignment)
-        self._task_counts[verifier_id] += 1
+        self._task_counts[verifier_id, isinstance(task, ScreenTask)] += 1
         return stage.now + timeout_s + REPORT_DELAY_S
 
     def end_attempt(self, verifier_id: int, task: Task, verdict: Verdict | None) -> None:
         """verdict is None if the task was withdrawn."""
         stage = self._stage
-        self._task_counts[verifier_id] -= 1
+        self._task_counts[verifier_id, isinstance(task, ScreenTask)] -= 1
         if verdict is None:
             return
         if verifier_id in stage.members:

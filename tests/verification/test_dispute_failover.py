@@ -63,6 +63,33 @@ def test_suspect_of_another_stage_defers_its_consumers_without_a_status_of_that_
     assert harness.admission.list_blocking_suspects() == {SUBJECT_ID}
 
 
+@pytest.mark.parametrize("open_check", [open_update_check, open_tile_check])
+def test_resent_accusation_restores_the_dispute_that_a_crash_has_lost(harness, open_check):
+    open_check(harness)
+    auditor_id, _ = harness.report("failed", assignment := harness.pop_task())
+    harness.stage.members[auditor_id].is_accepting = False  # The new supervisor selects another auditor.
+    harness.start_scheduler()
+    other_assignment = harness.pop_task()
+    for _ in range(2):
+        harness.report("failed", assignment)
+    harness.report("passed", other_assignment)
+    verifier_id, disputed = harness.pop_task()
+    assert (verifier_id, [signed.signer_id for signed in disputed.attestations]) == (REFEREE_ID, [auditor_id])
+    assert harness.audits.suspect_ids == {SUBJECT_ID} and not harness.count_tasks()
+
+
+@pytest.mark.parametrize(("has_failover", "expected_ids"), [(False, set()), (True, {SUBJECT_ID})])
+def test_unassigned_node_disputes_at_most_one_check_and_only_after_a_failover(harness, has_failover, expected_ids):
+    harness.stage.members[107].is_accepting = False
+    for node_id in (SUBJECT_ID, 103):
+        harness.submit(node_id)
+    if has_failover:
+        fail_over(harness)
+    for _, assignment in [harness.pop_task() for _ in range(2)]:
+        harness.report("failed", (107, assignment))
+    assert harness.audits.suspect_ids == expected_ids
+
+
 def test_pass_of_a_dispute_does_not_wait_for_a_step(harness):
     recorder, messages = OutcomeRecorder(harness.stage, harness.audits), []
     harness.submit()

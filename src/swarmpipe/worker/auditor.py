@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import TypeVar
 
@@ -156,6 +157,7 @@ class Auditor:
         self._trainer = trainer
         self._has_new_pins = asyncio.Event()
         self._replay_lock = asyncio.Lock()
+        self._accusations: deque[AuditReport] = deque(maxlen=MAX_OPEN_TASKS)
         self.handlers: Handlers = {
             AuditAssignment: (self.handle_task, COORDINATORS),
             RetainEvidence: (self.handle_retention, COORDINATORS),
@@ -214,6 +216,11 @@ class Auditor:
         if message.checked_ids:
             self._has_new_pins.set()
 
+    def resend_accusations(self) -> None:
+        """A supervisor may have crashed before it logged a failed check. It ignores the report of a closed one."""
+        for report in self._accusations:
+            self.context.session.send(report)
+
     def handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
         task, statements, concurrent_count = assignment.task, assignment.other_statements, 1
         others = (replace(assignment, task_id=get_replay_id(s), task=replace(task, statement=s)) for s in statements)
@@ -267,5 +274,8 @@ class Auditor:
         verdict, attestation = await self.verify_assignment(assignment), None
         if verdict.outcome in ("passed", "failed") and not isinstance(assignment.task, ScreenTask):
             attestation = self.context.signer.sign(Attestation(assignment.task.statement.compute_id(), verdict.witness))
-        self.context.session.send(AuditReport(assignment.task_id, assignment.stage_index, verdict, attestation))
+        report = AuditReport(assignment.task_id, assignment.stage_index, verdict, attestation)
+        if attestation and verdict.outcome == "failed":
+            self._accusations.append(report)
+        self.context.session.send(report)
         return verdict

@@ -99,6 +99,7 @@ class Replica:
         if self.context.session.has_expired:
             self.pipeline.state.router.set_successors([])
         self.averager.report_states()
+        self.auditor.resend_accusations()
         for update in self.trainer.updates:
             if update.header.sequence <= self._submitted_sequence:
                 self.context.session.send(update.create_submission(self.evidence.get_admission(update.update_id)))

@@ -93,6 +93,7 @@ class Check:
     attestations: list[Signed] = field(default_factory=list)
     failures: list[tuple[int, Outcome]] = field(default_factory=list)  # These verifiers left the check undecided.
     is_durable: bool = False  # It awaits an absent subject. Routine checks start without that.
+    is_restored: bool = False  # An earlier supervisor may have assigned it to any replica.
 
     @classmethod
     def create(cls, origin: Origin, step: int, sequence: int) -> "Check":
@@ -107,6 +108,7 @@ class Check:
         progress, origin = read_progress(logged), decode(logged.opened.task, Origin)
         origin = origin if progress.is_excusable else replace(origin, incarnation=None)
         check = cls(logged.opened, origin, progress, is_durable=bool(logged.state) or not logged.opened.is_routine)
+        check.is_restored = True
         for signed in progress.attestations:
             balance = state.ledger.get_balance(signed.signer_id)
             if not balance.is_flagged and balance.overturn_entry_count <= progress.entry_count:

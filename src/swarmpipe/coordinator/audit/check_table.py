@@ -141,7 +141,7 @@ class CheckTable:
                     self._start_attempt(check)
 
     def handle_report(self, sender_id: int, report: AuditReport) -> None:
-        """Apply a report from the assigned verifier. Any other report is ignored."""
+        """Apply a report from the assigned verifier, or an accusation that an earlier supervisor may have lost."""
         check = self.checks[report.task_id]
         if isinstance(check.phase, WithReferee) and sender_id == REFEREE_ID:
             self._apply_referee_verdict(check, check.phase, report.verdict)
@@ -155,6 +155,10 @@ class CheckTable:
             else:
                 attestation = verify_attestation(self._stage, sender_id, report, check.task.statement)
                 self._apply_peer_verdict(check, report.verdict, attestation)
+        elif check.is_restored and report.verdict.outcome == "failed" and self._can_accuse(sender_id, check):
+            attestation = verify_attestation(self._stage, sender_id, report, check.task.statement)
+            self._end_attempt(check, None)
+            self._apply_peer_verdict(check, report.verdict, attestation)
 
     def add_attestation(self, signed: Signed) -> None:
         """Add the result of a replay that this table did not assign, if its statement has an open check."""
@@ -286,6 +290,12 @@ class CheckTable:
             or check.task.stage_index != stage.stage_index
             or stage.state.step - check.opened.step > stage.config.revertible_step_count
         )
+
+    def _can_accuse(self, node_id: int, check: Check) -> bool:
+        """A false accusation causes a flag. Until its verdict, party_ids limits its signer to that one dispute."""
+        is_party = node_id in self.party_ids or node_id in (check.node_id, *check.read_witnesses())
+        is_auditor = node_id in self._stage.members and self._stage.offenses.is_allowed(node_id, "audit")
+        return is_auditor and not (is_party or check.progress.is_disputed)
 
     def _list_unserved_ids(self, node_id: int) -> set[int]:
         """Return the verifiers that have reported missing or late evidence for an open check of node_id."""

@@ -64,7 +64,13 @@ def test_pass_that_is_never_submitted_cannot_conceal_the_receipt_that_it_consume
     harness.advance(0)
     assert ((FIRST_COORDINATOR_ID, ReceiptsConsumed(0, [source])) in harness.sent) == (disclosure == "valid")
     harness.save_step()
-    assert list_checked_receipts(harness) == [signed] * (disclosure != "valid")
+    harness.sent[:] = [item for item in harness.sent if not isinstance(item[1], ReceiptsConsumed)]
+    assignments = [harness.pop_task() for _ in range(harness.count_tasks())]
+    assert [item.task for _, item in assignments] == [ReceiptTask(1, signed)] * (disclosure != "valid")
+    for assignment in assignments:
+        harness.report("passed", assignment, sources=[source])
+    harness.advance(0)
+    assert ((FIRST_COORDINATOR_ID, ReceiptsConsumed(0, [source])) in harness.sent) == (disclosure == "none")
 
 
 def consume_second_activation(harness):

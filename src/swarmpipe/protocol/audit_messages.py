@@ -99,6 +99,7 @@ class Verdict(Message, frozen=True):
     witness: Digest = b""  # After a pass, this hashes the unquantized results, which no evidence reveals.
     contributions: Annotated[list[Signed], msgspec.Meta(max_length=MAX_SAMPLED_CONTRIBUTIONS)] = []  # of a TileTask
     has_progress: bool = False  # With "unanswered": evidence is arriving, and the verifier resumes its download.
+    sources: Annotated[list[Signed], msgspec.Meta(max_length=2)] = []  # The receipt of a ReceiptTask names these.
 
 
 class AuditAssignment(Message, frozen=True):

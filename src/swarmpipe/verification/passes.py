@@ -211,7 +211,7 @@ async def check_passes(context: TaskContext, passes: Sequence[PassReplay], accum
 async def verify_receipt(context: TaskContext, task: ReceiptTask) -> None:
     receipt = context.verify_statement(task.statement, Receipt)
     context.select_settings(receipt.weights_step)
-    sources = [
+    context.sources = sources = [
         decode(chunk, Signed) for chunk in await gather_in_order(map(context.fetcher.fetch_chunk, receipt.source_ids))
     ]
     validate_sources(receipt, task.node_id, sources, context.config.model.stage_count)

@@ -31,6 +31,7 @@ class TaskContext:
         self.errors: Errors = {}
         self.witness = blake3()
         self.contributions: list[Signed] = []
+        self.sources: list[Signed] = []
 
     def add_to_witness(self, values: Floats) -> None:
         """Hash an unquantized result. Adding zero removes the sign of a zero, which no quantized result fixes."""

@@ -39,7 +39,9 @@ async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: 
     try:
         async with asyncio.timeout(timeout_s):
             await _dispatch_task(context, task)
-        return Verdict("passed", "", context.errors, context.witness.digest(), context.contributions)
+        return Verdict(
+            "passed", "", context.errors, context.witness.digest(), context.contributions, sources=context.sources
+        )
     except ProtocolError as error:
         outcome, reason = "failed", str(error)
     except (WithheldError, FloatingPointError) as error:  # Data that cannot be replayed is no evidence.

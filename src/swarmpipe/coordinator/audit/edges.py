@@ -143,18 +143,25 @@ class EdgeTable:
         return [key for consumed in self._undisclosed.get(node_id, ()) for key in consumed.receipt.source_ids]
 
     def add_sources(self, node_id: int, disclosed: Sequence[Signed]) -> None:
-        """Report each valid source to its signer's supervisor. No grant confirms the stage that the source names."""
-        stage, receipts = self._stage, self._undisclosed.get(node_id, [])
+        receipts = self._undisclosed.get(node_id, [])
         sources_by_id = {signed.compute_id(): signed for signed in disclosed[: 2 * len(receipts)]}
         for consumed in list(receipts):
-            with contextlib.suppress(KeyError, ProtocolError):
-                sources = [sources_by_id[key] for key in consumed.receipt.source_ids]
-                validate_sources(consumed.receipt, node_id, sources, stage.config.model.stage_count)
-                for signed in sources:
-                    signed.verify_signature(stage.state.nodes[signed.signer_id].public_key)
+            sources = [sources_by_id[key] for key in consumed.receipt.source_ids if key in sources_by_id]
+            if self.report_sources(consumed.signed, sources):
                 receipts.remove(consumed)
-                for signed in sources:
-                    self.report_receipt(signed)
+
+    def report_sources(self, receipt: Signed, sources: Sequence[Signed]) -> bool:
+        """Report valid sources to their signers' supervisors. No grant confirms the stages that they name."""
+        stage = self._stage
+        try:
+            validate_sources(receipt.read(Receipt), receipt.signer_id, sources, stage.config.model.stage_count)
+            for signed in sources:
+                signed.verify_signature(stage.state.nodes[signed.signer_id].public_key)
+        except (KeyError, ProtocolError):
+            return False
+        for signed in sources:
+            self.report_receipt(signed)
+        return True
 
     def report_receipt(self, signed: Signed) -> None:
         """Send an authentic receipt to its signer's supervisor."""

@@ -388,6 +388,8 @@ class AuditScheduler:
     def _handle_passed_check(self, check: Check, verdict: Verdict) -> None:
         """Check the sampled contributions to a tile, however long its aggregator has delayed the check."""
         self._screens.handle_passed_check(check)
+        if isinstance(check.task, ReceiptTask) and not check.origin.update_id:  # Its signer may have concealed them.
+            self._edges.report_sources(check.task.statement, verdict.sources)
         for signed in verdict.contributions if self._checked_tiles.pop(check.check_id, None) else ():
             process = self._processes.get(signed.signer_id)
             if process and process.arrival_step <= check.opened.step:

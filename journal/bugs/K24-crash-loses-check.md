@@ -9,9 +9,16 @@ report its stage as settled while a referee still held a conviction.
 
 **Fix.** Every check is logged, and is assigned only afterwards. The record of a step has the checks of its work, so none is lost for saved work. A routine
 check that nobody has disputed is dropped at a restore or a forced finish, so that logging it voids no credit. A crash can still lose a screen, which is a
-sample that the cheater cannot choose, and the last report of an auditor, whose check is then repeated.
+sample that the cheater cannot choose.
+
+That left an auditor's report which arrived just before the crash or during the outage. Its subject was no suspect until the repeated check failed, and a partner could pass that one. An auditor
+now resends its latest failed checks in each new session. For a check that it read from the log, a supervisor accepts such an accusation from any member that may audit, one at a time.
+
+**Open.** A false accuser that does not resend escapes its flag. No fix exists: until a report is on a disk, a crash leaves the lab in the same state as if it had never been sent. Such a report also has no
+effect and no pay. Repeating lost screens was rejected by reading: the new supervisor cannot know which evidence its predecessor has released, and would void honest credit.
 
 **Cost.** A check starts about a second later, or 1/32 of a long step. At `20b`, the log grows by about 1.6 MB a step ([projected](../verification-chain.md)).
 `CheckOpened` has a new field.
 
-**Test.** `test_check_whose_failure_a_crash_has_lost_is_repeated_and_holds_the_settlement` in `tests/verification/test_routine_checks.py`.
+**Test.** `test_check_whose_failure_a_crash_has_lost_is_repeated_and_holds_the_settlement` in `tests/verification/test_routine_checks.py`, `tests/testbed/test_lost_accusation.py`, and
+`test_resent_accusation_restores_the_dispute_that_a_crash_has_lost` in `tests/verification/test_dispute_failover.py`. The open part is an expected failure in `tests/known_bugs/test_forged_work.py`.

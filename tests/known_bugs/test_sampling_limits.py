@@ -3,9 +3,13 @@
 import contextlib
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.compression.tiles import encode_tile
+from swarmpipe.config.defaults import create_config
+from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.audit_messages import ScreenTask, Verdict
 from swarmpipe.protocol.session_messages import StageView, Wiring
 from swarmpipe.runlog import entries
@@ -17,10 +21,12 @@ from swarmpipe.testbed.cheaters.interception import Interceptor
 from swarmpipe.testbed.cheaters.passes import ScaledActivation, ZeroActivation
 from swarmpipe.testbed.cheaters.weight_gradients import PartialWeightGradient
 from swarmpipe.testbed.scenario import CheaterGroup
+from swarmpipe.verification.sums import select_offset_tiles
 from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.pipeline.trainer import Trainer
 from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
 from tests.testbed.copy_cases import start_copy_case
+from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.miniature import Miniature
 
 REPLACED_STRATEGY = "zero_update"  # A scenario accepts only known names, and this one suits every stage.
@@ -126,6 +132,16 @@ def test_no_forged_hop_is_saved(start_coalition):
     assert forged_batches.isdisjoint(saved_batches.get(cheater_id, ()))
 
 
+@expect_failure("K12: the consumers of a silent node wait only once its screen has timed out", strict=True)
+def test_consumers_wait_for_an_open_screen_of_their_producer():
+    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
+    harness.submit(103, upstream_id=SUBJECT_ID)
+    harness.report("passed")
+    harness.submit()
+    harness.advance(4)
+    assert not harness.list_admitted()
+
+
 @expect_failure("K14: the source of a forgery is not traced through a partner that has gone offline")
 def test_forger_behind_an_offline_partner_is_flagged(start_coalition):
     with start_coalition((FirstStageZeros, UnpaidChain), [0, 1], start_s=6.0, stage_count=3) as case:
@@ -146,6 +162,14 @@ def test_passes_on_forged_local_weights_convict_their_signer(start_coalition):
         case.wait_for_steps(8)
         assert case.list_events("cheated")
     assert list(case.state.flags) == case.list_cheater_ids()
+
+
+@expect_failure("K15: the signer of an offset knows which of its tiles no check compares", strict=True)
+def test_every_tile_of_an_offset_can_be_compared():
+    layout = create_layout(create_config({"model": "small", "stage_count": 2, "tile_rows": 32}), 1)
+    bits = layout.config.optimizer.offset_bits
+    offset = [encode_tile(np.ones((tile.row_count, tile.column_count), np.float32), bits) for tile in layout.tiles]
+    assert len(select_offset_tiles(layout, bytes(32), offset)) == len(layout.tiles)
 
 
 @expect_failure("K16: other stages keep the momentum of microbatches that crossed a flagged node", strict=True)

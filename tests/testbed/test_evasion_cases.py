@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.protocol.peer_messages import Chunks
 from swarmpipe.testbed.cheaters.evasion import DecoyCheck
 from tests.testbed.trust_cases import start_case
@@ -41,9 +42,12 @@ def test_open_check_does_not_excuse_unserved_screens(tmp_path, monkeypatch, is_f
     if not is_forgery_served:
         monkeypatch.setattr(DecoyCheck, "handle_fetch", withhold_from_referee)
         monkeypatch.setattr(DecoyCheck, "submit_update", record_update)
-    # A node that never serves a screen gets no update saved, and so has no credit to lose.
-    with start_case(tmp_path, "decoy_check", RARE_SAMPLES, stage=0, start_s=8.0) as case:
+    with start_case(tmp_path, "decoy_check", RARE_SAMPLES, stage=0) as case:
         (cheater_id,), state = case.list_cheater_ids(), case.state
+        case.wait_until(lambda: state.ledger.get_credit(cheater_id).pending, lambda: "pending credit")
+        # The decoy is one sampled update, since the check of an unserved screen excludes its subject.
+        samples = {cheater_id: True}
+        monkeypatch.setattr(Sampler, "sample_work", lambda self, signed, _: samples.pop(signed.signer_id, False))
         case.wait_until(lambda: state.ledger.get_credit(cheater_id).void, lambda: "void credit", 60)
         assert state.ledger.get_credit(cheater_id).final == 0
         is_penalized = cheater_id in state.penalties.nodes

@@ -50,21 +50,24 @@ class InflatedOffset(FalseUpdate):
 
 
 class DecoyCheck(Interceptor):
-    """Serves no screen, and forges only while the check of an honest update, which it serves slowly, is open."""
+    """Forges only while it delays the check of an honest update, and serves no screen of the forged updates."""
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._honest_roots: set[bytes] = set()
+        self._withheld_roots: set[bytes] = set()
         self._decoy_count = 0
 
     def submit_update(self, update: LocalUpdate) -> None:
         if not self._decoy_count:
             self._honest_roots.add(update.header.hops_root)
+        else:
+            self._withheld_roots.add(update.header.tiles_root)
         super().submit_update(update)
 
     async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
         assert isinstance(self.trainer, Dishonest)
-        if self.plan.is_active() and not request.is_bulk:
+        if request.root in self._withheld_roots and not request.is_bulk:
             return Chunks([])
         if self.plan.is_active() and request.root in self._honest_roots:
             self._decoy_count, self.trainer.is_deferred = self._decoy_count + 1, False

@@ -19,4 +19,4 @@ the screened update. The calm `strategies.toml` had a goodput of 4,833 before an
 
 **Test.** `tests/testbed/test_silent_forger.py`, and `test_consumers_of_a_node_that_serves_no_screen_wait_for_its_check` and its neighbours in `tests/verification/test_screening.py`.
 `test_update_waits_for_its_screen_even_if_it_becomes_stale` replaces a test that asserted the bug. The cheaters `decoy_check` and `withheld_contribution` serve no screen, and now get nothing saved. Their tests
-keep their assertions, with an honest first phase and without screens respectively.
+keep their assertions, with a sampled decoy whose screens are served, and without screens, respectively.

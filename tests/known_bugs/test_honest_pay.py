@@ -125,8 +125,9 @@ def test_few_honest_hops_are_unpaid_under_churn(tmp_path):
 
 @pytest.mark.known_bug
 @mark_open("K35: screens raise many false alarms in the first steps", strict=False)
-def test_screens_raise_few_false_alarms_in_the_first_steps(tmp_path):
-    scenario = read_scenario(SCENARIO_DIRECTORY / "trust_calm.toml")
+@pytest.mark.parametrize("seed", [13, 3])
+def test_screens_raise_few_false_alarms_in_the_first_steps(tmp_path, seed):
+    scenario = replace(read_scenario(SCENARIO_DIRECTORY / "trust_calm.toml"), seed=seed)
     scenario = replace(scenario, swarm=replace(scenario.swarm, replicas_per_stage=6, coordinator_count=1))
     case = HonestCase(SimulationSettings(scenario=scenario, job_s=SHORT_JOB_S, has_real_text=True), tmp_path)
     with case.enter_environment():

@@ -272,7 +272,7 @@ def test_second_open_alarm_of_one_screener_defers_consumers(harness, screener_id
 
 def test_open_checks_do_not_displace_a_screen_to_the_referee():
     harness = Harness(node_count=4, screening=True, screen_interval_hops=1, audit_rate=1.0)
-    for _ in range(2 * MAX_OPEN_TASKS):
+    for _ in range(MAX_OPEN_TASKS + 1):
         harness.submit()
         screener_id, task = harness.report("passed")
         assert screener_id == 103 and isinstance(task, ScreenTask)

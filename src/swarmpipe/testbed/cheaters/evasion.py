@@ -62,7 +62,7 @@ class DecoyCheck(Interceptor):
         if not self._decoy_count:
             self._honest_roots.add(update.header.hops_root)
         else:
-            self._withheld_roots.add(update.header.tiles_root)
+            self._withheld_roots |= {update.header.tiles_root, update.header.hops_root}
         super().submit_update(update)
 
     async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from swarmpipe.cli.main import main
 from swarmpipe.ledger.hops import iterate_hops
-from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.contact import REFEREE_ID, REFEREE_IDS, Contact
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker import check
@@ -229,6 +229,17 @@ def test_holders_of_one_account(run):
     run.log[index] = entries.NodesAdmitted([replace(node, account="one") for node in run.log[index].nodes])
     assert_violation(run, Promise.DURABILITY, "fewer than 3 accounts")
     run.log.insert(index, entries.InviteCreated(entries.InviteRecord(b"", "one", 10, is_trusted=True)))
+    assert_clean(run)
+
+
+def test_holders_of_one_account_that_have_changed_to_a_trusted_invite(run):
+    index = next(index for index, entry in enumerate(run.log) if isinstance(entry, entries.NodesAdmitted))
+    nodes = [replace(node, account="one") for node in run.log[index].nodes]
+    run.log[index : index + 1] = [
+        entries.NodesAdmitted(nodes),
+        entries.InviteCreated(entries.InviteRecord(b"trusted", "one", 10, is_trusted=True)),
+        *(entries.InviteChanged(node.node_id, b"trusted") for node in nodes),
+    ]
     assert_clean(run)
 
 
@@ -466,6 +477,9 @@ def test_flag_without_evidence(run, capsys):
     shutil.copytree(run.directory / "lab/coordinator-0", run.directory / "lab/referee")
     status, output = check_lab(run, capsys)
     assert status == 1 and "has no evidence" in output
+    run.log.append(entries.RefereeAdded(Contact(REFEREE_IDS[1], "127.0.0.1", 7451)))
+    status, output = check_lab(run, capsys)
+    assert status == 0 and "1 of 2 referee directories" in output
 
 
 # Failures of the lab

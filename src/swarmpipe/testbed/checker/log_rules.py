@@ -60,6 +60,8 @@ class LogRules(LogPosition):
                 self._owners[node.node_id] = (
                     node.node_id if node.invite_id in self._trusted_invite_ids else node.account
                 )
+        elif isinstance(entry, entries.InviteChanged) and entry.invite_id in self._trusted_invite_ids:
+            self._owners[entry.node_id] = entry.node_id  # No node may change back to an untrusted invite.
         elif isinstance(entry, entries.BatchesLeased):
             self._check_lease(entry.batch_ids, entry.deferred_count)
         batch_shape = self.config.pipeline.microbatch_size, self.config.model.sequence_length

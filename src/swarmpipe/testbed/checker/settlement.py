@@ -8,6 +8,7 @@ from pathlib import Path
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements
 from swarmpipe.ledger.unverified import list_unverified_rows
 from swarmpipe.operations.runs import RunLocation
+from swarmpipe.protocol.contact import REFEREE_IDS
 from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
@@ -60,6 +61,7 @@ def _check_unverified_credit(state: RunState, findings: Findings) -> None:
 
 
 def _check_evidence(referee_directories: Sequence[Path], state: RunState, findings: Findings) -> None:
+    referee_count = 1 + max((REFEREE_IDS.index(contact.node_id) for contact in state.added_referees), default=0)
     contestable_flags = set(list_contestable_flags(state))
     for flag in state.flags.values():
         directory = max(
@@ -70,6 +72,12 @@ def _check_evidence(referee_directories: Sequence[Path], state: RunState, findin
         flag_step = max(0, state.ledger.get_balance(flag.node_id).flag_step)
         if flag_step < state.restored_step and not has_evidence(directory, flag):
             findings.add_warning(f"the evidence against node {flag.node_id} was lost with the lab before a restore")
+            continue
+        if len(referee_directories) < referee_count and not has_intact_evidence(directory, flag):
+            findings.add_warning(
+                f"the evidence against node {flag.node_id} is not in these {len(referee_directories)} of "
+                f"{referee_count} referee directories; `swarmpipe admin evidence` asks every referee"
+            )
             continue
         try:
             replay = replay_evidence(find_evidence_path(directory, flag.node_id, flag))

@@ -147,7 +147,8 @@ def test_cache_of_downloads_is_bounded(directory, server, tmp_path, monkeypatch)
     config = create_test_config()
     dataset, local = Dataset.open(server.url, tmp_path / "cache"), Dataset.open(str(directory))
     assert all(np.array_equal(dataset.read_batch(config, i), local.read_batch(config, i)) for i in range(20))
-    assert len(set(server.requested_paths)) > 6 and len(list((tmp_path / "cache").iterdir())) == 3
+    assert len(set(server.requested_paths)) > 6 and len(list((tmp_path / "cache").glob("*.tokens"))) == 3
+    assert len(list((tmp_path / "cache").iterdir())) == 4  # with the manifest
 
 
 def test_corrupt_cached_shard_is_downloaded_again(server, tmp_path):

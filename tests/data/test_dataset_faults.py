@@ -69,6 +69,17 @@ def test_truncated_body_is_a_failed_read_and_not_corruption(server, tmp_path):
     assert source.read_range("a.tokens", DIGEST, 0, 10) == CONTENT[:10]
 
 
+def test_manifest_of_a_failing_server_is_read_from_the_cache_after_a_restart(server, tmp_path):
+    assert DatasetSource(server.url, tmp_path).read_manifest("manifest.json") == CONTENT
+    server.byte_count = 5
+    source = DatasetSource(server.url, tmp_path)
+    assert source.read_manifest("manifest.json") == source.read_manifest("manifest.json", DIGEST) == CONTENT
+    with pytest.raises(UserError, match="cannot read"):
+        source.read_manifest("manifest.json", compute_digest(b"another manifest"))
+    with pytest.raises(UserError, match="cannot read"):
+        DatasetSource(f"{server.url}/other", tmp_path).read_manifest("manifest.json")
+
+
 def test_cache_leaves_a_fifth_of_the_space_free(server, tmp_path, monkeypatch):
     disk = SimpleNamespace(size=5 * len(CONTENT))
 

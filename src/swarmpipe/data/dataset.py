@@ -74,7 +74,7 @@ class Dataset:
     """A prepared dataset. The first read of each shard blocks while the shard is fetched and hash-checked."""
 
     def __init__(self, source: DatasetSource) -> None:
-        content = source.read_file(MANIFEST_NAME)
+        content = source.read_manifest(MANIFEST_NAME)
         self._source = source
         self._manifest = decode_manifest(content, Manifest, source.location)
         self.digest = bytes.fromhex(compute_digest(content))
@@ -149,7 +149,7 @@ class Dataset:
     def _heldout_readers(self) -> dict[HeldoutSplit, _SplitReader]:
         prefix = f"{HELDOUT_DIRECTORY}/"
         try:
-            content = self._source.read_file(prefix + MANIFEST_NAME, self._manifest.heldout_digest)
+            content = self._source.read_manifest(prefix + MANIFEST_NAME, self._manifest.heldout_digest)
         except UserError as error:
             raise UserError(f"held-out data needs a copy of the dataset that includes {prefix}: {error}") from error
         splits = decode_manifest(content, HeldoutManifest, self._source.location).splits

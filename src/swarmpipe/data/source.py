@@ -78,6 +78,23 @@ class DatasetSource:
             raise UserError(f"{name} of dataset {self.location} is corrupt: its digest differs from the manifest's")
         return content
 
+    def read_manifest(self, name: str, expected_digest: str | None = None) -> bytes:
+        """Read a manifest. While a server fails, return the copy that was last read from it."""
+        if not self._is_remote:
+            return self.read_file(name, expected_digest)
+        path = self._directory / f"{compute_digest(f'{self.location}/{name}'.encode())}.json"
+        try:
+            content = self.read_file(name, expected_digest)
+        except UserError:
+            with contextlib.suppress(OSError):
+                if expected_digest in (None, compute_digest(content := path.read_bytes())):
+                    return content
+            raise
+        with contextlib.suppress(OSError):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            write_atomically(path, [content])
+        return content
+
     def read_range(self, name: str, expected_digest: str, offset: int, byte_count: int) -> bytes:
         """Read part of a file, from any thread. A new or changed file is verified whole, and downloaded if needed."""
         with self._lock:

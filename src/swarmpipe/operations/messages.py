@@ -86,5 +86,5 @@ class RunOffer(Message, frozen=True):
     config: RunConfig | None = None
     account: str = ""
     free_node_count: int = 0
-    has_relay: bool = False
+    relays: list[Contact] = []
     is_port_open: bool = False

@@ -31,6 +31,7 @@ from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.port_probe import probe_port
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection
 
@@ -151,17 +152,7 @@ class OperatorService:
             config=redact_accounts(state.config, invite.account),
             account=invite.account,
             free_node_count=max(0, invite.max_node_count - state.accounts.get_account(invite.account).unflagged_count),
-            has_relay=bool(self._coordinator.lab.description.relays),
-            is_port_open=request.probe_port > 0 and await _dial_back(connection.remote_host, request.probe_port),
+            relays=self._coordinator.lab.description.relays,
+            is_port_open=request.probe_port > 0
+            and await probe_port(connection.remote_host, request.probe_port, DIAL_BACK_TIMEOUT_S),
         )
-
-
-async def _dial_back(host: str, port: int) -> bool:
-    """Connect to the requester's own address, and send nothing."""
-    try:
-        async with asyncio.timeout(DIAL_BACK_TIMEOUT_S):
-            _, writer = await asyncio.open_connection(host, port)
-    except OSError:
-        return False
-    writer.close()
-    return True

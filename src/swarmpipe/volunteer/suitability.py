@@ -31,6 +31,7 @@ from swarmpipe.protocol.session_messages import JoinRequest
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.formatting import escape_text, format_bytes, format_duration
 from swarmpipe.runtime.machine import read_memory
+from swarmpipe.runtime.port_probe import probe_port
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.volunteer.limits import Limits
@@ -85,10 +86,14 @@ async def probe_run(settings: WorkerSettings) -> tuple[RunConfig | None, list[Fi
         run_finding = Finding("warn", "run", f"{summary} is at its limit, so only its admitted machines can join")
     if offer.is_port_open:
         network_finding = Finding("ok", "network", "the coordinator can dial this machine")
-    elif offer.has_relay:
+    elif any(await asyncio.gather(*(probe_port(relay.host, relay.port, OFFER_TIMEOUT_S) for relay in offer.relays))):
         network_finding = Finding(
             "ok", "network", "no inbound port; peers connect in reverse, by hole punching or by relay"
         )
+    elif offer.relays:
+        addresses = escape_text(" or ".join(f"{relay.host}:{relay.port}" for relay in offer.relays))
+        text = f"no inbound port, and no relay answers; allow connections to {addresses}, or forward one and set --port"
+        network_finding = Finding("fail", "network", text)
     else:
         network_finding = Finding(
             "fail", "network", "no inbound port, and the run has no relay; forward one and set --port"

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from swarmpipe.dashboard.text import render_status
 from swarmpipe.ledger.explanation import list_balance_reasons
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.launch import dashboard_source
 from tests.dashboard.synthetic_run import SyntheticRun
@@ -36,6 +37,11 @@ def test_end_estimate_follows_a_slowdown(tmp_path):
     run.save_steps(16, interval_s=1500)
     status = run.get_status()
     assert status.estimated_end_unix_time - status.unix_time == pytest.approx(100 * 1500, rel=0.1)
+
+
+def test_referee_without_heldout_data_raises_an_alert(small_run):
+    small_run.observed = {"heldout_errors": {Contact(20, "referee", 7450): "no heldout/"}}
+    assert [(alert.kind, alert.detail) for alert in small_run.get_status().alerts] == [("heldout", "no heldout/")]
 
 
 def test_step_of_a_rollback_has_no_training_loss(small_run):

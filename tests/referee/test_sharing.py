@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter, defaultdict
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ from swarmpipe.referee import evaluation
 from swarmpipe.referee.metrics import measure_norms
 from swarmpipe.referee.stages import AccountedThread
 from swarmpipe.runlog.referees import assign_stages, get_max_referee_count
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
 from tests.transport.network import Network
 from tests.verification.audit_harness import Harness
@@ -121,7 +123,7 @@ def test_loss_and_norms_do_not_depend_on_which_referees_compute_them(tmp_path, m
         )
         dataset = SimpleNamespace(read_heldout=lambda config, split, count, start: tokens[start : start + count])
         threads = {"report": AccountedThread(defaultdict(float))}
-        lead, *_ = [
+        lead, *others = [
             evaluation.Evaluator(
                 endpoint, monitor, lambda _: config, create_stages(i, stages), lambda _: dataset, threads
             )
@@ -133,6 +135,12 @@ def test_loss_and_norms_do_not_depend_on_which_referees_compute_them(tmp_path, m
             patch.setattr(evaluation, "MAX_ACTIVATION_BYTES", 1)  # one sequence at a time
             assert await lead.compute_loss(request) == expected_loss
         assert len(read_counts.keys() - {None}) > 2
+        for evaluator in (lead, *others):
+            with monkeypatch.context() as patch:
+                patch.setattr(evaluator, "_open_dataset", mock.Mock(side_effect=UserError("no heldout/")))
+                assert await lead.compute_loss(request) == expected_loss
+                assert evaluator is not lead or lead.dataset_errors == {(0, "report"): "no heldout/"}
+        assert not lead.dataset_errors
         del statuses[REFEREE_IDS[3]]
         assert await asyncio.gather(lead.compute_loss(request), lead.measure_norms(request)) == [
             expected_loss,

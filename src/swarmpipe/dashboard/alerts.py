@@ -52,6 +52,10 @@ DATASET_ACTION = (
     "`swarmpipe admin update` can name a copy of a further dataset, or give any one weight 0. "
     "Meanwhile, only the other datasets are trained on, and its batches wait."
 )
+HELDOUT_ACTION = (
+    "Repair its copy of the dataset, or restart it with `--dataset`. Unless other referees have its stages, no "
+    "held-out loss is measured, and the run cannot finish."
+)
 ROUND_ACTION = "The stage retries by itself. If this lasts, read events.jsonl of the coordinator that supervises it."
 
 
@@ -73,6 +77,9 @@ def list_alerts(
     )
     referee_alerts = list(_iterate_referee_alerts(state.config.model.stage_count, observations.referee_silences_s))
     alerts += referee_alerts or list(_iterate_copy_alerts(observations)) or _iterate_heldout_alerts(state)
+    for contact, error in observations.heldout_errors.items():
+        summary = f"The referee at {contact.host}:{contact.port} cannot read the held-out data"
+        alerts.append(Alert("heldout", summary, HELDOUT_ACTION, detail=error))
     if observations.running_s > MIN_OVERDUE_S or state.stop_reason:
         alerts += _iterate_lab_alerts(observations)
     for disk in [disk for disk in observations.disks if disk.free_bytes < MIN_FREE_FRACTION * disk.total_bytes]:

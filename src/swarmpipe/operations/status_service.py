@@ -35,6 +35,7 @@ class StatusService:
         self._referee_times: dict[Contact, float] = {}  # of the latest answer
         self._copy_times: dict[int, float] = {}  # by stage index: when a referee was last at most one step behind
         self._referee_errors: dict[Contact, str] = {}  # from the latest answer
+        self._heldout_errors: dict[Contact, str] = {}  # likewise
         self._task_counts: dict[Contact, int] = {}  # of the referees that answer
         self._disks: dict[str, DiskRow] = {}
         self._failure_scores: Counter[str | int] = Counter()  # by etcd endpoint, and by unlinked coordinator
@@ -74,6 +75,7 @@ class StatusService:
             status = await self._coordinator.endpoint.call(contact, GetRefereeStatus(), RefereeStatus, POLL_INTERVAL_S)
             self._referee_times[contact], self._task_counts[contact] = time.monotonic(), status.task_count
             self._referee_errors[contact] = status.evidence_error
+            self._heldout_errors[contact] = status.dataset_error
             for index in range(len(self._coordinator.state.stages)):
                 if status.steps.get(index, -1) >= min_step or index not in self._copy_times:
                     self._copy_times[index] = time.monotonic()
@@ -130,6 +132,7 @@ class StatusService:
             stale_stage_indices=set(range(len(state.stages))) - current_indices,
             referee_lags_s={index: now - copy_time for index, copy_time in self._copy_times.items()},
             referee_errors={contact: error for contact, error in self._referee_errors.items() if error},
+            heldout_errors={contact: error for contact, error in self._heldout_errors.items() if error},
             referee_task_count=sum(self._task_counts.values()),
             disks=[disk for _, disk in sorted(self._disks.items())],
             failed_etcd_endpoints=[key for key in failed if isinstance(key, str)],

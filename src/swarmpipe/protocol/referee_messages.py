@@ -74,6 +74,7 @@ class RefereeStatus(Message, frozen=True):
     task_count: int  # waiting or running
     retained_steps: int
     evidence_error: str = ""  # why its latest conviction could not be stored
+    dataset_error: str = ""  # why it could not read the report split of the first dataset
 
 
 class StoreCandidate(Message, frozen=True):

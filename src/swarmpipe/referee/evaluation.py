@@ -4,7 +4,7 @@ import asyncio
 import math
 import secrets
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -62,6 +62,7 @@ class Evaluator:
         threads: Mapping[str, AccountedThread],
     ) -> None:
         """threads has one for the split "report" and one for "scoring"."""
+        self.dataset_errors: dict[tuple[int, str], str] = {}  # of the latest read, by dataset index and split
         self._endpoint = endpoint
         self._monitor = monitor
         self._get_config = get_config
@@ -84,14 +85,25 @@ class Evaluator:
     async def compute_sequence_losses(self, evaluation: Evaluation) -> Floats:
         model, losses = self._get_config(evaluation.settings_step).model, []
         group_size = max(1, MAX_ACTIVATION_BYTES // (4 * model.sequence_length * model.width))
+        failed_contacts: set[Contact] = set()
         for start in range(0, evaluation.sequence_count, group_size):
             count = min(group_size, evaluation.sequence_count - start)
             group = replace(evaluation, first_sequence=evaluation.first_sequence + start, sequence_count=count)
-            values: list[Floats] = []
-            for contact, indices in self._split_stages(evaluation.step):
-                values = [(await self._compute_range(contact, group, indices, values))[0]]
-            losses += values
+            losses.append(await self._compute_group(group, failed_contacts))
         return np.concatenate(losses)
+
+    async def _compute_group(self, group: Evaluation, failed_contacts: set[Contact]) -> Floats:
+        """A referee that fails is added to failed_contacts, and other holders compute its stages if there are any."""
+        values: list[Floats] = []
+        for contact, indices in self._split_stages(group.step, failed_contacts):
+            try:
+                values = [(await self._compute_range(contact, group, indices, values))[0]]
+            except MissingWeightsError:
+                failed_contacts.add(contact)
+                if not all(self._list_holders(group.step, failed_contacts)):
+                    raise
+                return await self._compute_group(group, failed_contacts)
+        return values[0]
 
     async def measure_norms(self, evaluation: Evaluation) -> dict[str, float]:
         ranges = self._split_stages(evaluation.step)
@@ -113,9 +125,14 @@ class Evaluator:
             for contact in monitor.referees
         }
 
-    def _split_stages(self, step: int) -> list[tuple[Contact, range]]:
-        all_steps = map(self._get_steps, range(len(self._stages)))
-        holders = [[contact for contact, held_step in steps.items() if held_step >= step] for steps in all_steps]
+    def _list_holders(self, step: int, excluded: Collection[Contact]) -> list[list[Contact]]:
+        return [
+            [contact for contact, held_step in steps.items() if held_step >= step and contact not in excluded]
+            for steps in map(self._get_steps, range(len(self._stages)))
+        ]
+
+    def _split_stages(self, step: int, excluded: Collection[Contact] = ()) -> list[tuple[Contact, range]]:
+        holders = self._list_holders(step, excluded)
         if not all(holders):
             raise MissingWeightsError(f"no available referee holds step {step} of stage {holders.index([])}")
         return split_stages(holders)
@@ -145,7 +162,9 @@ class Evaluator:
                     config, evaluation.split, evaluation.sequence_count, start=evaluation.first_sequence
                 )
             except UserError as error:
+                self.dataset_errors[evaluation.dataset_index, evaluation.split] = str(error)
                 raise MissingWeightsError(str(error)) from error
+            self.dataset_errors.pop((evaluation.dataset_index, evaluation.split), None)
             activations = inputs[0] if indices.start else None
             if evaluation.is_backward:
                 gradient = inputs[-1] if indices.stop < config.model.stage_count else None

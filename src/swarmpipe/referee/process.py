@@ -217,8 +217,10 @@ class Referee:
         if not self._follower.is_current:
             raise UnavailableError("this referee cannot follow the log")
         steps = {index: stage.step for index, stage in enumerate(self._stages) if stage.step >= 0}
-        service = self._service
-        return RefereeStatus(steps, service.task_counts.total(), self._stages[0].retained_steps, service.evidence_error)
+        service, dataset_error = self._service, self._evaluator.dataset_errors.get((0, "report"), "")
+        return RefereeStatus(
+            steps, service.task_counts.total(), self._stages[0].retained_steps, service.evidence_error, dataset_error
+        )
 
     def _is_lead(self) -> bool:
         """Return whether this is the first available referee, which drives the evaluation and computes the scores."""

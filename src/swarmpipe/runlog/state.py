@@ -165,7 +165,11 @@ class RunState(msgspec.Struct):
         if self.awaits_referees:
             return f"training ended at step {self.step}; the referees must confirm their verdicts and their copy of it"
         if self.has_training_ended or (self.has_last_step and not self.is_paused):
-            task = "the last audits are in progress" if self.is_step_evaluated else "the referee must copy that step"
+            task = (
+                "the last audits are in progress"
+                if self.is_step_evaluated
+                else "the referee must copy that step and measure its held-out loss"
+            )
             return f"training ended at step {self.step}; {task}"
         return self.divergence or ("the operator paused the run" if self.is_paused else "")
 

@@ -119,7 +119,8 @@ def find_refusal(
     balance = state.ledger.get_balance(update.node_id)
     if balance.is_forfeited(header.sequence) or header.version <= balance.expiry_step:  # A new session can repeat it.
         return "forfeited"
-    if not is_arithmetic_allowed(state.config, header.arithmetic, state.nodes[update.node_id].account):
+    account = state.nodes[update.node_id].account
+    if header.version >= state.min_version and not is_arithmetic_allowed(state.config, header.arithmetic, account):
         return "wrong_arithmetic"
     return update.refusal or state.find_refusal(stage_index, header.version, header.batch_ids, planned_ids)
 

@@ -5,6 +5,7 @@ import datetime
 import ipaddress
 import socket
 import subprocess
+import time
 
 import aiohttp
 import pytest
@@ -208,3 +209,19 @@ def test_full_database_names_the_alarm_and_its_remedy(tmp_path):
         cluster.wait_until_ready()
         with pytest.raises(UnavailableError, match=r"NOSPACE alarm.*alarm disarm"):
             asyncio.run(fill_database(EtcdClient(cluster.client_urls)))
+
+
+def test_slow_iterations_of_the_caller_do_not_count_toward_the_timeout():
+    async def answer_request(request):
+        return web.json_response({"header": {}})
+
+    async def run():
+        async with RawTestServer(answer_request) as server:
+            client = EtcdClient([str(server.make_url(""))])
+            call = asyncio.create_task(client.call("kv/txn", {}, etcd_log.REQUEST_TIMEOUT_S))
+            await asyncio.sleep(0)
+            time.sleep(etcd_log.REQUEST_TIMEOUT_S)
+            assert await call == {"header": {}}
+            await client.close()
+
+    asyncio.run(run())

@@ -19,11 +19,11 @@ VIEW = StageView([], -1, b"", False, 1.0, 1.0, 1.0)
 async def start_coordinator(network, node_id, create_reply=None, config=CONFIG):
     """Return an endpoint that welcomes every worker by default, and lists the hosts that have registered."""
     endpoint = await network.start_node(node_id, "coordinator")
-    endpoint.hosts = []
+    endpoint.hosts, endpoint.contacts = [], [endpoint.contact]
 
     def handle_register(connection, message):
         endpoint.hosts.append(message.contact.host)
-        welcome = Welcome(config, 0, b"", message.contact, [endpoint.contact], VIEW)
+        welcome = Welcome(config, 0, b"", message.contact, endpoint.contacts, VIEW)
         return create_reply() if create_reply else RegisterReply(welcome)
 
     endpoint.register(Register, handle_register, ["worker"])

@@ -13,6 +13,7 @@ from swarmpipe.runlog.entries import Entry, Proposal, RunCreated
 from swarmpipe.runlog.messages import CountEntries, GetLogPosition, LogAdvanced, PutBlobs
 from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
+from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import complete_despite_cancellation
 from swarmpipe.storage.log import LOST_LOG_HINT, CompactedError, OrderedLog
@@ -37,6 +38,7 @@ class ReplicatedLog:
         self._peers = peers
         self._majority = (len(peers) + 1) // 2 + 1
         self._append_lock = asyncio.Lock()
+        self._hinted_read = CoalescedCall(self.catch_up)  # A read for each hint would add to a slow process's load.
         self._compacted_index = 0
         self._put_tasks: set[asyncio.Task[bool]] = set()
         endpoint.register(CountEntries, self._handle_count, LAB_ROLES)
@@ -235,7 +237,7 @@ class ReplicatedLog:
 
     async def _handle_hint(self, connection: Connection, message: LogAdvanced) -> None:
         with contextlib.suppress(UnavailableError):  # the periodic read reports the failure
-            await self.catch_up()
+            await self._hinted_read.request_call()
 
     async def _store_blobs(self, blobs: list[bytes]) -> None:
         with _translate_disk_errors():

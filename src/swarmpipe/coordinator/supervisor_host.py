@@ -94,9 +94,13 @@ class SupervisorHost:
         self._endpoint.register(
             AnnouncePresence, lambda c, m: links.record_presence(m, c.peer.generation, time.monotonic()), COORDINATORS
         )
+        read_time, stalled_count = 0.0, 0
         while True:
-            supervisors.set_serving(self.is_log_current)
-            if self.is_log_current:
+            # It counts iterations, because a slow process reads the log late although the coordinators answer.
+            previous_time, read_time = read_time, self._follower.read_time
+            stalled_count = stalled_count + 1 if read_time == previous_time else 0
+            supervisors.set_serving(is_serving := stalled_count * ANNOUNCE_INTERVAL_S < QUORUM_TIMEOUT_S)
+            if is_serving:
                 links.record_poll(state.list_supervisor_contacts(self.lab.description.coordinators).values())
                 supervisors.announce_presence(links)
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)

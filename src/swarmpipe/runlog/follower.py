@@ -28,13 +28,13 @@ class LogFollower:
         self._changes = changes
         self._interval_s = interval_s
         self._max_age_s = max_age_s
-        self._read_time = -math.inf
+        self.read_time = -math.inf  # of the latest request that confirmed the end of the log
         self._hints = {contact.node_id: asyncio.Event() for contact in coordinators}
 
     @property
     def is_current(self) -> bool:
         """Whether a coordinator with a quorum has confirmed within max_age_s that this copy has every entry."""
-        return time.monotonic() < self._read_time + self._max_age_s
+        return time.monotonic() < self.read_time + self._max_age_s
 
     async def open_replica(self, archive: Archive, endpoint: Endpoint) -> LogReplica:
         """Return the replica of archive once that is intact, and serve it to the lab."""
@@ -74,7 +74,7 @@ class LogFollower:
                 self._set_error(str(error))
             else:
                 if page.is_last:
-                    self._read_time = max(self._read_time, request_time)
+                    self.read_time = max(self.read_time, request_time)
                 elif page.items:
                     hint.set()
             self._changes.notify()

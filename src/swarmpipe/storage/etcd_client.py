@@ -18,6 +18,9 @@ Json = dict[str, Any]
 # A request is sent again, to the next endpoint, after each 1 / _HEDGE_COUNT of its timeout without a reply.
 _HEDGE_COUNT = 5
 _RETRY_DELAY_S = 0.05
+# An iteration of the event loop counts at most this long toward a timeout. A busy caller reads replies late, and would
+# otherwise take its own delay for an outage of etcd.
+_POLL_INTERVAL_S = 0.1
 _GRPC_OUT_OF_RANGE = 11
 _NO_SPACE_MESSAGE = "database space exceeded"
 _NO_SPACE_REASON = (
@@ -73,20 +76,24 @@ class EtcdClient:
     async def call(self, method: str, request: Json, timeout_s: float) -> Json:
         """POST request to /v3/{method}, with bytes encoded as base64, and return the first successful reply."""
         body = msgspec.json.encode(request)
-        loop = asyncio.get_running_loop()
-        deadline_s = loop.time() + timeout_s
+        loop, remaining_s = asyncio.get_running_loop(), timeout_s
         attempts: dict[asyncio.Task[Json | str], int] = {}
         failures: dict[str, str] = {}
         endpoint_index = self._preferred_index
         try:
-            while (remaining_s := deadline_s - loop.time()) > 0:
+            while remaining_s > 0:
                 endpoint = self._endpoints[endpoint_index]
                 attempts[loop.create_task(self._post_request(f"{endpoint}/v3/{method}", body))] = endpoint_index
                 failures.setdefault(endpoint, "no reply")
                 endpoint_index = (endpoint_index + 1) % len(self._endpoints)
-                finished, _ = await asyncio.wait(
-                    attempts, timeout=min(remaining_s, timeout_s / _HEDGE_COUNT), return_when=asyncio.FIRST_COMPLETED
-                )
+                finished: set[asyncio.Task[Json | str]] = set()
+                hedge_remaining_s = max(0.0, remaining_s - timeout_s / _HEDGE_COUNT)
+                while not finished and remaining_s > hedge_remaining_s:
+                    start_time = loop.time()
+                    finished, _ = await asyncio.wait(
+                        attempts, timeout=_POLL_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+                    )
+                    remaining_s -= min(loop.time() - start_time, _POLL_INTERVAL_S)
                 for attempt in finished:
                     attempt_index = attempts.pop(attempt)
                     result = attempt.result()
@@ -96,6 +103,7 @@ class EtcdClient:
                     failures[self._endpoints[attempt_index]] = result
                 if finished and len(failures) == len(set(self._endpoints)):
                     await asyncio.sleep(_RETRY_DELAY_S)
+                    remaining_s -= _RETRY_DELAY_S
         finally:
             for attempt in attempts:
                 if not attempt.cancel() and not attempt.cancelled():

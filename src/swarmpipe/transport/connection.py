@@ -224,6 +224,9 @@ class Connection:
         self._count_written_bytes()
         if self._outbox.deferred_frames:
             self._expect_bytes()
+        if self.stream.input_queue.queued_bytes:  # These bytes have arrived, so this node is the one that is late.
+            self._silent_sweep_count = None
+            self._schedule_acknowledgement()
         if self._unacknowledged_sweep_count is not None:
             self._unacknowledged_sweep_count += 1
             if self._unacknowledged_sweep_count >= ACKNOWLEDGE_SWEEP_COUNT:

@@ -11,7 +11,7 @@ import ssl
 import sys
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -167,6 +167,10 @@ class Endpoint:
     def get_connection(self, node_id: int) -> Connection | None:
         """Return a working connection to node_id, in either direction, without dialling."""
         return self._pool.get_connection(node_id)
+
+    def list_unread_workers(self) -> list[Hashable]:
+        """Return the node ids of the workers whose received bytes wait for this process."""
+        return self.input_schedulers["worker"].list_waiting_peers()
 
     def register(
         self,

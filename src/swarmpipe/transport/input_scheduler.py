@@ -22,6 +22,8 @@ TURN_S = 0.005  # A turn ends after the first message that finishes beyond it.
 MAX_TURN_STEP_COUNT = 128  # of records and fragments; it bounds the handlers that a turn defers to a later iteration
 ITERATION_S = 0.02  # of waiting input, in each iteration of the event loop
 LATENESS_FACTOR = 4  # If the rest of an iteration takes longer, waiting input gets this multiple of its duration.
+# Each class's input makes the others late, so iterations would grow without this limit. A read of the log takes ten.
+MAX_ITERATION_S = 0.25
 HEAD_START_S = 0.02  # A peer that has been quiet gets this much time before those that keep the node busy.
 OPENING_TURN_COUNT = 8  # They cover a handshake and the first requests.
 MAX_STALL_S = (
@@ -79,6 +81,7 @@ class InputScheduler:
         self._eligible: list[tuple[float, int, _PeerBudget]] = []
         self._overdrawn: list[tuple[float, int, _PeerBudget]] = []
         self._virtual_time = 0.0
+        self._unscheduled_s = 0.0  # of the turns since the latest _serve_peers
         self._arrival_numbers = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
@@ -88,7 +91,7 @@ class InputScheduler:
         now, peer = time.perf_counter(), self._peers.get(peer_key)
         if peer is not None and (peer.is_scheduled or peer.ready_time > now):
             return False
-        return self._total.ready_time <= now and not self._eligible
+        return self._total.ready_time <= now and not self._eligible and self._unscheduled_s < MAX_ITERATION_S
 
     def charge_peer(self, peer_key: Hashable, start_time: float, duration_s: float) -> None:
         peer = self._get_peer(peer_key)
@@ -97,6 +100,7 @@ class InputScheduler:
         peer.virtual_time = self._get_start_time(peer) + duration_s
         peer.charge_time(start_time, duration_s)
         self._total.charge_time(start_time, duration_s)
+        self._unscheduled_s += duration_s
 
     def add_queue(self, queue: "InputQueue") -> None:
         """Of a peer's streams, those that have begun to open are first, then the new ones, and then all others.
@@ -112,6 +116,9 @@ class InputScheduler:
         if not peer.is_scheduled:
             self._schedule_peer(peer)
             self._start_timer()
+
+    def list_waiting_peers(self) -> list[Hashable]:
+        return [key for key, peer in self._peers.items() if peer.is_scheduled] if self._timer else []
 
     def remove_idle_peers(self) -> None:
         now = time.perf_counter()
@@ -146,7 +153,7 @@ class InputScheduler:
 
     def _serve_peers(self) -> None:
         now = time.perf_counter()
-        deadline = now + max(ITERATION_S, LATENESS_FACTOR * (now - self._timer_time))
+        deadline = now + min(max(ITERATION_S, LATENESS_FACTOR * (now - self._timer_time)), MAX_ITERATION_S)
         self._timer, self._timer_time = None, -math.inf  # _start_timer has no effect until the end of this method
         try:
             while self._get_next_time() <= (now := time.perf_counter()) < deadline:
@@ -161,7 +168,7 @@ class InputScheduler:
                 finally:
                     self._schedule_peer(peer)
         finally:
-            self._timer_time = math.inf
+            self._timer_time, self._unscheduled_s = math.inf, 0.0
             self._start_timer()
 
 

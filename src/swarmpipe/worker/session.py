@@ -1,6 +1,8 @@
 """A worker's connection to the supervisor of its stage, across failovers."""
 
 import asyncio
+import contextlib
+import itertools
 import math
 import random
 import time
@@ -17,7 +19,8 @@ from swarmpipe.runtime.averages import DurationAverage
 from swarmpipe.runtime.clock import get_boot_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import Notifier
-from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.transport.endpoint import Connection, Endpoint
+from swarmpipe.transport.errors import CallTimeoutError
 
 T = TypeVar("T")
 
@@ -25,7 +28,8 @@ HEARTBEAT_INTERVAL_S = 1.0  # Only a shorter step lowers it, since heartbeats ar
 HEARTBEATS_PER_TIMEOUT = 4
 HEARTBEATS_PER_STEP = 10
 CALL_TIMEOUT_S = 5.0
-HEARTBEAT_TIMEOUT_FRACTION = 0.625  # of heartbeat_timeout_s, so that a worker reconnects before its session expires
+HEARTBEAT_TIMEOUT_FRACTION = 0.625  # of heartbeat_timeout_s, so that a worker repeats it before its session expires
+MAX_HEARTBEAT_DOUBLING_COUNT = 4
 RECONNECT_WAIT_FRACTION = 1.5  # of heartbeat_timeout_s; a call waits this long for a session
 MIN_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 4.0
@@ -49,6 +53,8 @@ class Session:
         self._entry_count = 0  # of the latest supervisor's log, which keeps this node from returning to a deposed one
         self.needs_welcome = False
         self._is_dialable = False  # Peers cannot dial a worker behind NAT until a relay has answered it.
+        self._timeout_count = 0  # of consecutive heartbeats
+        self._call_timeouts: list[asyncio.Timeout] = []  # of the open calls, which a change of the supervisor ends
         self._changes = Notifier()
         self._heartbeat_request = asyncio.Event()
 
@@ -66,7 +72,14 @@ class Session:
         await self._changes.wait_until(lambda: self.supervisor, RECONNECT_WAIT_FRACTION * self._timeout_s)
         if self.supervisor is None:
             raise UnavailableError("no_supervisor")
-        return await self.endpoint.call(self.supervisor, message, reply_type, timeout_s)
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self._call_timeouts.append(timeout)
+                return await self.endpoint.call(self.supervisor, message, reply_type, timeout_s)
+        except TimeoutError:
+            raise UnavailableError("the supervisor was replaced") from None
+        finally:
+            self._call_timeouts.remove(timeout)
 
     async def wait_until_registered(self) -> None:
         await self._changes.wait_until(lambda: self.supervisor)
@@ -85,9 +98,11 @@ class Session:
         on_welcome: Callable[[Welcome], None],
         create_heartbeat: Callable[[], Heartbeat],
     ) -> None:
-        previous = None
+        previous = candidate = None
         while True:
-            supervisor, welcome = await self._register(get_contact, previous)
+            supervisor, welcome = await self._register(get_contact, candidate)
+            for timeout in self._call_timeouts if supervisor != previous else ():
+                timeout.reschedule(0)
             self.supervisor = previous = supervisor
             self.coordinators, self._timeout_s = welcome.coordinators, welcome.config.membership.heartbeat_timeout_s
             interval_s = min(
@@ -95,43 +110,92 @@ class Session:
             )
             # A round omits a replica whose heartbeat is two steps old, so each step needs a heartbeat.
             self._interval_s = min(max(HEARTBEAT_INTERVAL_S, interval_s), welcome.config.optimizer.step_interval_s)
-            self.needs_welcome = False
+            self.needs_welcome, self._timeout_count = False, 0
             if not self._is_dialable and (connection := self.endpoint.get_connection(supervisor.node_id)):
                 self._is_dialable = connection.stream.local_host == welcome.contact.host
             on_welcome(welcome)
             self._expiry_time = math.inf
             self._changes.notify()
             try:
-                await self._send_heartbeats(supervisor, create_heartbeat)
+                candidate = await self._maintain_session(supervisor, get_contact, create_heartbeat)
             except UnavailableError as error:
-                self.supervisor, self.last_error = None, str(error)
+                candidate, self.supervisor, self.last_error = supervisor, None, str(error)
                 if not self.has_expired:
                     self._expiry_time = math.inf  # training continues while the supervisor is replaced
 
-    async def _send_heartbeats(self, supervisor: Contact, create_heartbeat: Callable[[], Heartbeat]) -> None:
+    async def _maintain_session(
+        self,
+        supervisor: Contact,
+        get_contact: Callable[[], Awaitable[Contact]],
+        create_heartbeat: Callable[[], Heartbeat],
+    ) -> Contact:
+        """Return where to register next.
+
+        A late reply ends no session, because the registrations would add to the load of a supervisor that is only slow.
+        """
+        if connection := self.endpoint.get_connection(supervisor.node_id):
+            connection.is_pinned = True  # Between two heartbeats it is idle, so the pool would evict it first.
+        tasks = [
+            asyncio.create_task(self._send_heartbeats(supervisor, connection, create_heartbeat)),
+            asyncio.create_task(self._find_successor(supervisor, connection, get_contact)),
+        ]
+        try:
+            return await next(asyncio.as_completed(tasks))
+        finally:
+            for task in tasks:
+                if not task.cancel() and not task.cancelled():
+                    task.exception()
+
+    def _check_connection(self, supervisor: Contact, connection: Connection | None) -> None:
         """A session ends with its connection: the next one may come from another address, and pushes may be lost."""
-        loop, connection = asyncio.get_running_loop(), self.endpoint.get_connection(supervisor.node_id)
-        timeout_s = HEARTBEAT_TIMEOUT_FRACTION * self._timeout_s
-        if connection:  # Between two heartbeats it is idle, and the pool would evict it before any busy one.
-            connection.is_pinned = True
+        if connection is None or connection is not self.endpoint.get_connection(supervisor.node_id):
+            raise UnavailableError("the connection to the supervisor was lost or replaced")
+
+    async def _send_heartbeats(
+        self, supervisor: Contact, connection: Connection | None, create_heartbeat: Callable[[], Heartbeat]
+    ) -> Contact:
+        """Return supervisor once needs_welcome is set. Each timeout doubles the next, which lowers its load."""
+        loop = asyncio.get_running_loop()
         while not self.has_expired:
-            self._expiry_time = get_boot_time() + self._timeout_s
+            self._expiry_time = math.inf if self._timeout_count else get_boot_time() + self._timeout_s
             self._heartbeat_request.clear()
             timer = loop.call_later(self._interval_s, self._heartbeat_request.set)
             start_time = time.monotonic()
             heartbeat = create_heartbeat()
             if not self._is_dialable:  # It would be suspended for the microbatches and tiles that do not reach it.
                 heartbeat = msgspec.structs.replace(heartbeat, is_accepting=False)
-            await self.endpoint.call(supervisor, heartbeat, type(None), timeout_s)
-            if connection and connection is not self.endpoint.get_connection(supervisor.node_id):
-                raise UnavailableError("the connection to the supervisor was replaced")
-            self.round_trips.append(time.monotonic() - start_time)
-            self.round_trip.add(self.round_trips[-1])
+            timeout_s = HEARTBEAT_TIMEOUT_FRACTION * self._timeout_s * 2**self._timeout_count
+            try:
+                await self.endpoint.call(supervisor, heartbeat, type(None), timeout_s)
+            except CallTimeoutError:
+                self._timeout_count = min(self._timeout_count + 1, MAX_HEARTBEAT_DOUBLING_COUNT)
+                self._changes.notify()
+            else:
+                self._timeout_count = 0
+                self.round_trips.append(time.monotonic() - start_time)
+                self.round_trip.add(self.round_trips[-1])
+            self._check_connection(supervisor, connection)
             await self._heartbeat_request.wait()
             timer.cancel()
             if self.needs_welcome:
-                return
+                return supervisor
         raise UnavailableError(f"this process was suspended for more than heartbeat_timeout_s={self._timeout_s:g}")
+
+    async def _find_successor(
+        self, supervisor: Contact, connection: Connection | None, get_contact: Callable[[], Awaitable[Contact]]
+    ) -> Contact:
+        """While heartbeats time out, ask the other coordinators in turn whether the stage has a new supervisor."""
+        contacts = itertools.cycle(random.sample(self.coordinators, len(self.coordinators)))
+        while True:
+            await self._changes.wait_until(lambda: self._timeout_count)
+            self._check_connection(supervisor, connection)
+            if (contact := next(contacts)).node_id != supervisor.node_id:
+                with contextlib.suppress(UnavailableError):
+                    message = self._create_registration(await get_contact())
+                    reply = await self.endpoint.call(contact, message, RegisterReply, CALL_TIMEOUT_S)
+                    if (successor := reply.redirect or contact) != supervisor:
+                        return successor
+            await asyncio.sleep(max(MIN_BACKOFF_S, self.round_trip.value) * random.uniform(1, 2) * self._timeout_count)
 
     async def _register(
         self, get_contact: Callable[[], Awaitable[Contact]], previous: Contact | None
@@ -144,13 +208,7 @@ class Session:
         backoff_s = MIN_BACKOFF_S
         try:
             while True:
-                message = Register(
-                    await get_contact(),
-                    self.incarnation,
-                    self._entry_count,
-                    self.evidence_ids,
-                    save_receipt=self.get_receipt(),
-                )
+                message = self._create_registration(await get_contact())
                 self._is_dialable |= bool(message.contact.host or not message.contact.relay)
                 if not candidates:
                     rotation.sort(key=lambda contact: contact.node_id in attempts)
@@ -178,6 +236,11 @@ class Session:
         finally:
             for task in attempts.values():
                 task.cancel()
+
+    def _create_registration(self, contact: Contact) -> Register:
+        return Register(
+            contact, self.incarnation, self._entry_count, self.evidence_ids, save_receipt=self.get_receipt()
+        )
 
     def _read_reply(self, task: asyncio.Task[RegisterReply]) -> RegisterReply:
         try:

@@ -357,6 +357,9 @@ class SimulatedEndpoint:
                 return connection
         return None
 
+    def list_unread_workers(self) -> list[int]:
+        return []
+
     def register(
         self, message_type: type, handler: Any, roles: Collection[Role], reply_priority: Any = Priority.CONTROL
     ) -> None:

@@ -9,6 +9,9 @@ from swarmpipe.protocol.peer_messages import ForwardAck, Message
 from swarmpipe.worker.pipeline.open_hop import OpenHop
 from swarmpipe.worker.work_items import Hop, JobOutput
 
+# A lost reply wastes the leased batches, or every hop of the claimed path. A new supervisor ends the call earlier.
+SUPERVISOR_TIMEOUT_S = 60.0
+
 JobKind = Literal["forward", "recompute", "backward", "accumulate", "probe"]
 
 

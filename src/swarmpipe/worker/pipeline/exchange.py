@@ -29,6 +29,7 @@ from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Successor
 from swarmpipe.worker.pipeline.state import PipelineState
 
 MAX_SEND_ATTEMPTS = 6
+MAX_EXTENSION_COUNT = 3
 RETAINED_GRADIENT_COUNT = 4
 CHECK_TIMEOUT_S = 1.5
 LATE_FRACTION = 0.5  # A gradient is late by this fraction of a round trip and a step.
@@ -137,6 +138,8 @@ class Exchange:
         for open_hop in [item for item in state.open_hops.values() if item.phase in EXCHANGE_PHASES]:
             if state.now < open_hop.deadline:
                 state.request_tick(open_hop.deadline)
+            elif open_hop.extension_count < MAX_EXTENSION_COUNT and state.replica.will_be_fresh(open_hop.hop.version):
+                self._postpone_expiry(open_hop)
             elif open_hop.phase is Phase.ROUTING:
                 state.drop_hop(open_hop, "no_substitute" if open_hop.is_repaired else "no_successor", is_lost=True)
             elif open_hop.phase is Phase.AWAITING:
@@ -210,6 +213,21 @@ class Exchange:
         fresh_s = state.config.pipeline.max_staleness * state.replica.view.step_interval_s
         open_hop.deadline = state.now + max(self._router.gradient_timeout_s, fresh_s)
         state.request_tick(open_hop.deadline)
+
+    def _postpone_expiry(self, open_hop: OpenHop) -> None:
+        """A hop that is fresh at its deadline shows that the steps are late too, so the run may only be slow."""
+        state = self._state
+
+        def handle_reply(send_time: float, error: UnavailableError | None) -> None:
+            if error and open_hop.send_time == send_time:
+                open_hop.deadline, open_hop.extension_count = state.now, MAX_EXTENSION_COUNT
+                state.request_tick(state.now)
+
+        open_hop.extension_count += 1
+        self._extend_deadline(open_hop)
+        if open_hop.phase is Phase.AWAITING:
+            on_result = partial(handle_reply, open_hop.send_time)
+            state.effects.append(self._create_check(open_hop, on_result, open_hop.successors[-1].timeout_s))
 
     def _queue_for_routing(self, open_hop: OpenHop) -> None:
         self._state.set_phase(open_hop, Phase.ROUTING)
@@ -347,7 +365,7 @@ class Exchange:
             open_hop.is_repaired, open_hop.failure_count = True, 0
             self.send_activation(open_hop)
 
-    def _create_check(self, open_hop: OpenHop, on_result: partial[None]) -> Call:
+    def _create_check(self, open_hop: OpenHop, on_result: partial[None], timeout_s: float = CHECK_TIMEOUT_S) -> Call:
         """Ask whether the gradient may still come through the latest successor."""
         contact = open_hop.successors[-1].contact
-        return Call(contact, CheckHop(open_hop.batch_id), type(None), CHECK_TIMEOUT_S, on_result)
+        return Call(contact, CheckHop(open_hop.batch_id), type(None), timeout_s, on_result)

@@ -11,7 +11,7 @@ from swarmpipe.protocol.session_messages import FlowControl, Leases, RequestLeas
 from swarmpipe.protocol.work import Ticket
 from swarmpipe.runtime.averages import DurationAverage
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.worker.pipeline.effects import Call
+from swarmpipe.worker.pipeline.effects import SUPERVISOR_TIMEOUT_S, Call
 from swarmpipe.worker.pipeline.hops import HopLifeCycle
 from swarmpipe.worker.pipeline.open_hop import OpenHop
 from swarmpipe.worker.pipeline.state import PipelineState
@@ -21,7 +21,6 @@ MAX_LOCAL_QUEUE = 2  # microbatches, so that a slow first-stage replica does not
 MIN_BUFFER_STEPS = 0.15  # bounds the supervisor's requests a step from each replica
 OVERDUE_RATIO = 1.5  # A microbatch leaves the window after this many round trips.
 MAX_OPEN_WINDOWS = 3  # With the overdue ones, which bounds the work that a stalled stage wastes.
-LEASE_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.98  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
 RETURN_SAMPLE_COUNT, RETURN_SAMPLE_STEPS = 64, 4  # Older samples are dropped at whichever limit comes first.
@@ -102,7 +101,7 @@ class Feeder:
             state.request_tick(self._request_time)
         elif count := self._count_needed_leases():
             self._request_time = math.inf
-            state.effects.append(Call(None, RequestLeases(count), Leases, LEASE_TIMEOUT_S, self._handle_leases))
+            state.effects.append(Call(None, RequestLeases(count), Leases, SUPERVISOR_TIMEOUT_S, self._handle_leases))
 
     def _get_release_interval_s(self) -> float:
         state = self._state

@@ -13,7 +13,7 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.worker.pipeline import hop_inputs
-from swarmpipe.worker.pipeline.effects import Call, JobKind, JobResult, Reply, Send
+from swarmpipe.worker.pipeline.effects import SUPERVISOR_TIMEOUT_S, Call, JobKind, JobResult, Reply, Send
 from swarmpipe.worker.pipeline.exchange import Exchange
 from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, PassProgress, Phase
 from swarmpipe.worker.pipeline.scheduler import Scheduler
@@ -22,7 +22,8 @@ from swarmpipe.worker.pipeline.streams import Streams
 
 MAX_QUEUED_COUNT = 24
 MAX_UNREPORTED_LOSSES = 4096
-CLAIM_TIMEOUT_S = 5.0
+# The limit of the open claims times their latency. A round's messages queue behind them at a busy supervisor.
+MAX_CLAIM_BACKLOG_S = 4.0
 
 
 class HopLifeCycle:
@@ -43,11 +44,12 @@ class HopLifeCycle:
         self._on_invalid_tensor = on_invalid_tensor
         # Of recent batches. A replayed one would enter an update twice, for which admission refuses all its hops.
         self._lease_steps: dict[int, int] = {}
+        self._claim_times: list[float] = []  # of the unanswered claims, oldest first
 
     @property
     def has_free_slot(self) -> bool:
         state = self._state
-        is_full = len(state.queued_hops) >= MAX_QUEUED_COUNT
+        is_full = len(state.queued_hops) >= MAX_QUEUED_COUNT or self._get_claim_backlog_s() > MAX_CLAIM_BACKLOG_S
         return state.can_open_hop and not is_full and not state.replica.has_session_expired
 
     def handle_forward_segment(self, sender_id: int, message: ForwardSegment) -> None:
@@ -210,9 +212,18 @@ class HopLifeCycle:
         self._send_claim(open_hop, claim, partial(self._handle_grant, open_hop))
 
     def _send_claim(self, open_hop: OpenHop, claim: Claim | ClaimRepair, on_result: partial[None]) -> None:
+        def handle_reply(reply: ClaimReply | UnavailableError) -> None:
+            self._claim_times.remove(send_time)
+            on_result(reply)
+
+        self._claim_times.append(send_time := self._state.now)
         self._state.set_phase(open_hop, Phase.CLAIMING)
         self._state.answer_request(open_hop)
-        self._state.effects.append(Call(None, claim, ClaimReply, CLAIM_TIMEOUT_S, on_result))
+        self._state.effects.append(Call(None, claim, ClaimReply, SUPERVISOR_TIMEOUT_S, handle_reply))
+
+    def _get_claim_backlog_s(self) -> float:
+        state, times = self._state, self._claim_times
+        return len(times) * max(state.replica.supervisor_round_trip_s, state.now - times[0]) if times else 0.0
 
     def _handle_grant(self, open_hop: OpenHop, reply: ClaimReply | UnavailableError) -> None:
         if open_hop.phase is Phase.CLOSED:

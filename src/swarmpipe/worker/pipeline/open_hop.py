@@ -63,6 +63,7 @@ class OpenHop:
     request: object | None = None  # the unanswered Forward or Repair
     phase: Phase = Phase.NEW
     deadline: float = 0.0  # of EXCHANGE_PHASES
+    extension_count: int = 0  # of deadline, after it had passed
     forward: PassProgress = field(default_factory=PassProgress)
     backward: PassProgress = field(default_factory=PassProgress)
     recomputed_count: int = 0  # segments

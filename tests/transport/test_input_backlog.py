@@ -1,0 +1,47 @@
+"""A node that is behind with its input keeps its event loop responsive, and its connections open."""
+
+import asyncio
+import time
+
+from swarmpipe.transport import input_scheduler
+from swarmpipe.transport.connection import DEAD_SWEEP_COUNT
+from tests.transport.network import Echo, Note, wait_until
+
+JOB_S = 0.01
+PEER_COUNT = 1000
+
+
+def test_backlogs_of_two_classes_do_not_lengthen_the_iterations(monkeypatch):
+    finished_jobs, iteration_times = [], []
+    monkeypatch.setattr(time, "perf_counter", lambda: JOB_S * (len(finished_jobs) + len(iteration_times)))
+
+    async def run_case():
+        schedulers, start_time = input_scheduler.create_input_schedulers(), 0.0
+        for index in range(PEER_COUNT):
+            queue = input_scheduler.InputQueue()
+            queue.scheduler, queue.peer_key = schedulers["worker" if index % 2 else "coordinator"], index
+            queue.submit_job(finished_jobs.append, b"", None)
+        while start_time < time.perf_counter():
+            iteration_times.append(time.perf_counter() - start_time)
+            start_time = time.perf_counter() - JOB_S * (len(finished_jobs) < PEER_COUNT)
+            await asyncio.sleep(0)
+
+    asyncio.run(run_case())
+    assert max(iteration_times) < 1.0
+
+
+def test_connection_with_unread_input_is_acknowledged_and_stays_open(network):
+    async def run_case():
+        server, client = await network.start_node(1, "coordinator"), await network.start_node(100)
+        await client.call(server.contact, Echo(), Echo, 30)
+        connection = server.get_connection(100)
+        server.input_schedulers["worker"].charge_peer(100, time.perf_counter(), 600.0)
+        client.send(server.contact, Note(0))
+        connection.send(Note(1))
+        await wait_until(lambda: connection.stream.input_queue.queued_bytes)
+        for _ in range(DEAD_SWEEP_COUNT):
+            connection.check_liveness()
+        assert server.get_connection(100) is connection
+        assert server.list_unread_workers() == [100]
+
+    network.run(run_case)

@@ -11,7 +11,9 @@ from swarmpipe.runlog.state import RunState
 
 @pytest.mark.parametrize(("version", "expected"), [(4, "stale"), (5, "wrong_arithmetic")])
 def test_update_from_before_a_change_of_the_arithmetic_is_stale(version, expected):
-    state = MagicMock(config=create_config({"model": "tiny", "arithmetic": "int8"}), min_version=5, step=5)
+    state = MagicMock(
+        config=create_config({"model": "tiny", "stage_count": 2, "arithmetic": "int8"}), min_version=5, step=5
+    )
     state.find_refusal = lambda *arguments: RunState.find_refusal(state, *arguments)
     state.batches.find_conflict.return_value = None
     state.depends_on_flagged.return_value = False

@@ -101,6 +101,17 @@ def test_copy_supersedes_an_original_that_does_not_answer(tmp_path, monkeypatch)
     network.run(run_case)
 
 
+def test_only_one_process_registers_with_an_incarnation_that_two_supervisors_granted(tmp_path):
+    network = IdentityNetwork(tmp_path)
+
+    async def run_case():
+        await network.start()
+        rejections = [network.registry.register_incarnation(NODE_ID, 7, key) for key in (b"copy", b"original", b"copy")]
+        assert ["started elsewhere" in rejection for rejection in rejections] == [False, True, False]
+
+    network.run(run_case)
+
+
 def test_late_request_of_a_killed_process_supersedes_nothing(tmp_path):
     network = IdentityNetwork(tmp_path)
 

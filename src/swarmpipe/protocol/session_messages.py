@@ -56,6 +56,7 @@ class Register(Message, frozen=True):
     # The stored evidence of a process that has had no session yet. An open audit that needs more rejects it.
     evidence_ids: list[bytes] | None = None
     save_receipt: SaveReceipt | None = None  # the latest that this directory has received
+    process_id: Annotated[bytes, msgspec.Meta(max_length=8)] = b""  # random; two supervisors can grant one incarnation
 
 
 class StepSummary(Message, frozen=True):

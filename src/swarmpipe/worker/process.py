@@ -152,6 +152,8 @@ class Worker:
             condition, detail = "connecting", self.session.last_error
         elif self._is_draining:
             condition = "awaiting_resumption" if self._awaits_resumption(replica) else "draining"
+        elif not self.session.is_dialable:
+            condition, detail = "connecting", "peers cannot reach this machine until a relay answers"
         elif replica.base_step < 0:
             condition = "waiting" if replica.context.saved_step < 0 else "downloading"
         else:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+import os
 import random
 import time
 from collections import deque
@@ -40,6 +41,7 @@ class Session:
         self.endpoint = endpoint
         self.coordinators = list(coordinators)
         self.incarnation = incarnation
+        self._process_id = os.urandom(8)
         self.supervisor: Contact | None = None
         self.round_trip = DurationAverage(0.15, 0.2)
         self.round_trips: deque[float] = deque(maxlen=16)  # These are the seconds of the latest heartbeats.
@@ -52,7 +54,7 @@ class Session:
         self._expiry_time = math.inf
         self._entry_count = 0  # of the latest supervisor's log, which keeps this node from returning to a deposed one
         self.needs_welcome = False
-        self._is_dialable = False  # Peers cannot dial a worker behind NAT until a relay has answered it.
+        self.is_dialable = False  # Peers cannot dial a worker behind NAT until a relay has answered it.
         self._timeout_count = 0  # of consecutive heartbeats
         self._call_timeouts: list[asyncio.Timeout] = []  # of the open calls, which a change of the supervisor ends
         self._changes = Notifier()
@@ -111,8 +113,8 @@ class Session:
             # A round omits a replica whose heartbeat is two steps old, so each step needs a heartbeat.
             self._interval_s = min(max(HEARTBEAT_INTERVAL_S, interval_s), welcome.config.optimizer.step_interval_s)
             self.needs_welcome, self._timeout_count = False, 0
-            if not self._is_dialable and (connection := self.endpoint.get_connection(supervisor.node_id)):
-                self._is_dialable = connection.stream.local_host == welcome.contact.host
+            if not self.is_dialable and (connection := self.endpoint.get_connection(supervisor.node_id)):
+                self.is_dialable = connection.stream.local_host == welcome.contact.host
             on_welcome(welcome)
             self._expiry_time = math.inf
             self._changes.notify()
@@ -162,7 +164,7 @@ class Session:
             timer = loop.call_later(self._interval_s, self._heartbeat_request.set)
             start_time = time.monotonic()
             heartbeat = create_heartbeat()
-            if not self._is_dialable:  # It would be suspended for the microbatches and tiles that do not reach it.
+            if not self.is_dialable:  # It would be suspended for the microbatches and tiles that do not reach it.
                 heartbeat = msgspec.structs.replace(heartbeat, is_accepting=False)
             timeout_s = HEARTBEAT_TIMEOUT_FRACTION * self._timeout_s * 2**self._timeout_count
             try:
@@ -209,7 +211,7 @@ class Session:
         try:
             while True:
                 message = self._create_registration(await get_contact())
-                self._is_dialable |= bool(message.contact.host or not message.contact.relay)
+                self.is_dialable |= bool(message.contact.host or not message.contact.relay)
                 if not candidates:
                     rotation.sort(key=lambda contact: contact.node_id in attempts)
                     rotation.append(rotation.pop(0))
@@ -239,7 +241,7 @@ class Session:
 
     def _create_registration(self, contact: Contact) -> Register:
         return Register(
-            contact, self.incarnation, self._entry_count, self.evidence_ids, save_receipt=self.get_receipt()
+            contact, self.incarnation, self._entry_count, self.evidence_ids, self.get_receipt(), self._process_id
         )
 
     def _read_reply(self, task: asyncio.Task[RegisterReply]) -> RegisterReply:

@@ -32,15 +32,18 @@ class IncarnationRegistry:
         # The highest here, by node id. A grant supersedes nothing, because a killed process's request can arrive late.
         self._granted: dict[int, int] = {}
         self._registered: dict[int, int] = {}
+        self._process_ids: dict[int, bytes] = {}  # of the registered incarnations
         endpoint.register(RequestIncarnation, self._handle_request, ["anonymous", "coordinator"])
 
-    def register_incarnation(self, node_id: int, incarnation: int) -> str:
+    def register_incarnation(self, node_id: int, incarnation: int, process_id: bytes = b"") -> str:
         """Record a registration, or return why it is refused."""
         if incarnation < (latest := self._get_latest_incarnation(node_id)):
             return (
                 f"node {node_id} was started elsewhere (incarnation={latest} supersedes {incarnation}); {COPY_ADVICE}"
             )
-        self._registered[node_id] = incarnation
+        if self._registered.get(node_id) == incarnation and self._process_ids[node_id] != process_id:
+            return f"node {node_id} was started elsewhere (with the same {incarnation=}); {COPY_ADVICE}"
+        self._registered[node_id], self._process_ids[node_id] = incarnation, process_id
         return ""
 
     def is_superseded(self, node_id: int, incarnation: int) -> bool:

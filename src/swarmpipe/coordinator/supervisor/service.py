@@ -293,7 +293,9 @@ class SupervisorService:
         supervisor, evidence_ids = self._get_supervisor(node.stage_index), message.evidence_ids
         # An older copy of the directory must not supersede the one that can answer.
         rejection = "" if evidence_ids is None else supervisor.audits.find_missing_evidence(node.node_id, evidence_ids)
-        if rejection := rejection or self._incarnations.register_incarnation(node.node_id, message.incarnation):
+        if rejection := rejection or self._incarnations.register_incarnation(
+            node.node_id, message.incarnation, message.process_id
+        ):
             return messages.RegisterReply(rejection=rejection)
         if exclusion:
             if supervisor.register_subject(contact, host_id, message.incarnation):

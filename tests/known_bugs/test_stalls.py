@@ -23,13 +23,13 @@ def test_finish_ends_although_all_workers_have_vanished(tmp_path):
     assert case.state.phase == "finished"
 
 
-@mark_open_bug("K39: no replica moves to a stage that a partition has left without three hosts on either side")
-def test_larger_side_of_a_partition_refills_a_split_stage(tmp_path):
+@mark_open_bug("K39: a stage that a partition has split gets another replica only after a long wait")
+def test_larger_side_of_a_partition_refills_a_split_stage_within_ten_steps(tmp_path):
     with start_copy_case(tmp_path, replica_counts=[6, 4], rebalance_after_s=10.0) as case:
         case.wait_for_steps(1)
         minority = case.list_workers(1)[:2]
         case.faults.cut_links(minority, [machine for machine in case.world.workers if machine not in minority])
         case.advance_time(10.0)
         step = case.state.step
-        case.advance_time(90.0)
+        case.advance_time(10.0)
     assert case.state.step > step

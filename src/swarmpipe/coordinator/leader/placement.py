@@ -33,12 +33,13 @@ class StageLoad:
         self.replica_capacity = replica_capacity  # of a typical replica
         self.capacity = sum(replica.capacity or replica_capacity for replica in replicas)
         self.syncing_capacity = sum(r.capacity or replica_capacity for r in replicas if r.condition == "syncing")
+        self.is_split = False  # Its rounds fail, so its replicas may lack the hosts for a save on every side.
         self._host_count = count_hosts(replicas)
         self._arriving_count = 0
 
     @property
     def host_count(self) -> int:
-        return self._host_count + self._arriving_count
+        return min(self._host_count, MIN_HOLDER_COUNT - self.is_split) + self._arriving_count
 
     @property
     def rank(self) -> tuple[int, float]:
@@ -167,4 +168,4 @@ def _is_move_allowed(donor: StageLoad, mover: ReplicaStatus, receiver: StageLoad
         if (mover.capacity or donor.replica_capacity) >= spare_capacity or len(donor.replicas) <= min_count:
             return False
     staying = (replica for replica in donor.replicas if replica.condition == "working" and replica is not mover)
-    return donor is not receiver and count_hosts(staying) >= MIN_HOLDER_COUNT
+    return donor is not receiver and not donor.is_split and count_hosts(staying) >= MIN_HOLDER_COUNT

@@ -20,6 +20,7 @@ MAX_DRAIN_STEPS = 8  # while the movers hold every copy of an optimizer state
 ARRIVAL_TIMEOUT_S = 15.0
 MIN_OUTAGE_S = 10.0  # A stage that lacks hosts for this long, and for two steps, gets replicas without a drain.
 MAX_OUTAGE_DOUBLINGS = 5  # of that time, one for each move that no saved step has followed
+SPLIT_STEP_COUNT = 8  # A stage that saves no work for this many intervals after a failed round gets another replica.
 
 
 class Rebalancer:
@@ -32,15 +33,21 @@ class Rebalancer:
         self._capacities = CapacityFilter()
         self._commit_time = self._outage_time = now
         self._move_count = 0  # of the NodesMoved entries since the latest saved step
+        # By the index of each stage that has failed a round since its latest saved work: when it counts as split.
+        self._split_times: dict[int, float] = {}
 
     def handle_entry(self, entry: entries.Entry, now: float) -> None:
         if isinstance(entry, entries.StepSaved):
             self._commit_time, self._move_count = now, 0
+            stages = self._state.stages
+            self._split_times = {i: time for i, time in self._split_times.items() if not stages[i].worker_count}
         elif isinstance(entry, entries.NodesAdmitted):
             self._arrivals |= {node.node_id: (node.stage_index, now) for node in entry.nodes}
         elif isinstance(entry, entries.NodesMoved):
             self._arrivals |= {node_id: (index, now) for node_id, index in entry.stage_indices.items()}
             self._outage_time, self._move_count = now, self._move_count + 1
+            for index in entry.stage_indices.values():
+                self._split_times.pop(index, None)
 
     def measure_stages(self, now: float) -> list[StageLoad]:
         state = self._state
@@ -53,6 +60,8 @@ class Rebalancer:
 
     def propose_entry(self, now: float) -> entries.NodesDraining | entries.NodesMoved | None:
         state, loads = self._state, self.measure_stages(now)
+        for index in self._find_split_stages(loads, now):
+            loads[index].is_split = True
         is_urgent = any(load.host_count < MIN_HOLDER_COUNT for load in loads)
         is_stopped = state.stop_reason and not (is_urgent and state.rollback)
         is_early = state.step < 0 or (state.step == 0 and not is_urgent)
@@ -68,6 +77,19 @@ class Rebalancer:
         delay_s = max(MIN_OUTAGE_S, 2 * state.step_interval_s) * 2 ** min(self._move_count, MAX_OUTAGE_DOUBLINGS)
         is_due = now - self._outage_time >= delay_s
         return entries.NodesMoved(moves) if moves and is_due else None
+
+    def _find_split_stages(self, loads: list[StageLoad], now: float) -> list[int]:
+        """Return the stages that have prepared no work for SPLIT_STEP_COUNT intervals since a failed round."""
+        state = self._state
+        if state.stop_reason or any(load.host_count < MIN_HOLDER_COUNT for load in loads):
+            self._split_times.clear()
+            return []
+        for index, status in self._statuses.items():
+            if status.prepared_step == state.next_step != status.empty_step:
+                self._split_times.pop(index, None)
+            elif status.pause_reason:
+                self._split_times.setdefault(index, now + SPLIT_STEP_COUNT * state.step_interval_s)
+        return [index for index, split_time in self._split_times.items() if now > split_time]
 
     def _advance_drains(self, moves: dict[int, int]) -> entries.NodesDraining | entries.NodesMoved | None:
         """A mover first drains, since it holds open microbatches of many paths. It moves only if still in the plan."""

@@ -11,6 +11,6 @@ then voids the credit, its node needs a review, as does a flagged node. `--all` 
 honest nodes that were offline from the listing, and would not cover a forced finish or a restore.
 
 **Cost.** An honest node that is offline at the end looks the same, and needs `--account`, `--node` or `--skip-review`. Stored entries have no such mark, so
-credit that 0.4.0 voided needs a review only if its node is flagged.
+credit that an audit under 0.4.0 left unverified [always needs a review](lab-6-compensation-skips-review.md).
 
 **Test.** `tests/verification/test_compensation_review.py`.

@@ -15,8 +15,8 @@ def open_check(node_id, sequence, step=0):
     return entries.CheckOpened(b"check %d" % sequence, node_id, step, sequence, b"task")
 
 
-def close_check(node_id, sequence, outcome="passed", **fields):
-    return entries.CheckClosed(b"check %d" % sequence, node_id, outcome, **fields)
+def close_check(node_id, sequence, outcome="passed", needs_review=False, **fields):
+    return entries.CheckClosed(b"check %d" % sequence, node_id, outcome, needs_review=needs_review, **fields)
 
 
 def complete_check(node_id, sequence, outcome="passed", **fields):

@@ -8,6 +8,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.coordinator.leader.decisions import Leader
+from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.ledger.unverified import list_unverified_rows
 from swarmpipe.operations.former_lab import check_not_replaced
 from swarmpipe.replication.retention import list_contestable_flags
@@ -15,6 +17,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import lock_directory
+from swarmpipe.transport.certificates import list_fingerprints
 from swarmpipe.transport.endpoint import Endpoint
 from tests.cli.commands import get_error, run_command
 from tests.ledger.paying_lab import NODE_IDS
@@ -189,19 +192,22 @@ def test_restore_is_refused_while_a_coordinator_holds_its_directory(lab):
     assert not command[-1].exists()
 
 
-def test_restore_is_refused_while_a_coordinator_answers_elsewhere(lab):
-    command = lab.get_restore_command(lab.write_backup())
-    directory = shutil.move(lab.coordinator_directory, lab.root / "other-machine")
-
+def get_error_beside_coordinator(directory, port, command):
     async def restore_beside_coordinator():
         endpoint = Endpoint(LabDirectory.open(directory).credentials)
-        await endpoint.listen("127.0.0.1", lab.port)
+        await endpoint.listen("127.0.0.1", port)
         try:
             return await asyncio.to_thread(get_error, *command)
         finally:
             await endpoint.close()
 
-    assert f"answers at 127.0.0.1:{lab.port}" in asyncio.run(restore_beside_coordinator())
+    return asyncio.run(restore_beside_coordinator())
+
+
+def test_restore_is_refused_while_a_coordinator_answers_elsewhere(lab):
+    command = lab.get_restore_command(lab.write_backup())
+    directory = shutil.move(lab.coordinator_directory, lab.root / "other-machine")
+    assert f"answers at 127.0.0.1:{lab.port}" in get_error_beside_coordinator(directory, lab.port, command)
 
 
 def test_replaced_coordinator_does_not_start_until_the_new_directory_is_copied_over_it(lab):
@@ -224,3 +230,61 @@ def test_penalty_outlasts_a_restore(lab):
     assert all(lab.state.penalties.is_barred(node_id, "a", "wire", lab.state.step) for node_id in (100, 104))
     lab.save_step()
     assert not any(lab.state.penalties.is_barred(node_id, "a", "wire", lab.state.step) for node_id in (100, 104))
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_older_copy_does_not_replace_the_coordinator_log_of_a_named_lab(lab, is_deleted):
+    backup = lab.write_backup()
+    shutil.copy(backup / "archive.sqlite", lab.directory / "referee")
+    pay_after_escrow(lab)
+    lab.archive.close()
+    for path in lab.coordinator_directory.glob("archive.sqlite*"):
+        path.unlink()
+    path = lab.coordinator_directory / "archive.sqlite"
+    if not is_deleted:
+        path.write_bytes(bytes(512))
+    error = get_error(*lab.get_restore_command(backup, "--log", lab.directory))
+    assert f"{path} is missing or unreadable" in error and f"--log {lab.directory / 'referee'}" in error
+    lab.restore_backup(backup)
+    pay_after_escrow(lab)
+    assert lab.payouts == EARNED_CREDIT
+
+
+def copy_log_to_admin(lab):
+    lab.save_step()
+    for path in lab.coordinator_directory.glob("archive.sqlite*"):
+        shutil.copy(path, lab.directory / "admin" / path.name.replace("archive", "log-cache"))
+    return lab.directory / "admin"
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_second_restore_keeps_the_invites_of_the_first_or_reports_their_loss(lab, has_key):
+    lab.restore_backup(backup := lab.write_backup())
+    admin_directory = copy_log_to_admin(lab)
+    fingerprint = LabDirectory.open(lab.coordinator_directory).load_authority().fingerprint
+    if not has_key:
+        shutil.rmtree(lab.coordinator_directory)
+    output = lab.restore_backup(backup, "--log", admin_directory)
+    fingerprints = list_fingerprints(LabDirectory.open(lab.coordinator_directory).credentials.authority_pem)
+    assert (fingerprint in fingerprints) == ("stay valid" in output) == has_key and len(fingerprints) == 2 + has_key
+
+
+def test_second_restore_is_refused_while_the_first_answers_at_a_new_address(lab):
+    backup, port = lab.write_backup(), lab.port + 8
+    lab.run_path.write_text(lab.run_path.read_text().replace(f":{lab.port}", f":{port}"))
+    lab.restore_backup(backup)
+    command = lab.get_restore_command(backup, "--log", copy_log_to_admin(lab))
+    assert f"answers at 127.0.0.1:{port}" in get_error_beside_coordinator(lab.coordinator_directory, port, command)
+
+
+def test_restored_run_without_workers_is_settled_by_a_forced_finish(lab):
+    lab.restore_backup(lab.write_backup(), "--log", lab.directory)
+    assert "admin finish --force" in find_operator_rejection(lab.state, entries.FinishRequested(), False)
+    request = entries.FinishRequested(is_forced=True)
+    assert not find_operator_rejection(lab.state, request, False)
+    lab.append_entry(request)
+    for _ in range(2):
+        lab.append_entry(Leader(lab.state, {}, 0.0).propose_entry(0.0, 0.0)[0])
+    assert (lab.state.phase, lab.state.rollback) == ("finished", None)
+    lab.pay_finished_run()
+    assert lab.payouts == EARNED_CREDIT

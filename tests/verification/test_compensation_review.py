@@ -3,7 +3,18 @@
 import pytest
 
 from swarmpipe.ledger.unverified import list_review_ids
-from swarmpipe.runlog.entries import Flag, NodesFlagged, RunFinished, RunRestored, TrainingEnded
+from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.runlog.entries import (
+    AuditOutcomes,
+    AuditsRecorded,
+    CheckClosed,
+    Flag,
+    FlagOverturned,
+    NodesFlagged,
+    RunFinished,
+    RunRestored,
+    TrainingEnded,
+)
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 
@@ -69,4 +80,17 @@ def test_flagged_node_needs_a_review(harness):
     harness.stage.state.apply_entry(RunRestored(10, covers_payouts=True))
     assert not is_under_review(harness)
     harness.stage.state.apply_entry(NodesFlagged([Flag(SUBJECT_ID, "", b"")]))
+    assert is_under_review(harness)
+
+
+def test_update_that_a_flag_voided_needs_a_review_after_the_overturn(harness):
+    harness.stage.state.apply_entry(NodesFlagged([Flag(SUBJECT_ID, "false update", b"evidence")]))
+    harness.stage.state.apply_entry(FlagOverturned(SUBJECT_ID, 1.0))
+    assert is_under_review(harness)
+
+
+def test_credit_that_0_4_0_left_unverified_needs_a_review(harness):
+    (check,) = harness.stage.state.ledger.iterate_open_checks()
+    closed = decode(encode([2, check.opened.check_id, SUBJECT_ID, "unverified", [], 0, -1]), CheckClosed)
+    harness.stage.state.apply_entry(AuditsRecorded(0, AuditOutcomes(checks=[closed]), False))
     assert is_under_review(harness)

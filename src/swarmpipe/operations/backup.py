@@ -16,8 +16,11 @@ from swarmpipe.ledger.statements import require_state
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.former_lab import (
     RestoreRecord,
-    check_coordinators_stopped,
+    check_coordinator_logs,
+    check_labs_stopped,
+    list_successor_nodes,
     lock_coordinators,
+    read_coordinators,
     read_restore_records,
     record_restore,
 )
@@ -104,8 +107,8 @@ def restore_run(
     other_paths = _find_logs(backup_archive, Path(backup.name)) + _find_logs(backup_archive, _read_origin(backup))
     former_directories = sorted({path.parent.resolve() for path in named_paths + other_paths})
     with lock_coordinators(former_directories):
-        for path in _find_files(Path(backup.name), AUTHORITY_FILE)[:1]:
-            check_coordinators_stopped(backup.load_description().coordinators, path.read_bytes())
+        successor_nodes = list_successor_nodes(former_directories)
+        check_labs_stopped([*former_directories, *successor_nodes])
         # The log of a restored lab that has not started ends with the decisions of an earlier attempt.
         other_paths = [path for path in other_paths if not path.with_name(RESTORED_MARKER_NAME).exists()]
         logs = (Archive(path, read_only=True) for path in named_paths or other_paths)
@@ -113,6 +116,8 @@ def restore_run(
         state, step = require_state(archive), saved_step.state.step
         if state.phase == "finished":
             raise UserError(f"the run finished at step {state.step}; `ledger export` reads {archive.path.parent}")
+        if log_directory and archive.path.parent != log_directory:
+            check_coordinator_logs(archive, state.step)
         records = [item for item in read_restore_records(former_directories) if item.next_step > state.restored_step]
         successors = ", ".join(sorted({record.output_directory for record in records}))
         if records and log_directory and not is_confirmed:
@@ -121,7 +126,14 @@ def restore_run(
                 "lab's log as --log, omit --log, or confirm with --yes that it has paid nothing and will not run"
             )
         run_file = _load_lab_file(run_path, state)
-        predecessor = _find_authority(backup, log_directory, authority_directory)
+        key_directories = [log_directory, _read_origin(backup), Path(backup.name), *successor_nodes]
+        key_directories = [authority_directory] if authority_directory else key_directories
+        latest_authority = _find_authority(archive.path.parent, key_directories)
+        predecessor = latest_authority or _find_authority(Path(backup.name), key_directories)
+        if authority_directory and predecessor is None:
+            raise UserError(
+                f"--authority {authority_directory} holds no intact {AUTHORITY_KEY_FILE} of the backup's lab"
+            )
         unix_time = time.time()
         record = RestoreRecord(get_unused_step(state, unix_time, records), unix_time, str(output_directory.resolve()))
         new_entries: list[Entry] = [
@@ -156,7 +168,7 @@ def restore_run(
     else:
         outcome = f"Step {record.next_step} will have the weights of step {step}."
     report_progress(f"The log reaches step {state.step}. {outcome}")
-    report_progress(_describe_invites(backup, run_file, predecessor))
+    report_progress(_describe_invites(archive.path.parent, run_file, predecessor, predecessor is latest_authority))
     if records:
         report_progress(f"This run was also restored to {successors}. That lab must not run, and its log is not used.")
     if not log_directory:
@@ -203,13 +215,20 @@ def _provision_successor(
     write_lab(dataclasses.replace(run_file, config=creation.config), directory, predecessor, key_generation)
 
 
-def _describe_invites(backup: RunLocation, run_file: RunFile, predecessor: CertificateAuthority | None) -> str:
+def _describe_invites(
+    log_directory: Path, run_file: RunFile, predecessor: CertificateAuthority | None, is_latest_authority: bool
+) -> str:
     if predecessor is None:
         return (
             "The old lab's authority key was not found, so every invite is revoked, and volunteers need new invites "
             "and empty directories. To keep both, repeat this command with --authority."
         )
-    if {(item.host, item.port) for item in backup.load_description().coordinators}.isdisjoint(run_file.coordinators):
+    if not is_latest_authority:
+        return (
+            f"The authority key of the restored lab of {log_directory} was not found, so the volunteers that it "
+            "invited need new invites and empty directories. To keep both, repeat this command with --authority."
+        )
+    if {(item.host, item.port) for item in read_coordinators(log_directory)}.isdisjoint(run_file.coordinators):
         return "No coordinator has its old address, so volunteers need new invites. They keep their directories."
     return "Invites and worker directories stay valid, and running workers rejoin by themselves."
 
@@ -224,25 +243,18 @@ def _find_files(directory: Path | None, name: str) -> list[Path]:
     return [path for depth in range(3) for path in sorted(directory.glob("*/" * depth + name))] if directory else []
 
 
-def _find_authority(
-    backup: RunLocation, log_directory: Path | None, authority_directory: Path | None
-) -> CertificateAuthority | None:
-    """Return the authority of the lab that was backed up. A backup of 0.3.0 or earlier does not say which that is."""
-    directories = (
-        [authority_directory] if authority_directory else [log_directory, _read_origin(backup), Path(backup.name)]
-    )
-    expected_pems = [path.read_bytes() for path in _find_files(Path(backup.name), AUTHORITY_FILE)[:1]]
+def _find_authority(log_directory: Path, directories: Iterable[Path | None]) -> CertificateAuthority | None:
+    """Return the authority of the lab of log_directory, or a successor. A backup of 0.3.0 or earlier accepts any."""
+    expected_pems = [path.read_bytes() for path in _find_files(log_directory, AUTHORITY_FILE)[:1]]
     for directory in directories:
         for name in (AUTHORITY_KEY_FILE, f"{AUTHORITY_DIRECTORY_NAME}/{AUTHORITY_KEY_FILE}"):
             for path in _find_files(directory, name):
-                with contextlib.suppress(UserError):
+                with contextlib.suppress(UserError, ValueError):  # A key or a certificate is damaged.
                     authority = CertificateAuthority.load(path.parent)
                     if set(map(compute_fingerprint, expected_pems)) <= set(
                         list_fingerprints(authority.certificate_pem)
                     ):
                         return authority
-    if authority_directory:
-        raise UserError(f"--authority {authority_directory} holds no intact {AUTHORITY_KEY_FILE} of the backup's lab")
     return None
 
 

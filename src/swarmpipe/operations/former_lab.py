@@ -10,9 +10,16 @@ import msgspec
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json, encode_json
-from swarmpipe.runlog.lab_directories import LabDirectory, format_address
+from swarmpipe.runlog.lab_directories import (
+    ARCHIVE_FILE_NAME,
+    DESCRIPTION_FILE_NAME,
+    LabDirectory,
+    RunDescription,
+    format_address,
+)
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import LOCK_FILE_NAME, lock_directory, write_durably
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority, call_anonymously
 from swarmpipe.transport.certificates import AUTHORITY_FILE, compute_fingerprint
@@ -73,6 +80,42 @@ def lock_coordinators(directories: Iterable[Path]) -> Iterator[None]:
                 except UserError as error:
                     raise UserError(f"a coordinator is running in {directory}; {STOP_ADVICE}") from error
         yield
+
+
+def read_coordinators(directory: Path) -> tuple[Contact, ...]:
+    """Return the coordinators in the directory's run.json, or none if that is unreadable."""
+    try:
+        return tuple(decode_json((directory / DESCRIPTION_FILE_NAME).read_bytes(), RunDescription).coordinators)
+    except (OSError, msgspec.DecodeError):
+        return ()
+
+
+def list_successor_nodes(directories: Iterable[Path]) -> list[Path]:
+    """Return the node directories of the labs whose restores are recorded in directories."""
+    labs = {Path(record.output_directory) for record in read_restore_records(directories)}
+    return sorted(path.parent for lab in labs for path in lab.glob(f"*/{DESCRIPTION_FILE_NAME}"))
+
+
+def check_coordinator_logs(archive: Archive, step: int) -> None:
+    """A period can have been exported from any coordinator, so archive must include the log of each in its lab."""
+    node_directory = archive.path.parent
+    for index in range(max(1, len(read_coordinators(node_directory)))):
+        path = node_directory.parent / f"coordinator-{index}" / ARCHIVE_FILE_NAME
+        with contextlib.suppress(UserError), contextlib.closing(Archive(path, read_only=True)) as log:
+            if archive.contains_position(log.read_position()):
+                continue
+        raise UserError(
+            f"{path} is missing or unreadable, and may have had later payouts than {archive.path}, which reaches "
+            f"step {step}. If you exported no later period, give --log {node_directory}; otherwise omit --log"
+        )
+
+
+def check_labs_stopped(node_directories: Iterable[Path]) -> None:
+    """Raise UserError if a coordinator answers that one of node_directories names."""
+    paths = filter(Path.exists, (directory / AUTHORITY_FILE for directory in node_directories))
+    for contacts, pem in dict.fromkeys((read_coordinators(path.parent), path.read_bytes()) for path in paths):
+        with contextlib.suppress(ValueError):  # This copy of the certificate is damaged.
+            check_coordinators_stopped(contacts, pem)
 
 
 def check_coordinators_stopped(contacts: Sequence[Contact], authority_pem: bytes) -> None:

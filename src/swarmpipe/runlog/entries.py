@@ -84,7 +84,7 @@ class CheckProgress(Record, frozen=True, tag=1):
     check_id: bytes
     node_id: int
     state: bytes  # The ledger does not read it.
-    needs_review: bool = False  # The check is disputed, or waits for its subject; see Balance.
+    needs_review: bool = True  # The check is disputed, or waits for its subject; see Balance. 0.4.0 did not store it.
 
 
 class CheckClosed(Record, frozen=True, tag=2):
@@ -97,7 +97,7 @@ class CheckClosed(Record, frozen=True, tag=2):
     audit_amount: int = 0  # What each auditor of a passed check earns, in units of 1 / PRICE_SCALE.
     last_sequence: int = -1  # If the escrow is voided, so are the unsaved updates up to this sequence.
     suspicion_step: int = -1  # A dispute ends without a verdict, so its subject stays a suspect up to this saved step.
-    needs_review: bool = False  # This applied to one of the node's open checks; see CheckProgress.
+    needs_review: bool = True  # This applied to one of the node's open checks; see CheckProgress.
     void_sequence: int = -1  # The subject never served a sampled pass of this update, which becomes unverified.
 
 

@@ -423,7 +423,7 @@ class RunState(msgspec.Struct):
             case entries.FinishRequested() if self.phase == "training":
                 self.phase, self.last_step = "finishing", self.next_step
             case entries.TrainingEnded():
-                self.phase = "settling"
+                self.phase, self.rollback = "settling", None
                 self.batches.close_leases(self.step + 1, self.config.model.stage_count)
             case entries.AuditsRecorded():
                 (self.settled_stages.add if entry.is_settled else self.settled_stages.discard)(entry.stage_index)

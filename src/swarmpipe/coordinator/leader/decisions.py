@@ -136,6 +136,8 @@ class Leader:
                 if is_due and state.phase == "settling" and not self.pending_flags
                 else None
             )
+        if state.is_finish_forced:  # The first step of a restored run was not saved at the request.
+            return entries.TrainingEnded()
         if state.rollback:
             return None
         timeout_s = max(MIN_LAST_STEP_TIMEOUT_S, LAST_STEP_TIMEOUT_STEPS * state.step_interval_s)

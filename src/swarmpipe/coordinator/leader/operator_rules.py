@@ -27,6 +27,9 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             return find_answer_rejection(state.appeals, entry.node_id, entry.answer)
         case entries.InviteRevoked():
             return "" if entry.invite_id in state.invites else f"no invite has id {entry.invite_id.hex()}"
+        case entries.FinishRequested() if state.rollback and state.next_step > state.step + 1:
+            advice = "wait for this first step of the restored run, or end the run without it by `admin finish --force`"
+            return "" if entry.is_forced else f"{state.stop_reason}; {advice}"
         case entries.FinishRequested(is_forced=True) if not state.has_training_ended:
             return f"--force only ends the wait after the last step, but {state.stop_reason or 'training continues'}"
         case entries.FinishRequested():

@@ -119,7 +119,9 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         balance.is_flagged, balance.is_flag_uncertain, balance.overturn_entry_count = False, False, entry_count
         for lot in balance.void_lots.pop("flagged", []):
             balance.add_lot(lot)
+        unverified_credit = self.get_unverified_credit(node_id)
         self._void_dismissed_updates(step, balance)
+        balance.needs_review |= self.get_unverified_credit(node_id) > unverified_credit
         balance.add_notice(step, "overturned", balance.stake)
         if self.is_settled:
             self._settle_balance(step, node_id)

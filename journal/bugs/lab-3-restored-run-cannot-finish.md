@@ -1,0 +1,13 @@
+# A restored run without enough workers could not be finished
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `finish`, `finish --force` and `rollback --cancel` were all refused, and 866 credits stayed pending.
+
+**Cause.** A finish waits for a rollback or its cancellation, and the rollback of a restore cannot be cancelled.
+
+**Fix.** `admin finish --force` ends a restored run before its first step, and a plain finish names that option. A restore leaves no open audit, so this voids nothing.
+
+**Cost.** Such a run has no weights after those of the backup.
+
+**Test.** `test_restored_run_without_workers_is_settled_by_a_forced_finish` in `tests/ledger/test_restored_payouts.py`.

@@ -259,6 +259,9 @@ class CheckTable:
         if not self._needs_referee(check):
             unusable_ids = self.party_ids.union(dict(check.failures), check.read_witnesses())
             verifier_id = self._verifiers.select_verifier(check.node_id, unusable_ids)
+            is_unavailable = verifier_id == REFEREE_ID and not self._stage.is_referee_available
+            if is_unavailable and any(isinstance(other.phase, WithPeer) for other in self.checks.values()):
+                return  # An auditor may become free long before this attempt would time out.
         is_proxied = verifier_id == REFEREE_ID and check.node_id in self._proxied_ids
         due_s = self._verifiers.start_attempt(
             verifier_id,

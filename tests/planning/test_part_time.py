@@ -22,7 +22,8 @@ def test_part_time_workers_count_by_their_hours_less_their_downloads():
 def test_traffic_cap_lowers_the_hours_only_if_it_is_reached():
     options = ("--worker-count", 3840, "--hours-per-day", 6)
     assert read_plan(*options, "--monthly-traffic-gb", 50_000) == read_plan(*options)
-    assert 150 < read_plan(*options, "--monthly-traffic-gb", 1000)[0] < 400
+    monthly_tb = float(re.search(r"up and down, a month +(\S+) TB", run_command(*COMMAND, "--worker-count", 144))[1])
+    assert read_plan(*options, "--monthly-traffic-gb", 1000)[0] == pytest.approx(3840 / monthly_tb, rel=0.2)
 
 
 @pytest.mark.parametrize(

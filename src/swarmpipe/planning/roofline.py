@@ -148,9 +148,14 @@ class _Stage:
 
     @cached_property
     def averaging_bytes(self) -> float:
+        """A contribution, the published tiles, and the inputs and parent states that their auditor downloads."""
         layout = self.layout
         byte_count = get_contribution_size(layout) + get_published_size(layout)
-        return byte_count * (1 - 1 / self.replica_count)
+        return byte_count * (1 - 1 / self.replica_count) + get_contribution_size(layout) + self.state_bytes
+
+    @cached_property
+    def state_bytes(self) -> float:
+        return sum(map(get_state_size, self.layout.tiles)) / self.replica_count
 
     @cached_property
     def audit_bytes(self) -> float:
@@ -178,8 +183,7 @@ class _Stage:
     def step_bytes(self) -> float:
         """Averaging, the backup of optimizer state, one screen, and the offsets of each sampled audit."""
         config = self.layout.config
-        state_bytes = sum(map(get_state_size, self.layout.tiles)) / self.replica_count
-        state_bytes /= get_backup_steps(self.layout, self.replica_count)
+        state_bytes = self.state_bytes / get_backup_steps(self.layout, self.replica_count)
         audit_bytes = self.audit_rate * config.optimizer.local_steps * self.audit_bytes
         return self.averaging_bytes + state_bytes + self.hop_bytes * get_screen_share(config) + audit_bytes
 

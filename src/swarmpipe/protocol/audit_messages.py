@@ -153,6 +153,12 @@ class ReceiptsConsumed(Message, frozen=True):
     receipts: list[Signed]
 
 
+class LastUpdateHeld(Message, frozen=True):
+    """From a worker that has the evidence of its latest update, which a RetainEvidence has not listed."""
+
+    header: Signed
+
+
 class RetainEvidence(Message, frozen=True):
     """From a supervisor, with everything that the receiver must keep. Evidence is released only on this message."""
 

@@ -188,6 +188,11 @@ def get_step_span(config: RunConfig) -> int:
     return config.pipeline.max_staleness + 1
 
 
+def is_checked_at_end(config: RunConfig, version: int, step: int) -> bool:
+    """Return whether a node's latest update, of this version, is checked if training ends at this saved step."""
+    return config.verification.audit_rate > 0 and step - get_step_span(config) <= version
+
+
 def get_checked_steps(config: RunConfig, opened_step: int) -> range:
     """Return the saved steps that a check can need. The referee keeps all of them, and opens no later one."""
     span = get_step_span(config)

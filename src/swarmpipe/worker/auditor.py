@@ -17,6 +17,7 @@ from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditAssignment,
     AuditReport,
+    LastUpdateHeld,
     ReceiptsConsumed,
     RetainEvidence,
     ScreenTask,
@@ -210,6 +211,8 @@ class Auditor:
             decode(blob.chunks[0], Signed) for blob in filter(None, map(context.evidence.get, message.source_ids))
         ]:
             context.session.send(ReceiptsConsumed(context.stage_index, sources))
+        if header := context.evidence.retain_last_update(context.layout, message):
+            context.session.send(LastUpdateHeld(header))
         context.evidence.apply_retention(message)
         if message.admissions:
             self.context.changes.notify()

@@ -19,6 +19,7 @@ from swarmpipe.protocol.audit_messages import (
     AuditReport,
     CheckTask,
     ContributionTask,
+    LastUpdateHeld,
     ReceiptsConsumed,
     ReceiptTask,
     RetainEvidence,
@@ -40,12 +41,14 @@ from swarmpipe.protocol.work import (
     Receipt,
     Ticket,
     UpdateHeader,
+    is_checked_at_end,
 )
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 
 MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
     AuditReport: ("worker", "referee"),
+    LastUpdateHeld: ("worker",),
     ReceiptsConsumed: ("coordinator", "worker"),
     RiskScores: ("referee",),
 }
@@ -126,6 +129,8 @@ class AuditScheduler:
             case ReceiptsConsumed():
                 for signed in message.receipts:
                     self._add_consumed(signed)
+            case LastUpdateHeld():
+                self._adopt_last_update(sender_id, message.header)
             case RiskScores():
                 for node_id in message.scores:
                     self.sampler.raise_rate(node_id, step_count=1)
@@ -250,9 +255,8 @@ class AuditScheduler:
         for node_id in self._processes.keys() & stage.members.keys():
             self._processes[node_id].connected_step = stage.state.step
         self._processes = {key: item for key, item in self._processes.items() if item.connected_step >= min_step}
-        min_version = max(stage.state.min_version, stage.state.step - 1 - stage.config.pipeline.max_staleness)
         for process in self._processes.values():
-            if process.unchecked_header and process.unchecked_header.read(UpdateHeader).version < min_version:
+            if process.unchecked_header and not self._is_checked_at_end(process.unchecked_header.read(UpdateHeader)):
                 process.unchecked_header = None
         if stage.state.step_interval_s < DISCLOSURE_TIMEOUT_S:
             self._check_unmatched_receipts()
@@ -290,6 +294,26 @@ class AuditScheduler:
         stage, events = self._stage, list(self._checks.iterate_unlogged_events())
         hop_price = compute_hop_price(stage.state, stage.stage_index)
         return AuditOutcomes(penalties=list(stage.offenses.unsaved), hop_price=hop_price, checks=events)
+
+    def _adopt_last_update(self, node_id: int, signed: Signed) -> None:
+        """Restore Process.unchecked_header after a failover or a restart of the node."""
+        stage, process = self._stage, self._processes.get(node_id)
+        if not process or process.unchecked_header or not (member := stage.members.get(node_id)):
+            return
+        header = signed.verify(UpdateHeader, stage.state.nodes[node_id].public_key)
+        if signed.signer_id != node_id or node_id not in unpack_ids(header.dependencies):
+            raise ProtocolError(f"update {header.sequence} is not one of node {node_id}")
+        is_saved = header.sequence in stage.state.ledger.get_balance(node_id).get_unfinalized_states()
+        # An update that was refused for its version can have been computed with later settings.
+        is_replayable = is_saved or header.version >= stage.state.min_version
+        is_current = header.stage_index == stage.stage_index and process.incarnation == member.incarnation
+        is_latest = header.sequence >= self._checks.admitted_sequences.get(node_id, -1)  # or the node releases it
+        if is_replayable and is_current and is_latest and self._is_checked_at_end(header):
+            process.unchecked_header = signed
+
+    def _is_checked_at_end(self, header: UpdateHeader) -> bool:
+        state = self._stage.state
+        return header.version >= state.restored_step and is_checked_at_end(state.config, header.version, state.step)
 
     def _is_checkable(self, node_id: int, step: int, is_conflict: bool = False) -> bool:
         """Return whether this supervisor saw the node's updates since step, and has not released their evidence.

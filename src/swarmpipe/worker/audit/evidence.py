@@ -12,8 +12,10 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, Chunk, merge_partial_blobs
+from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Admission
+from swarmpipe.protocol.work import Admission, UpdateHeader, is_checked_at_end
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.verification.sums import select_offset_tiles
 from swarmpipe.worker.audit.evidence_files import Bundle, BundleKey, EvidenceFiles, has_all_chunks
@@ -53,6 +55,7 @@ class EvidenceStore:
         self._released: list[Bundle] = []  # These may have files, which the next flush deletes.
         self._failed_pass_id = b""  # the evidence id of the latest pass that sync_pass could not store
         self._syncing_pass: Bundle | None = None  # sync_pass is writing it, so it is not released
+        self._last_header = self._find_last_header()  # of the latest update, unless its admission has sampled it
 
     @property
     def pinned_count(self) -> int:
@@ -170,6 +173,24 @@ class EvidenceStore:
             raise
         self._add_bundle(bundle)
 
+    def retain_last_update(self, layout: StageLayout, message: RetainEvidence) -> Signed | None:
+        """Return the latest update's header if the sender of message lacks it. apply_retention then keeps it."""
+        with self._lock:
+            for signed in message.admissions:
+                self._apply_admission(signed)
+            if not (self._last_header and (bundle := self._bundles.get(self._last_header.compute_id()))):
+                return None
+            key, config = bundle.key, layout.config
+            is_listed = key.evidence_id in (*message.checked_ids, *message.screened_ids)
+            if (
+                is_listed
+                or key.stage_index != layout.stage_index
+                or not is_checked_at_end(config, key.step, message.step)
+            ):
+                return None
+            bundle.last_step = max(bundle.last_step, message.step)
+            return self._last_header
+
     def apply_retention(self, message: RetainEvidence) -> None:
         """Release what message does not list and no supervisor can still select. sync_bundles must follow."""
         with self._lock:
@@ -230,6 +251,16 @@ class EvidenceStore:
         if (unsaved := self._updates.get(admission.update_id)) and unsaved.admission is None:
             unsaved.admission = signed
             self.admission_count += 1
+            self._last_header = None if admission.is_sampled else unsaved.update.signed_header
+
+    def _find_last_header(self) -> Signed | None:
+        """Return the header of the latest update that an earlier process has stored completely."""
+        headers: dict[int, Signed] = {}  # by sequence
+        for blob in filter(None, map(self.get, self.list_evidence_ids())):
+            with contextlib.suppress(ProtocolError):
+                signed = decode(blob.chunks[0], Signed)
+                headers[signed.read(UpdateHeader).sequence] = signed
+        return headers[max(headers)] if headers else None
 
     def _remove_resolved_updates(self, message: RetainEvidence) -> None:
         """The receipts of an admitted update are matched, so they are checked only with it.

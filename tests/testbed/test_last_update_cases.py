@@ -1,0 +1,25 @@
+"""The end of training checks the latest update of each connected node, whatever has restarted before."""
+
+import pytest
+
+from swarmpipe.runlog.entries import PauseChanged, RollbackRequested
+from tests.testbed.honest_cases import start_honest_case
+
+
+@pytest.mark.parametrize("event", ["coordinator restart", "worker restart", "rollback"])
+def test_latest_update_of_every_worker_is_checked_after_a_pause(tmp_path, event):
+    with start_honest_case(tmp_path, {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "screening": False}) as case:
+        case.wait_for_steps(3)
+        case.operate_run(PauseChanged(True))
+        case.advance_time(6.0)
+        if event == "rollback":
+            case.operate_run(RollbackRequested(case.state.step - 1))
+        else:
+            machine = (case.world.coordinators if event == "coordinator restart" else case.world.workers)[0]
+            case.world.kill_machine(machine, is_silent=False)
+            case.world.start_machine(machine)
+        case.advance_time(12.0)
+        case.finish_run()
+        verdicts = [item for item in case.list_events("audit_verdict") if item["task"] == "UpdateTask"]
+    assert {item["subject_id"] for item in verdicts if item["outcome"] == "passed"} == set(case.state.nodes)
+    assert case.list_losses() == []

@@ -1,5 +1,7 @@
 """A restarted worker answers the checks of the passes that its previous process sent and never submitted."""
 
+from unittest import mock
+
 from swarmpipe.testbed.node.injection import drop_unsynced_writes
 from tests.testbed.honest_cases import start_honest_case
 
@@ -23,3 +25,14 @@ def test_unsubmitted_passes_are_checked_after_a_power_cut(tmp_path):
         case.wait_for_steps(5)
     assert list_pass_outcomes(case, machine) == {"passed"}
     assert case.list_losses() == []
+
+
+def test_backward_pass_whose_sync_has_failed_is_traced(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        case.wait_for_steps(1)
+        machine = next(item for item in case.world.workers if case.get_node(item).stage_index == 1)
+        with mock.patch.object(machine.worker.replica.evidence, "sync_pass", side_effect=OSError) as sync_pass:
+            case.wait_until(lambda: sync_pass.called, lambda: "a pass")
+        case.wait_for_steps(2)
+    expected = case.get_node(machine).node_id, sync_pass.call_args.args[1].batch_id
+    assert expected in [(event["node_id"], event["batch_id"]) for event in case.list_events("backward")]

@@ -177,8 +177,8 @@ class Pipeline:
             raise output
         else:
             result = JobResult(*times, self.trainer.deferred_job_count, output)
-            if job.open_hop and job.kind in ("forward", "backward"):
-                self._record_pass(job.kind, job.open_hop)
+        if job.open_hop and job.kind in ("forward", "backward"):  # A pass whose sync has failed can enter an update.
+            self._record_pass(job.kind, job.open_hop)
         self.state.max_open_count = self._count_free_hops()
         self.apply_effects(self.machine.complete(job, result, time.monotonic()))
 

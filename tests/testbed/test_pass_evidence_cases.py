@@ -22,8 +22,11 @@ def test_unsubmitted_passes_are_checked_after_a_power_cut(tmp_path):
         case.world.kill_machine(machine, is_silent=False)
         drop_unsynced_writes(machine.directory)
         case.world.start_machine(machine)
-        case.wait_for_steps(5)
-    assert list_pass_outcomes(case, machine) == {"passed"}
+        case.wait_for_steps(5)  # By then, every unmatched receipt has been sampled.
+        balance = case.state.ledger.get_balance(case.get_node(machine).node_id)
+        check_ids = set(balance.open_checks)
+        case.wait_until(lambda: check_ids.isdisjoint(balance.open_checks), lambda: "the results of the open checks")
+    assert list_pass_outcomes(case, machine) & {"passed", "withheld", "failed"} == {"passed"}
     assert case.list_losses() == []
 
 

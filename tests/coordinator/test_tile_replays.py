@@ -55,11 +55,11 @@ def test_tile_without_a_passed_replay_is_not_saved_and_gets_a_check(stage, outco
 def test_each_tile_of_an_aggregator_needs_a_pass_from_its_assigned_auditor(stage):
     assignments = intercept_assignments(stage)
     assert stage.prepare_record(timeout_s=0.2) is None
-    ((auditor_id, assignment),) = assignments
+    auditor_id, assignment = assignments[0]
     first, *others = assignment.task.statement, *assignment.other_statements
     for signed in others:
         stage.members[auditor_id].report_replay(signed, "passed")
-    for node_id in stage.members.keys() - {auditor_id}:
+    for node_id in stage.members.keys() - dict(assignments).keys():
         stage.members[node_id].report_replay(first, "passed")
     with pytest.raises(ProtocolError, match="lacks its attestation"):
         stage.supervisor.audits.handle(auditor_id, AuditReport(get_replay_id(first), 1, Verdict("passed")))
@@ -104,7 +104,7 @@ def test_false_accusation_suspends_no_aggregator(stage):
 def test_accusation_after_the_save_opens_no_check_since_the_evidence_is_released(stage):
     assignments = intercept_assignments(stage)
     stage.prepare_record(timeout_s=0.2)
-    ((auditor_id, assignment),) = assignments
+    auditor_id, assignment = assignments[0]
     ScriptedMember.handle_assignment(stage.members[auditor_id], assignment)
     stage.save_steps()
     stage.members[auditor_id].report_replay(assignment.task.statement, "failed")

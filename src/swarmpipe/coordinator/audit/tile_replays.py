@@ -99,7 +99,8 @@ class TileReplays:
         for replay in pending:
             node_id, is_last = replay.subject.node_id, len(replay.verifier_ids) >= ATTEMPT_COUNT
             is_short = are_few and (is_dispensable or not is_last)
-            due_time = replay.attempt_time + replay.transfer_s + (round_s if is_short else timeout_s) + GRACE_S
+            due_time = replay.attempt_time + replay.transfer_s + (round_s if is_short else timeout_s)
+            due_time += is_last * ATTEMPT_COUNT * GRACE_S  # A needless attempt costs less than an omitted tile.
             if node_id in self._replicas and stage.now < due_time and replay.running_ids & connected_ids:
                 continue
             if node_id in self._replicas and not is_last:

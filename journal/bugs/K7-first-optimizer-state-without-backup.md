@@ -1,16 +1,18 @@
-# A tile's first optimizer state has no backup at its commit (open)
+# A tile's first optimizer state had no backup at its commit
 
 **Found by** a run of `scale_model_churn.toml`.
 
-**How it shows.** An aggregator fails in the step after a start or a flag, and its tiles restart from zero. Weights and credit are not affected.
+**How it showed.** An aggregator failed in the step after a start or a flag, and its tiles restarted from zero. Weights and credit were not affected.
 
 **Cause.** Backups follow the round, and a first state has no earlier backup to fall back on.
 
-**Failed attempt.** A round was prepared only once each first state had been reported by its backup holder, for at most twice the transfer time at the median uplink,
-and one step interval. With scripted replicas, that prevented the reset. In the `20b` emulation of `tests/testbed/test_simulated_cutoff.py`, step 1 was saved at 20.1 s instead of
-11.7 s, and steps 3 and 4 had one local update instead of two. One of its stages ran into the bound, so that wait protected nothing. The same wait would follow every flag, so each
-cheater would double a step and make honest hops stale, to protect one step's momentum. The change was reverted.
+**Fix.** The auditor that [replays a tile before its save](K10-forged-tile-is-saved.md) computes the next state too. It now syncs a first state to its disk before it reports, and holds it as a backup.
+If the referee replays the tile, because two auditors have failed, the state again has one copy until its backup arrives.
 
-No number of copies on volunteers' machines excludes a reset. A copy at the referee would add 1.5 bytes a parameter, 30 GB at `20b`, to each such step.
+**Failed attempt.** A round waited for the backup of each first state, for at most twice the transfer time and one step interval. In a simulated `20b` emulation, step 1 was saved at 20.1 s instead of
+11.7 s, and one stage ran into the bound, so that wait protected nothing.
 
-**Test.** `test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit` in `tests/known_bugs/test_copies.py`, an expected failure.
+**Cost.** One write of each first state, and no transfer.
+
+**Test.** `test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit` in `tests/coordinator/test_optimizer_custody.py` has scripted replicas, and
+`test_first_optimizer_state_is_on_two_disks_at_its_commit_without_any_backup` in `tests/testbed/test_tile_replay_cases.py` production ones.

@@ -172,6 +172,14 @@ def test_every_tile_of_an_offset_can_be_compared():
     assert len(select_offset_tiles(layout, bytes(32), offset)) == len(layout.tiles)
 
 
+@expect_failure("K9: a forged contribution is saved until it is sampled")
+def test_no_forged_contribution_is_saved(start_coalition):
+    with start_coalition(COMPONENTS["bad_contribution"], [0]) as case:
+        saved_batches = record_saved_batches(case)
+        case.wait_for_steps(2)
+    assert saved_batches.keys().isdisjoint(case.list_cheater_ids())
+
+
 @expect_failure("K16: other stages keep the momentum of microbatches that crossed a flagged node", strict=True)
 def test_no_optimizer_state_keeps_a_gradient_that_crossed_a_flagged_node():
     stage = ScriptedStage()

@@ -427,7 +427,9 @@ class AuditScheduler:
             self._checks.assign_checks(node_id)
 
     def _send_retained_steps(self) -> None:
-        stage, steps = self._stage, {check.opened.step for check in self._checks.checks.values()}
+        """The check of a tile or a contribution reads no weights."""
+        stage, checks = self._stage, self._checks.checks.values()
+        steps = {check.opened.step for check in checks if isinstance(check.task, UpdateTask | ReceiptTask)}
         self._reconnect_time = stage.now + RECONNECT_INTERVAL_S
         stage.send(REFEREE_ID, RetainSteps(stage.stage_index, sorted(steps)))
 

@@ -10,7 +10,7 @@ before an alarm, but the referee has none. In seeds 2 to 5, 10.4% of the referee
 **Fix.** Screens have three slots of their own. The same seeds raise 38 alarms, and 10% of the hops are stale.
 
 **Open.** The other alarms come from honest local weights that differ from both the saved ones and the screener's. A screen with the subject's own offset would be exact, but was not built: it downloads
-most of what a check does, so every true alarm would be that much later. Ignoring early alarms would save early forgeries. [`warmup_steps = 20`](../screens.md#false-alarms-in-the-first-steps) removed them for seed 13.
+most of what a check does, so every true alarm would be that much later. A cutoff that waits 1 s for the verdict did not help in seed 3: 750 stale hops against 740. Ignoring early alarms would save early forgeries. [`warmup_steps = 20`](../screens.md#false-alarms-in-the-first-steps) removed them for seed 13.
 
 **Cost.** A replica can have three screens beside its three checks.
 

@@ -19,7 +19,7 @@ def harness():
     return Harness(screening=True, screen_interval_hops=1, audit_rate=1e-9, probation_audit_rate=0.0, max_staleness=2)
 
 
-def test_update_waits_for_its_screen_even_if_it_becomes_stale(harness):
+def test_update_waits_for_its_screen_until_its_last_cutoff(harness):
     update = harness.submit()
     assert not harness.list_admitted() and update.update_id in harness.get_retention().screened_ids
     assert isinstance(harness.report("passed")[1], ScreenTask)
@@ -27,7 +27,7 @@ def test_update_waits_for_its_screen_even_if_it_becomes_stale(harness):
     harness.save_step()
     harness.submit()
     for is_expiring in (False, False, True, False):
-        assert not harness.list_admitted() and harness.admission.has_expiring_update(harness.stage.now) == is_expiring
+        assert bool(harness.list_admitted()) == harness.admission.has_expiring_update(harness.stage.now) == is_expiring
         assert not harness.admission.has_expiring_update(harness.stage.now - 1)
         harness.save_step()
 
@@ -215,15 +215,17 @@ def test_silent_node_stays_a_suspect_after_a_failover(harness):
     assert harness.audits.suspect_ids == {SUBJECT_ID}
 
 
-def test_node_that_disconnects_during_its_screen_releases_no_consumer(harness):
-    submit_consumer_update(harness)
+@pytest.mark.parametrize(("timeout_count", "expected_ids"), [(1, set()), (2, {SUBJECT_ID})])
+def test_absent_node_is_a_suspect_only_if_it_ignored_the_referee_or_returns(harness, timeout_count, expected_ids):
     harness.submit()
-    del harness.stage.members[SUBJECT_ID]
-    harness.report("unanswered")
-    for _ in range(4):
-        harness.advance(1)
-        assert not harness.list_admitted()
-        harness.save_step()
+    for _ in range(timeout_count):
+        harness.report("unanswered")
+    member = harness.stage.members.pop(SUBJECT_ID)
+    harness.advance(1)
+    assert harness.audits.suspect_ids == expected_ids
+    harness.stage.members[SUBJECT_ID] = member
+    harness.advance(1)
+    assert harness.audits.suspect_ids == {SUBJECT_ID}
 
 
 @pytest.mark.parametrize("is_referee_available", [True, False])
@@ -234,6 +236,17 @@ def test_false_report_defers_updates_only_until_a_second_screen_passes(harness, 
     reporter_id, task = harness.report(outcome)
     verifier_id, repeated_task = harness.report("passed")
     assert repeated_task == task and verifier_id != reporter_id and (verifier_id == REFEREE_ID) == is_referee_available
+    assert set(harness.list_admitted()) == updates
+
+
+def test_cutoff_waits_while_a_replica_repeats_the_screen_of_a_busy_referee(harness):
+    updates = {harness.submit(), harness.submit(103, upstream_id=SUBJECT_ID)}
+    harness.save_step(2)
+    reporter_id, _ = harness.report("unanswered")
+    harness.report("passed")
+    assert harness.report("deferred")[0] == REFEREE_ID
+    assert not harness.list_admitted() and harness.admission.has_expiring_update(cutoff_time=0.0)
+    assert harness.report("passed")[0] not in (reporter_id, REFEREE_ID)
     assert set(harness.list_admitted()) == updates
 
 

@@ -94,6 +94,7 @@ class Check:
     failures: list[tuple[int, Outcome]] = field(default_factory=list)  # These verifiers left the check undecided.
     is_durable: bool = False  # It awaits an absent subject. Routine checks start without that.
     is_restored: bool = False  # An earlier supervisor may have assigned it to any replica.
+    awaits_screen: bool = False  # CheckTable derives progress.is_screen_unresolved from this.
 
     @classmethod
     def create(cls, origin: Origin, step: int, sequence: int) -> "Check":
@@ -108,7 +109,7 @@ class Check:
         progress, origin = read_progress(logged), decode(logged.opened.task, Origin)
         origin = origin if progress.is_excusable else replace(origin, incarnation=None)
         check = cls(logged.opened, origin, progress, is_durable=bool(logged.state) or not logged.opened.is_routine)
-        check.is_restored = True
+        check.is_restored, check.awaits_screen = True, progress.is_screen_unresolved
         for signed in progress.attestations:
             balance = state.ledger.get_balance(signed.signer_id)
             if not balance.is_flagged and balance.overturn_entry_count <= progress.entry_count:

@@ -106,7 +106,7 @@ class CheckTable:
     def set_screen_unresolved(self, check_id: bytes, is_unresolved: bool) -> None:
         """Start or end the suspicion that a screen without a result causes. It also ends if the check passes."""
         if check := self.checks.get(check_id):
-            check.progress.is_screen_unresolved = is_unresolved
+            check.awaits_screen = is_unresolved
             self._update_exclusions()
 
     def record_silence(self, check_id: bytes) -> None:
@@ -423,7 +423,7 @@ class CheckTable:
             node_ids &= stage.members.keys()
             return node_ids if len(node_ids) <= MAX_EXCLUDED_SHARE * len(stage.members) else set()
 
-        self._limit_unresolved_screens()
+        self._update_unresolved_screens()
         disputes = [check for check in checks if check.progress.is_disputed]
         closures = [closed for results in self._results.values() for _, closed in results.values()]
         self.unjudged_ids = {closed.node_id for closed in closures if closed.suspicion_step >= stage.state.step}
@@ -447,14 +447,18 @@ class CheckTable:
         expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}
         self.excluded_ids = self.suspect_ids | overdue_ids | probation_ids | expired_ids
 
-    def _limit_unresolved_screens(self) -> None:
-        """Keep MAX_EXCLUDED_SHARE of the members as such suspects: first the overdue ones, and then the oldest."""
+    def _update_unresolved_screens(self) -> None:
+        """Suspect at most MAX_EXCLUDED_SHARE of the members: first the overdue ones, and then the oldest.
+
+        A crash is no evasion, so a node without heartbeats is a suspect only if it is overdue.
+        """
         members = self._stage.members
-        checks = [c for c in self.checks.values() if c.progress.is_screen_unresolved and c.node_id in members]
-        node_ids = list(dict.fromkeys(c.node_id for c in sorted(checks, key=lambda check: not check.is_overdue)))
-        kept_ids = node_ids[: max(1, int(MAX_EXCLUDED_SHARE * len(members)))]
-        for check in checks:
-            check.progress.is_screen_unresolved = check.node_id in kept_ids
+        checks = sorted((c for c in self.checks.values() if c.awaits_screen), key=lambda check: not check.is_overdue)
+        live_ids = dict.fromkeys(c.node_id for c in checks if c.node_id in members and not members[c.node_id].is_silent)
+        kept_ids = {check.node_id for check in checks if check.is_overdue and check.node_id not in live_ids}
+        kept_ids.update(list(live_ids)[: max(1, int(MAX_EXCLUDED_SHARE * len(members)))])
+        for check in self.checks.values():
+            check.progress.is_screen_unresolved = check.awaits_screen and check.node_id in kept_ids
 
     # Results
 

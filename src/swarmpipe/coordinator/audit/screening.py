@@ -156,6 +156,8 @@ class ScreenTable:
             self.false_alarms[node_id] = FalseAlarm(screen.reporter_id, stage.state.step)
         if verdict.outcome in ("passed", "failed"):
             self._checks.set_screen_unresolved(screen.check_id, False)
+        if verdict.outcome == "deferred" and screen.reporter_id and screener_id == REFEREE_ID:
+            self._replace_referee(task_id, screen)
         if verdict.outcome in ("passed", "deferred"):
             return
         update_id = screen.evidence_ids[0] if screen.task.tiles_root else b""
@@ -175,7 +177,7 @@ class ScreenTable:
     def _repeat_screen(self, task_id: bytes, screen: OpenScreen, verdict: Verdict) -> None:
         """Suspect the subject, and request a second screen if possible, which passes long before a check."""
         stage, node_id = self._stage, screen.task.node_id
-        is_connected = node_id in stage.members and stage.members[node_id].incarnation == screen.incarnation
+        is_connected = self._is_subject_connected(screen)
         is_silent = verdict.outcome == "unanswered" and not verdict.has_progress
         if is_connected and not screen.is_last_attempt:
             next_id = REFEREE_ID if stage.is_referee_available else self._select_screener(node_id, screen.screener_id)
@@ -184,6 +186,17 @@ class ScreenTable:
         elif is_connected and is_silent and screen.screener_id == REFEREE_ID:
             self._checks.record_silence(screen.check_id)
         self._checks.set_screen_unresolved(screen.check_id, True)
+
+    def _replace_referee(self, task_id: bytes, screen: OpenScreen) -> None:
+        """Give a repeated screen that a busy referee has not judged to another replica, if one is eligible."""
+        if self._is_subject_connected(screen):
+            screener_id = self._select_screener(screen.task.node_id, screen.reporter_id)
+            if screener_id != REFEREE_ID:
+                self._start_screen(task_id, screen._replace(screener_id=screener_id))
+
+    def _is_subject_connected(self, screen: OpenScreen) -> bool:
+        member = self._stage.members.get(screen.task.node_id)
+        return member is not None and not member.is_silent and member.incarnation == screen.incarnation
 
     def _is_drift(self, node_id: int, verdict: Verdict) -> bool:
         """Return whether local weights explain the alarm. They move far in the first steps, and before a late save."""

@@ -77,20 +77,23 @@ class AdmissionControl:
         suspect_ids = self._list_suspects()
 
         def is_deferred(update: SubmittedUpdate) -> bool:
-            if update.node_id in self._audits.excluded_ids or self._audits.is_screen_open(update):
+            """A screen without any report makes no update stale, since its screener may be the late one."""
+            if update.node_id in self._audits.excluded_ids or depends_on_suspect(update, suspect_ids):
                 return True
-            return bool(suspect_ids) and not suspect_ids.isdisjoint(unpack_ids(update.header.dependencies))
+            return self._audits.is_screen_open(update) and not self._is_last_cutoff(self._stage.members[update.node_id])
 
         return admit_updates(state, stage_index, replicas, is_deferred)
 
     def has_expiring_update(self, cutoff_time: float) -> bool:
-        """Return whether a screen from before cutoff_time defers an update that is stale after the next step."""
-        stage, version = self._stage, self._stage.state.step - self._stage.config.pipeline.max_staleness
-        return any(
-            any(update.header.version == version for update in updates)
-            and any(update.arrival_time <= cutoff_time and self._audits.is_screen_open(update) for update in updates)
-            for updates in (member.submitted.values() for member in stage.members.values())
-        )
+        """Return whether a suspect, or a screen from before cutoff_time, affects an update at its last cutoff."""
+        stage, suspect_ids = self._stage, self._list_suspects()
+
+        def awaits_verdict(update: SubmittedUpdate) -> bool:
+            is_screened = update.arrival_time <= cutoff_time and self._audits.is_screen_open(update)
+            return is_screened or depends_on_suspect(update, suspect_ids)
+
+        members = filter(self._is_last_cutoff, stage.members.values())
+        return any(awaits_verdict(update) for member in members for update in member.submitted.values())
 
     def list_blocking_suspects(self) -> set[int]:
         """Return the suspects that hold back work of this stage until more steps are saved."""
@@ -101,12 +104,21 @@ class AdmissionControl:
                     dependency_ids.update(unpack_ids(update.header.dependencies))
         return suspect_ids & dependency_ids | self._audits.unjudged_ids
 
+    def _is_last_cutoff(self, member: Member) -> bool:
+        """Return whether an update of member is stale after the next step."""
+        version = self._stage.state.step - self._stage.config.pipeline.max_staleness
+        return any(update.header.version == version for update in member.submitted.values())
+
     def _list_suspects(self) -> set[int]:
         """A status is earlier than the log, but is missing after a restart, and old if its link is down."""
         state, stage_index = self._stage.state, self._stage.stage_index
         logged_ids = {key for key in list_logged_suspects(state) if state.nodes[key].stage_index != stage_index}
         other_statuses = (status for index, status in self._statuses.items() if index != stage_index)
         return logged_ids.union(self._audits.suspect_ids, *(status.suspect_ids for status in other_statuses))
+
+
+def depends_on_suspect(update: SubmittedUpdate, suspect_ids: set[int]) -> bool:
+    return bool(suspect_ids) and not suspect_ids.isdisjoint(unpack_ids(update.header.dependencies))
 
 
 def find_refusal(

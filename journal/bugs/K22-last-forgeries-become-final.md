@@ -8,8 +8,7 @@
 
 **Fix.** Each worker keeps the evidence of its latest update, and its supervisor checks that update when training ends. A node that is still forging is flagged,
 and loses its escrow. This is a partial fix. A node that forges some updates but not its last, or that leaves before the check, is caught only by the sample.
-The lab cannot tell an unreplayed forgery from an honest hop, so only `audit_rate = 1` excludes all of them. A supervisor that has just taken over knows no
-latest update.
+The lab cannot tell an unreplayed forgery from an honest hop, so only `audit_rate = 1` excludes all of them.
 
 At first, a timeout of this check voided the escrow, which would have hit every slow honest worker at the end. Now only a dispute or the node's own refusal does.
 A forger gains nothing by that, since it could as well disconnect.

@@ -6,7 +6,7 @@
 
 **Cause.** The reason `unverified` covered both the lab's failures and a subject's silence.
 
-**Fix.** The log now says of each open check whether it is disputed, or waits for its subject without a delay by the lab. If the end of the run or a restore
+**Fix.** The log now says of each open check whether it is disputed, or has waited for its subject [since the lab last delayed it](checks-2-delay-excuses-later-absence.md). If the end of the run or a restore
 then voids the credit, its node needs a review, as does a flagged node. `--all` leaves those out. Closing such checks as `expired` was not built: it would hide
 honest nodes that were offline from the listing, and would not cover a forced finish or a restore.
 

@@ -477,9 +477,8 @@ class CheckTable:
     def _close_unserved(self, check: Check, outcome: CheckOutcome, reason: str) -> None:
         """Apply the consequence of evidence that was not served, whatever the statement and whoever asked.
 
-        A crash loses evidence that was only in memory, so then the node is suspended but keeps its credit. So does a
-        node that never returns, unless an update of it was sampled or a replay has failed. A sampled pass costs that
-        node only the update that contains the pass.
+        A node that never returns keeps its credit, unless an update of it was sampled or a replay has failed. A sampled
+        pass costs it only the update that contains the pass. A restart is an excuse only without survives_restart.
         """
         stage, node_id, member = self._stage, check.node_id, self._stage.get_subject(check.node_id)
         if check.origin.is_last_update and not check.is_durable and "withheld" not in check.referee_outcomes:

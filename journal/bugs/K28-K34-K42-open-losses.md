@@ -4,7 +4,6 @@
 
 | Bug | Measured | Why it stays |
 |---|---|---|
-| K27: a false report of withheld evidence leaves the next auditor unpaid | Deterministic | The supervisor cannot tell it from a subject that refuses auditors until its partner is chosen. Sending such checks to the referee was rejected by reading: the liar would report a timeout instead, and slow honest links would overload the referee |
 | K28: delays take a victim's credit | `strategies_deep.toml`, 19 steps: 136 credits against 270 in the calm run, and no suspension | Locating a delay needs every replica's timing of each microbatch. Not attempted |
 | K42: black holes | The same run: 61 tokens a second against 124, with all seven suspended | Longer first suspensions would also idle honest workers after a fault. Not attempted |
 | K34: unpaid hops under churn | `scale_model_churn.toml`, simulated with a smaller model for 9 steps, in each of which about 8% of the workers leave: 5.7%. `strategies_deep.toml` with the target's 0.7% a step: 0.7%, against 0.2% when calm | A departure loses the microbatches and updates that it holds. Not attempted, and the runs of 240 and 10,008 workers were not repeated |

@@ -2,6 +2,7 @@
 
 from swarmpipe.runlog.divergence import find_best_loss
 from swarmpipe.runlog.entries import Flag
+from swarmpipe.runlog.progress import find_lowest_loss
 from swarmpipe.runlog.state import RunState
 
 # In snapshot intervals. With 32 steps of 200 s, the older milestone of each is 14-28 hours, 5-9 or 38-76 days old.
@@ -16,10 +17,12 @@ def list_milestones(step: int, snapshot_steps: int) -> set[int]:
 
 
 def list_return_steps(state: RunState) -> set[int]:
-    """Return at most nine steps: the milestones, the best recent step and the target of a rollback."""
+    """Return at most ten steps: the milestones, the best step, the best recent one and the target of a rollback."""
     steps = list_milestones(state.step, state.config.membership.snapshot_steps)
     if best := find_best_loss(state):
         steps.add(best[0])
+    if lowest := find_lowest_loss(state.progress.losses, state.baseline_step):
+        steps.add(lowest.step)
     return steps | {state.rollback.step} if state.rollback else steps
 
 

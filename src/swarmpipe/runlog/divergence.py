@@ -2,7 +2,7 @@
 
 import math
 
-from swarmpipe.runlog.progress import RECENT_LOSS_COUNT
+from swarmpipe.runlog.progress import RECENT_LOSS_COUNT, find_lowest_loss
 from swarmpipe.runlog.state import RunState
 
 MIN_MARGIN = 0.5  # nats
@@ -12,9 +12,8 @@ CONFIRMATION_COUNT = 3  # a single spike often heals
 
 def find_best_loss(state: RunState) -> tuple[int, float] | None:
     """Return the (step, loss) with the lowest recent loss since the latest rollback or accepted divergence."""
-    recent = [(point.step, point.loss) for point in state.progress.losses[-RECENT_LOSS_COUNT:]]
-    losses = [(step, loss) for step, loss in recent if step >= state.baseline_step and math.isfinite(loss)]
-    return min(losses, key=lambda item: item[1], default=None)
+    best = find_lowest_loss(state.progress.losses[-RECENT_LOSS_COUNT:], state.baseline_step)
+    return (best.step, best.loss) if best else None
 
 
 def measure_loss_rise(state: RunState) -> float:

@@ -1,5 +1,7 @@
 """The course of a whole run in bounded memory. It follows from the log, so restarts and failovers keep it."""
 
+import math
+from collections.abc import Iterable
 from typing import TypeVar
 
 import msgspec
@@ -34,10 +36,18 @@ class Progress(msgspec.Struct):
     dataset_losses: list[DatasetLoss] = []  # at the last of losses
 
 
-def append_point(points: list[Point], point: Point, recent_count: int = RECENT_POINT_COUNT) -> None:
-    """A full list keeps its first point, its recent_count latest ones, and evenly spaced ones between them."""
+def find_lowest_loss(points: Iterable[LossPoint], min_step: int) -> LossPoint | None:
+    candidates = (point for point in points if point.step >= min_step and math.isfinite(point.loss))
+    return min(candidates, key=lambda point: point.loss, default=None)
+
+
+def append_point(
+    points: list[Point], point: Point, recent_count: int = RECENT_POINT_COUNT, kept_point: Point | None = None
+) -> None:
+    """A full list keeps its first point, kept_point, its recent_count latest ones, and evenly spaced others."""
     points.append(point)
     if len(points) > MAX_POINT_COUNT:
         step_gap = 1 + point.step // (MAX_POINT_COUNT // 2)
-        buckets = {item.step // step_gap: item for item in reversed(points[:-recent_count])}
-        points[:-recent_count] = reversed(buckets.values())
+        buckets: dict[int, Point] = {item.step // step_gap: item for item in reversed(points[:-recent_count])}
+        kept_points = {kept_point, *buckets.values()}
+        points[:-recent_count] = [item for item in points[:-recent_count] if item in kept_points]

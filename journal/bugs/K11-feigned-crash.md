@@ -34,7 +34,8 @@ On real processes, the case above now left no forged hop final, in two of two ru
   The effect on `20b`, whose hops take about 10 s, is not measured. An update's file refers to the blobs in the files of its passes, and does not repeat them.
 - A worker with a full disk computes no pass.
 - An honest node that never returns can lose one update, or its escrow if an auditor has falsely failed its statement. The operator can compensate both.
-- An older copy of a directory that starts within `max_staleness` + 3 steps of the original's last pass can be asked for that pass, and then loses the escrow.
+- An older copy of a directory could be asked for the original's last passes. It is therefore refused for up to `max_staleness` + 3 steps, if the supervisor knows of a receipt or a latest update that it lacks.
+  Otherwise it starts, and such a check voids the escrow.
 
 **Test.** `test_no_restart_excuses_the_evidence_of_a_paid_pass` and the two `test_absence_` tests in `tests/verification/test_routine_checks.py`,
 `test_no_crash_excuses_the_evidence_of_an_unsubmitted_pass` in `tests/verification/test_edges.py`, and `tests/testbed/test_pass_evidence_cases.py`.

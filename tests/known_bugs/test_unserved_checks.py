@@ -24,13 +24,14 @@ def test_false_accusation_costs_a_departed_node_no_credit():
     assert not void_credit
 
 
-@mark_open("leads-5: an older copy of a directory is accepted before the check of a pass that it lacks has opened")
+@mark_open("leads-5: an older copy of a directory is accepted before its supervisor knows of a pass that it lacks")
 def test_older_copy_is_refused_or_keeps_the_escrow():
     harness = Harness(audit_rate=1.0)
     harness.sample_updates(2)
-    harness.consume_receipt(harness.sign_receipt())
+    receipt = harness.sign_receipt()
     rejection = harness.audits.find_missing_evidence(SUBJECT_ID, [])
     harness.restart_member()
+    harness.consume_receipt(receipt)
     harness.save_step(harness.stage.config.pipeline.max_staleness + 1)
     harness.report_all("withheld")
     harness.save_step()

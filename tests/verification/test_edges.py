@@ -236,3 +236,16 @@ def test_neither_a_future_weights_step_nor_decoys_hide_a_second_gradient():
         harness.consume_receipt(signed)
     harness.save_step()
     assert harness.get_retention().checked_ids == [signed.compute_id() for signed in sent]
+
+
+@pytest.mark.parametrize("statement", ["receipt", "update", "invalid signature"])
+def test_directory_without_recent_work_is_refused_until_no_check_of_it_can_open(statement):
+    harness = Harness(**RARE_SAMPLES)
+    harness.save_step()
+    signed = harness.sign_receipt()
+    harness.consume_receipt(replace(signed, signature=bytes(64)) if statement == "invalid signature" else signed)
+    evidence_id = harness.submit(receipts=[signed]).update_id if statement == "update" else signed.compute_id()
+    assert not harness.audits.find_missing_evidence(SUBJECT_ID, [evidence_id])
+    assert ("recent work" in harness.audits.find_missing_evidence(SUBJECT_ID, [])) == (statement != "invalid signature")
+    harness.save_step(harness.stage.config.revertible_step_count)
+    assert not harness.audits.find_missing_evidence(SUBJECT_ID, [])

@@ -113,6 +113,14 @@ class EdgeTable:
                 return committed.source_ids == consumed.receipt.source_ids and committed.path != consumed.receipt.path
         return False
 
+    def list_unmatched(self, node_id: int) -> list[ConsumedReceipt]:
+        """Return the receipts of node_id that take_unmatched can still return."""
+        return [
+            consumed
+            for receipt_id, consumed in self._unmatched.items()
+            if consumed.signed.signer_id == node_id and receipt_id not in self._get_commitment(consumed).receipt_ids
+        ]
+
     def take_unmatched(self) -> list[ConsumedReceipt]:
         """Return the conflicts and the receipts that are too old for their signers to commit to."""
         config, step, results = self._stage.config, self._stage.state.step, []

@@ -170,7 +170,11 @@ class AuditScheduler:
             if not _has_all_terms(check.task, evidence_ids)
         }
         if not (missing_ids := required_ids.difference(evidence_ids)):
-            return ""
+            return (
+                f"the directory lacks the evidence of recent work of node {node_id}, so it is an older copy or "
+                f"damaged; join with the latest copy, wait {state.config.revertible_step_count} steps, or add "
+                f"--forfeit-audits, which voids the node's pending credits if that work is audited"
+            ) * (not state.has_training_ended and self._lacks_recent_evidence(node_id, set(evidence_ids)))
         return (
             f"the directory lacks the evidence of {len(missing_ids)} open audits of node {node_id}, so it is an older "
             f"copy or damaged; join with the latest copy before their deadline, or add --forfeit-audits, which voids "
@@ -294,6 +298,15 @@ class AuditScheduler:
         stage, events = self._stage, list(self._checks.iterate_unlogged_events())
         hop_price = compute_hop_price(stage.state, stage.stage_index)
         return AuditOutcomes(penalties=list(stage.offenses.unsaved), hop_price=hop_price, checks=events)
+
+    def _lacks_recent_evidence(self, node_id: int, evidence_ids: Collection[bytes]) -> bool:
+        """Return whether evidence_ids omits a statement that the node must keep, because its check can still open."""
+        statements = [
+            item.signed for item in self._edges.list_unmatched(node_id) if self._is_checkable(node_id, item.step)
+        ]
+        if (process := self._processes.get(node_id)) and process.unchecked_header:
+            statements.append(process.unchecked_header)
+        return any(signed.compute_id() not in evidence_ids and self._is_authentic(signed) for signed in statements)
 
     def _adopt_last_update(self, node_id: int, signed: Signed) -> None:
         """Restore Process.unchecked_header after a failover or a restart of the node."""

@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.cheaters.weight_gradients import PartialWeightGradient
 from tests.testbed import coalitions
@@ -37,7 +38,20 @@ def test_forgeries_that_were_withdrawn_during_a_forfeiture_earn_nothing(start_co
 def test_old_version_does_not_hide_an_equivocated_gradient(start_coalition):
     with start_coalition((coalitions.RelabelledGradient,), {"screening": False}, start_s=6) as case:
         (cheater_id,) = case.list_cheater_ids()
-        case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit", 30)
+
+        def has_consumed_forgery():
+            """Receivers drop a gradient of the oldest version as stale, unless it arrives just after a save."""
+            forged_ids = {event["batch_id"] for event in case.list_events("cheated")}
+            updates = (event for event in case.list_events("update_lodged") if event["stage_index"] == 0)
+            return any(
+                cheater_id in unpack_ids(bytes.fromhex(item["dependencies"])) and forged_ids & set(item["batch_ids"])
+                for item in updates
+            )
+
+        while not has_consumed_forgery():
+            assert case.state.step < 60
+            case.wait_for_steps(1)
+        case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit", 20)
 
 
 def test_feigned_crash_ends_the_forgeries_of_an_aggregator(start_coalition):

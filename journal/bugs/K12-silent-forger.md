@@ -8,7 +8,8 @@
 
 **Fix.** A screen that is not served makes its subject a suspect until a second screen or the check passes. The same seeds now save forgeries in 0 to 3 steps, and in 1 or 2 if the forger answers.
 Each worker submits an update just before the cutoff, so an update's last cutoff waits briefly for its screen, and for the verdicts on suspects.
-At most a third of a stage's members are such suspects, or a partition among workers would stop the stage.
+At most a third of a stage's members are such suspects, or a partition among workers would stop the stage. On real processes, `withheld_contribution` and `noise_activation` got 175 falsified hops
+saved before and 28 after (one run each, between which other fixes landed too).
 
 **Failed attempts.** The first version never saved an update whose screen was open, so a late screener could make it stale. It also suspected a node that had crashed during its screen.
 In `strategies_deep.toml`, simulated with 8% of the workers leaving in each step, 18.6% of the honest hops were then unpaid, against 4.2% without these suspects. A node without heartbeats is now

@@ -116,7 +116,7 @@ class StageStatus(Message, frozen=True):
     empty_step: int = -1  # the step for which the stage has prepared a record without work
     prepared_step: int = -1  # the step for which it has prepared any record
     hop_failures: list[tuple[int, int]] = []  # Each is the id of a replica, and of a batch that failed beyond it.
-    suspect_ids: list[int] = []  # These nodes have a disputed statement, so the updates that depend on them wait.
+    suspect_ids: list[int] = []  # These nodes have a dispute or an unresolved screen, so their consumers wait.
     blocking_ids: list[int] = []  # With empty_step: the suspects that hold back the stage's work until it is stale.
     dataset_errors: dict[int, str] = {}  # first stage only: why it could not read a dataset lately, by index
 

@@ -54,9 +54,11 @@ def test_old_version_does_not_hide_an_equivocated_gradient(start_coalition):
         case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit", 20)
 
 
-def test_feigned_crash_ends_the_forgeries_of_an_aggregator(start_coalition):
+def test_aggregator_that_feigns_crashes_saves_no_forgery_and_loses_its_escrow(start_coalition):
     components = coalitions.PatternAggregate, coalitions.CrashWhenTileChecked
     with start_coalition(components, {"audit_rate": 1.0, "learning_rate": 0.004}) as case:
+        (cheater_id,), tiles = case.list_cheater_ids(), []
+        case.oracle.listeners.append(lambda _, records: tiles.extend(t for item in records or () for t in item.tiles))
         case.wait_for_steps(12)
-        forged_steps = {event["step"] for event in case.list_events("cheated")}
-        assert forged_steps and max(forged_steps) - min(forged_steps) <= 3
+        assert case.list_events("cheated") and cheater_id not in {tile.aggregator_id for tile in tiles}
+        assert tiles and case.state.ledger.get_credit(cheater_id).void

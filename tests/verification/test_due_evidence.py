@@ -50,7 +50,8 @@ def test_oldest_of_many_bundles_is_kept(swarm):
         store.retain_aggregate(1, [Blob([index.to_bytes(4)])] * 2)
     task = ReceiptTask(1, hop.forward.signed_receipt)
     del hop
-    apply_retention(store)
+    with mock.patch.object(store._files, "sync_bundle"):  # Each aggregate would take an fsync.
+        apply_retention(store)
     assert swarm.verify(task).outcome == "passed"
 
 

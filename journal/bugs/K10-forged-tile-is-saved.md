@@ -16,6 +16,7 @@ checked (arithmetic). More auditors lower that share, at one more upload each, b
 **Later repairs.** The replays shifted the checks of a settlement without a referee, and showed that a check went to that referee whenever all auditors were busy. It now stays queued.
 At first, each attempt had half a second more. An auditor that ignored its tasks then delayed 7 of 46 rounds by 1.1 s, and one seed's loss was 0.028 nats above its control's. That margin now precedes only the omission,
 and the same seed is 0.013 below. Chance may explain part of that difference.
+An independent test found that, without a referee, one false accuser disputed a tile of every other replica, and became its stage's only contributor. A party to a dispute now opens no second one.
 
 **Cost.** An aggregator uploads its inputs and parent states once more.
 
@@ -30,5 +31,6 @@ and the same seed is 0.013 below. Chance may explain part of that difference.
 The simulated rows are steps 2 to 5 of one seed. Their model has seven tiles in a middle stage, and a much larger state for each parameter than `20b`. A supervisor also sends each auditor the plan's
 contributors and their keys, about 3 MB a step at `20b` (computed). No real swarm of that size has run with the replays.
 
-**Test.** `tests/coordinator/test_tile_replays.py` and `tests/testbed/test_tile_replay_cases.py`. `test_forged_tile_that_only_a_partner_passes_is_not_saved` in
+**Test.** In one run of real processes, the first forged tiles of `bad_aggregate` were rejected, and it was flagged 1.0 s later. The tests are
+`tests/coordinator/test_tile_replays.py` and `tests/testbed/test_tile_replay_cases.py`. `test_forged_tile_that_only_a_partner_passes_is_not_saved` in
 `tests/known_bugs/test_forged_work.py` is an expected failure.

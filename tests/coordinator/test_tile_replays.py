@@ -116,3 +116,15 @@ def test_sampled_check_compares_the_attestation_of_the_replay(stage):
     stage.prepare_record()
     checks = stage.supervisor.audits._checks.checks.values()
     assert checks and all(len(check.attestations) == 1 for check in checks)
+
+
+@pytest.mark.parametrize("member_count", [3, 4, 8])
+def test_false_accuser_makes_only_one_suspect_while_no_referee_decides(member_count):
+    stage = ScriptedStage(member_count)
+    stage.context.is_referee_available = False
+    for member in stage.members.values():
+        member.get_replay_outcome = lambda verifier_id: "failed" if verifier_id == 101 else "passed"
+    record = stage.save_steps(12)[-1]
+    assert len(stage.supervisor.audits.suspect_ids) == len(stage.list_events("tiles_rejected")) == 1
+    assert 0 not in list_aggregator_ids(record)
+    assert {node_id for node_id, _ in stage.list_offenses()} <= {101}

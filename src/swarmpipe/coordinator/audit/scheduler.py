@@ -235,6 +235,7 @@ class AuditScheduler:
 
     def follow_replays(self, replays: TileReplays) -> None:
         self._replays, replays.on_result = replays, self._handle_replay_result
+        replays.is_party = lambda node_id: node_id in self._checks.party_ids
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
         """Orthogonalization limits a forged contribution to a block, so only the routine sample checks those."""

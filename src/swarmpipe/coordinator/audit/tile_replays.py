@@ -40,6 +40,7 @@ class TileReplays:
         """upload_rate is that of the slowest aggregator that is awaited, in bytes a second."""
         # It gets each attestation, and None for one statement of each aggregator that served no verifier.
         self.on_result: Callable[[Member, Signed, Signed | None], None] = lambda *_: None
+        self.is_party: Callable[[int], bool] = lambda node_id: False  # to an open dispute
         self.unserved_ids: set[int] = set()
         self._stage = stage
         self._plan = plan
@@ -69,17 +70,22 @@ class TileReplays:
         self._start_attempt(replay, self._replicas.values())
 
     def handle_report(self, sender_id: int, report: AuditReport) -> None:
-        """Apply a report from an assigned verifier. Any other report is ignored."""
+        """Apply a report from an assigned verifier. Any other report is ignored.
+
+        An auditor's failure counts only if it opens a dispute, which a party to another one cannot. Until a referee
+        decides, a false accuser thus excludes one node.
+        """
         replay, signed = self._tasks[report.task_id]
         if sender_id not in replay.verifier_ids or replay.has_failed:
             return
-        if report.verdict.outcome not in ("passed", "failed"):
-            replay.running_ids.discard(sender_id)
-            return
-        if sender_id != REFEREE_ID:
+        outcome, is_peer = report.verdict.outcome, sender_id != REFEREE_ID
+        is_accusation = outcome == "failed" and not (is_peer and self.is_party(sender_id))
+        if is_peer and (is_accusation or outcome == "passed"):
             self.on_result(replay.subject, signed, verify_attestation(self._stage, sender_id, report, signed))
-        replay.has_failed = report.verdict.outcome == "failed"
-        if replay.statements.pop(report.task_id, None) and not (replay.statements or replay.has_failed):
+        if outcome != "passed":
+            replay.running_ids.discard(sender_id)
+            replay.has_failed = is_accusation and (not is_peer or self.is_party(sender_id))
+        elif replay.statements.pop(report.task_id, None) and not replay.statements:
             self._record_outcome(replay, sender_id)
 
     def list_rejected_ids(
@@ -119,7 +125,7 @@ class TileReplays:
         node_ids = [m.node_id for m in members if m.host_id != subject.host_id and m.node_id not in replay.running_ids]
         stage.random.shuffle(node_ids)
         node_ids.sort(key=lambda node_id: node_id in replay.verifier_ids)
-        eligible_ids = (node_id for node_id in node_ids if is_eligible_verifier(stage, subject, node_id))
+        eligible_ids = (key for key in node_ids if not self.is_party(key) and is_eligible_verifier(stage, subject, key))
         return next(eligible_ids, node_ids[0]) if node_ids else REFEREE_ID
 
     def _start_attempt(self, replay: Replay, members: Collection[Member]) -> None:
@@ -147,6 +153,6 @@ class TileReplays:
     def _record_outcome(self, replay: Replay, verifier_id: int) -> None:
         """Either party can make the first attempt overdue, and so delay the save."""
         offenses, subject_id, first_id = self._stage.offenses, replay.subject.node_id, replay.verifier_ids[0]
-        if first_id in self._replicas:
+        if first_id in self._replicas and not self.is_party(first_id):
             offenses.record_outcome("keeping_tiles", subject_id, verifier_id != first_id, first_id)
             offenses.record_outcome("auditing", first_id, verifier_id != first_id, subject_id)

@@ -3,11 +3,14 @@
 import asyncio
 import threading
 
+import pytest
+
+from swarmpipe.coordinator.leader.batch_selection import BatchSelector
 from swarmpipe.coordinator.supervisor import batch_reader
 from swarmpipe.coordinator.supervisor.batch_reader import BatchReader
 from swarmpipe.coordinator.supervisor.leases import MAX_DEFERRED_RATIO, MIN_POOL_SIZE, LeasePool
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
-from swarmpipe.data.mixture import get_dataset_index, select_reissues
+from swarmpipe.data.mixture import get_dataset_index
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.messages import BatchLease
 from swarmpipe.runtime.errors import UserError
@@ -73,8 +76,34 @@ def test_batches_of_a_failed_or_stopped_dataset_are_not_reissued_until_it_return
     assert [get_dataset_index(phases, batch_id) for batch_id in range(4)] == [0, 1, 0, 1]
 
     def select_batches(*failed_indices):
-        return table.select_batches(4, select_reissues(phases, table.reissue_ids, failed_indices))
+        return BatchSelector(table, phases).select_batches(4, failed_indices)[0]
 
     assert (select_batches(), select_batches(1)) == ([0, 1, 2, 3], [0, 2, 4, 5])
     phases.append(create_phase(4, 0.0, 1.0))
     assert select_batches() == [1, 3, 4, 5]
+
+
+def train_steps(table, phases, step_count, failed_indices=(), used_count=MIN_POOL_SIZE):
+    """Return the batch ids that each step saves: the readable ones among the first used_count of its lease."""
+    selector, steps = BatchSelector(table, phases), []
+    for _ in range(step_count):
+        next_batch_id = table.next_batch_id
+        batch_ids, deferred_count = selector.select_batches(MIN_POOL_SIZE, failed_indices)
+        table.open_lease(0, batch_ids)
+        assert table.next_batch_id == next_batch_id or deferred_count == len(table.reissue_ids)
+        steps.append([key for key in batch_ids[:used_count] if get_dataset_index(phases, key) not in failed_indices])
+        table.mark_saved(0, steps[-1])
+        table.close_leases(1, 1)
+    return steps
+
+
+@pytest.mark.parametrize("used_count", [MIN_POOL_SIZE, 16])
+@pytest.mark.parametrize("weight", [1.0, 19.0])
+def test_backlog_of_a_repaired_dataset_starves_no_other_and_is_trained_once(weight, used_count):
+    table, phases = BatchTable(), [create_phase(0, 1.0, weight)]
+    steps = train_steps(table, phases, 100, [1]) + train_steps(table, phases, 1000, (), used_count)
+    indices = [get_dataset_index(phases, key) for batch_ids in steps[100:150] for key in batch_ids]
+    assert indices.count(0) >= 0.45 * len(indices) / (1 + weight)
+    assert len(table.reissue_ids) <= MIN_POOL_SIZE
+    saved_ids = [key for batch_ids in steps for key in batch_ids]
+    assert sorted(saved_ids + table.reissue_ids) == list(range(table.next_batch_id))

@@ -2,7 +2,9 @@
 
 import pytest
 
+from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.entries import FinishRequested
+from tests.coordinator.test_unreadable_datasets import create_phase, train_steps
 from tests.testbed.copy_cases import start_copy_case
 
 AUDIT_DEADLINE_S = 100.0
@@ -33,3 +35,12 @@ def test_larger_side_of_a_partition_refills_a_split_stage_within_ten_steps(tmp_p
         step = case.state.step
         case.advance_time(10.0)
     assert case.state.step > step
+
+
+@mark_open_bug("user-6: the unsaved batch ids of an unreadable dataset accumulate, and slow every lease")
+def test_backlog_of_an_unreadable_dataset_is_bounded():
+    table, phases = BatchTable(), [create_phase(0, 1.0, 1.0)]
+    train_steps(table, phases, 100, [1])
+    backlog_count = len(table.reissue_ids)
+    train_steps(table, phases, 100, [1])
+    assert len(table.reissue_ids) <= backlog_count

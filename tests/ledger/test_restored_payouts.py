@@ -288,3 +288,9 @@ def test_restored_run_without_workers_is_settled_by_a_forced_finish(lab):
     assert (lab.state.phase, lab.state.rollback) == ("finished", None)
     lab.pay_finished_run()
     assert lab.payouts == EARNED_CREDIT
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_restore_reports_the_loss_of_later_invites(lab, has_log):
+    output = lab.restore_backup(backup := lab.write_backup(), *["--log", backup] * has_log)
+    assert "Invites, admissions, flags and revocations that" in output

@@ -2,7 +2,7 @@
 
 import bisect
 import functools
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -81,14 +81,6 @@ def get_dataset_index(phases: Sequence[DataPhase], batch_id: int) -> int:
     phase = phases[_get_phase_index(phases, batch_id)]
     counts, later_counts = _count_batches(phase, batch_id), _count_batches(phase, batch_id + 1)
     return next(index for index, count in enumerate(counts) if later_counts[index] > count)
-
-
-def select_reissues(
-    phases: Sequence[DataPhase], batch_ids: Iterable[int], failed_indices: Collection[int]
-) -> Iterable[int]:
-    """Omit the batches of datasets that fail or have weight 0. They would be issued first, again and again."""
-    excluded = {*failed_indices, *(index for index, record in enumerate(phases[-1].datasets) if not record.weight)}
-    return (batch_id for batch_id in batch_ids if not excluded or get_dataset_index(phases, batch_id) not in excluded)
 
 
 class Mixture:

@@ -177,7 +177,10 @@ def restore_run(
             f"lists it as uncertain. If {archive.path.parent} has every period that you exported, delete this output "
             f"and keep that credit pending: repeat the command with --log {archive.path.parent} --yes."
         )
-        report_progress(f"Flags and revocations after step {state.step} are lost; revoke those invites again.")
+    report_progress(
+        f"Invites, admissions, flags and revocations that {archive.path} lacks are lost. Repeat any after step "
+        f"{state.step}; a worker that first joined after it needs an empty directory."
+    )
     report_progress("Start the next payout period directly after the last step that you paid, even if it is skipped.")
 
 

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 import msgspec
 
+from swarmpipe.coordinator.leader.batch_selection import BatchSelector
 from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.entry_size import find_size_rejection, shorten_entry
 from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection, propose_invite_change
@@ -17,7 +18,6 @@ from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
 from swarmpipe.coordinator.referee_routes import serve_relays
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
-from swarmpipe.data.mixture import select_reissues
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.identity_messages import verify_join_request
@@ -87,6 +87,7 @@ class LeaderService:
         self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.pipeline.max_staleness)
         self._invite_change_counts: Counter[int] = Counter()  # by node id
         self._join_log_read = CoalescedCall(log.catch_up)
+        self._selector = BatchSelector(state.batches, state.data_phases)
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
         self.copies = RefereeCopies(lab.description, state, endpoint, statuses, events, self._accept_record)
@@ -152,11 +153,8 @@ class LeaderService:
             nonlocal lease
             if self._state.has_training_ended:  # its leases are closed, although their steps are still recent
                 raise UnavailableError(f"training ended at step {self._state.step}")
-            table, status = self._state.batches, self._statuses.get(0)
-            failed_indices = status.dataset_errors if status else ()
-            reissue_ids = list(select_reissues(self._state.data_phases, table.reissue_ids, failed_indices))
-            batch_ids = table.select_batches(min(message.count, MAX_POOL_SIZE), reissue_ids)
-            deferred_count = len(table.reissue_ids) - len(reissue_ids)
+            failed_indices = status.dataset_errors if (status := self._statuses.get(0)) else ()
+            batch_ids, deferred_count = self._selector.select_batches(min(message.count, MAX_POOL_SIZE), failed_indices)
             lease = BatchLease(self._state.step, batch_ids, self._state.entry_count)
             return entries.BatchesLeased(batch_ids, secrets.token_bytes(8), message.max_issued_ids, deferred_count), []
 

@@ -90,7 +90,8 @@ class LogRules(LogPosition):
         if deferred_count and not self._has_deferred:  # Only the leader knows that a dataset could not be read.
             self._has_deferred = True
             self._findings.add_warning(
-                f"from step {self.step}, unsaved batches were not reissued, as their dataset failed or had weight 0"
+                f"from step {self.step}, unsaved batches were not reissued, as their dataset failed or had weight 0, "
+                "or to keep the mix"
             )
         if has_new_batch and sum(step < oldest_fresh_step for step in self._unsaved_steps.values()) > deferred_count:
             skipped_id = min(self._unsaved_steps, key=self._unsaved_steps.__getitem__)

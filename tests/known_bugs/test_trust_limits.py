@@ -7,15 +7,11 @@ import pytest
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.invite import Invite
 from swarmpipe.transport.certificates import CertificateAuthority
-from swarmpipe.transport.pacing import Pacer
-from swarmpipe.transport.parallel import ACKNOWLEDGEMENT
 from swarmpipe.worker import identity
 from swarmpipe.worker.settings import WorkerSettings
 from tests.coordinator.scripted_stage import ScriptedStage
-from tests.transport.network import Echo, Network, add_subflows
+from tests.transport.network import Network
 from tests.worker.test_identity import IdentityNetwork
-
-PROBE_COUNT = 100
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="K50: a stolen authority key outlasts a restore")
@@ -57,24 +53,3 @@ def test_honest_uplink_that_delivers_a_third_of_its_contribution_keeps_its_wirin
     stage.members[100].contributes_to = lambda aggregator_id: (aggregator_id + stage.state.step) % 3 == 0
     stage.save_steps(20)
     assert (100, "contributing") not in stage.list_offenses()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="volunteer-2: acknowledgements bypass --upload-mbps")
-def test_acknowledgements_of_subflows_count_against_the_upload_cap(tmp_path):
-    network, charged_counts = Network(tmp_path), []
-
-    async def run_case():
-        client, server = await network.start_node(100), await network.start_node(101, upload_mbps=1)
-        connection = await client.connect(server.contact)
-        await add_subflows(client, connection, 8)
-        await connection.call(Echo(), Echo, 30)
-        group, initial_count = connection.stream.subflow_group, server._node.scheduler.written_bytes
-        async with asyncio.timeout(30):
-            for _ in range(PROBE_COUNT):
-                group.probe_delays(Pacer(), Pacer())
-                while group.probe_subflow.unacknowledged:
-                    await asyncio.sleep(0.001)
-        charged_counts.append(server._node.scheduler.written_bytes - initial_count)
-
-    network.run(run_case)
-    assert charged_counts[0] >= PROBE_COUNT * ACKNOWLEDGEMENT.size

@@ -124,3 +124,17 @@ def test_circuits_need_a_token_and_are_bounded(network, monkeypatch):
             Relay(client.credentials, None)
 
     network.run(run_case)
+
+
+def test_peer_without_a_route_to_a_global_address_reaches_it_through_a_relay(network, monkeypatch):
+    """An IPv6-only peer has no route to an IPv4 address. A closed port stands for that here."""
+    monkeypatch.setattr("ipaddress.IPv4Address.is_global", True)
+
+    async def run_case():
+        relay, node, peer = await start_relay(network), await network.start_node(100), await network.start_node(101)
+        contact = await node.discover_contact(node.contact.port, [relay.contact], "")
+        async with await asyncio.start_server(lambda *_: None, "127.0.0.1", 0) as server:
+            closed_port = server.sockets[0].getsockname()[1]
+        assert await peer.call(msgspec.structs.replace(contact, port=closed_port), Echo(b"x"), Echo, 30) == Echo(b"x")
+
+    network.run(run_case)

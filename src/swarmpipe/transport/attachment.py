@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ipaddress
 import logging
 import random
 import time
@@ -86,7 +85,7 @@ class RelayAttachment:
             self._relay_closed.set()
 
     async def _probe_address(self, relay: Contact, listen_port: int, previous: _Discovery | None) -> _Discovery:
-        """An open node keeps its relay if only some peers can dial it: behind a router, or at a private address."""
+        """An open node keeps its relay, since a peer may have no route to its address or its IP version."""
         connection = await self._endpoint.connect(relay, RELAY_CALL_TIMEOUT_S)
         probe, local_host = ProbeReachability(listen_port), connection.stream.local_host
         observed = await connection.call(probe, ObservedAddress, RELAY_CALL_TIMEOUT_S)
@@ -104,8 +103,7 @@ class RelayAttachment:
         reachability: Reachability = "punchable" if observed.port == connection.stream.local_port else "relayed"
         contact = Contact(self._node_id, observed.host, listen_port, reachability, relay)
         if observed.is_dialable:
-            needs_relay = is_translated or not ipaddress.ip_address(observed.host).is_global
-            contact = msgspec.structs.replace(contact, reachability="open", relay=relay if needs_relay else None)
+            contact = msgspec.structs.replace(contact, reachability="open")
         return _Discovery(contact, relay, connection, time.monotonic())
 
     async def _start_mapping(self, local_host: str, port: int) -> bool:

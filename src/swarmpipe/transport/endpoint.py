@@ -360,7 +360,7 @@ class Endpoint:
         stream = Stream(
             context, is_client, self._session_id, self._link, self._node.scheduler.reserve_uplink, on_handshake
         )
-        stream.wire_counter = self.wire_counter
+        stream.wire_counter, stream.reserve_overhead = self.wire_counter, self._node.scheduler.reserve_overhead
         return stream
 
     def _assign_budget(self, stream: Stream, node_id: int, role: Role) -> None:

@@ -14,6 +14,11 @@ def get_wire_size(byte_count: int) -> int:
     return byte_count + -(-byte_count // SEGMENT_BYTES) * PACKET_HEADER_BYTES
 
 
+def get_acknowledgement_size(byte_count: int) -> int:
+    """Return the IP bytes with which TCP acknowledges every second packet of byte_count bytes."""
+    return -(-byte_count // (2 * SEGMENT_BYTES)) * PACKET_HEADER_BYTES
+
+
 class WireCounter:
     """Estimates the IP bytes of a node's sockets in both directions, without retransmissions."""
 
@@ -25,7 +30,7 @@ class WireCounter:
 
     def count_transfer(self, byte_count: int) -> None:
         """Count one read or write, with TCP's acknowledgement of every second packet."""
-        self.byte_count += get_wire_size(byte_count) + -(-byte_count // (2 * SEGMENT_BYTES)) * PACKET_HEADER_BYTES
+        self.byte_count += get_wire_size(byte_count) + get_acknowledgement_size(byte_count)
 
 
 def convert_mbps(rate_mbps: float | None) -> float | None:

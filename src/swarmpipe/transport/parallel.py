@@ -16,11 +16,11 @@ import os
 import struct
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import cast
 
 from swarmpipe.transport.input_scheduler import InputQueue
-from swarmpipe.transport.link import StreamReceiver, WireCounter
+from swarmpipe.transport.link import StreamReceiver, WireCounter, get_acknowledgement_size
 from swarmpipe.transport.pacing import BaseDelay, Pacer
 from swarmpipe.transport.sockets import close_transport, configure_transport
 
@@ -48,6 +48,7 @@ class Subflow(asyncio.Protocol):
         self._group = group
         self._preamble = preamble
         self._remainder = b""
+        self._received_count = self._received_time_us = 0  # of the segments that this end has yet to acknowledge
         # The time.perf_counter of each write, since time.monotonic is coarse on Windows.
         self.unacknowledged: deque[float] = deque()
 
@@ -61,6 +62,28 @@ class Subflow(asyncio.Protocol):
     def _write_bytes(self, data: bytes) -> None:
         self._group.wire_counter.count_transfer(len(data))
         self.transport.write(data)
+
+    def _send_acknowledgement(self) -> None:
+        payload = ACKNOWLEDGEMENT.pack(self._received_count, self._group.next_offset, self._received_time_us)
+        self._received_count = 0
+        if not self.transport.is_closing():
+            self._write_bytes(SEGMENT_HEADER.pack(ACKNOWLEDGEMENT_OFFSET, len(payload)) + payload)
+            if self.transport.get_write_buffer_size() > MAX_BUFFERED_BYTES / MAX_SUBFLOW_COUNT:
+                self.transport.abort()  # The peer sends without reading.
+
+    def _acknowledge_segments(self, segment_count: int, byte_count: int) -> None:
+        """Under an upload cap, the acknowledgement waits for its turn, which slows the sender."""
+        is_scheduled = self._received_count > 0
+        self._received_count += segment_count
+        self._received_time_us = time.perf_counter_ns() // 1000
+        own_size = 0 if is_scheduled else SEGMENT_HEADER.size + ACKNOWLEDGEMENT.size
+        delay_s = self._group.reserve_overhead(own_size + get_acknowledgement_size(byte_count))
+        if is_scheduled:
+            return
+        if delay_s:
+            asyncio.get_running_loop().call_later(delay_s, self._send_acknowledgement)
+        else:
+            self._send_acknowledgement()
 
     def _receive_acknowledgement(self, payload: bytes) -> None:
         count, missing_offset, peer_time_us = ACKNOWLEDGEMENT.unpack(payload)
@@ -108,11 +131,8 @@ class Subflow(asyncio.Protocol):
                 self._group.receive_segment(offset, data[stop - length : stop])
             start = stop
         self._remainder = data[start:]
-        if segment_count and not self.transport.is_closing():
-            payload = ACKNOWLEDGEMENT.pack(segment_count, self._group.next_offset, time.perf_counter_ns() // 1000)
-            self._write_bytes(SEGMENT_HEADER.pack(ACKNOWLEDGEMENT_OFFSET, len(payload)) + payload)
-            if self.transport.get_write_buffer_size() > MAX_BUFFERED_BYTES / MAX_SUBFLOW_COUNT:
-                self.transport.abort()  # The peer sends without reading.
+        if segment_count:
+            self._acknowledge_segments(segment_count, start)
 
     def pause_writing(self) -> None:
         self._group.set_writable(self, False)
@@ -136,6 +156,7 @@ class SubflowGroup:
     ) -> None:
         self.input_queue = input_queue or InputQueue()
         self.wire_counter = WireCounter()
+        self.reserve_overhead: Callable[[int], float] = lambda _: 0.0
         self.token = token or os.urandom(TOKEN_BYTES)
         self.reserved_count = 0  # the subflows that both ends have agreed on
         self.subflows: set[Subflow] = set()
@@ -158,6 +179,7 @@ class SubflowGroup:
         self._pacers = upload_pacer, download_pacer
         subflow = self.probe_subflow
         if subflow and len(subflow.unacknowledged) < MAX_OPEN_PROBE_COUNT:
+            self.reserve_overhead(len(PROBE))
             subflow.write_segment(PROBE)
 
     def record_acknowledgement(self, subflow: Subflow, missing_offset: int, sent_at: float, peer_time: float) -> None:

@@ -24,6 +24,8 @@ SHAPED_WRITE_BYTES = 256 * 1024
 SHAPED_BATCH_S = 0.025  # a shaped link backdates its writes, so it can wake once for several fragments
 SHAPED_CATCH_UP_S = 2.0
 CAPPED_CATCH_UP_S = 0.05  # the largest burst above upload_mbps after a late wake-up
+OVERHEAD_SHARE = 1 / 2  # of a capped uplink, for the probes and acknowledgements of subflows
+MAX_OVERHEAD_DELAY_S = 1.0  # A peer that sends without waiting for acknowledgements cannot reserve more.
 TIMER_RESOLUTION_S = 0.001
 INITIAL_RATE_ESTIMATE = 5e6
 MIN_RATE_ESTIMATE = 1e5
@@ -84,7 +86,7 @@ class Scheduler:
         self.stalled_outboxes: set[Outbox] = set()
         self._link = link
         self._queues: list[deque[Frame]] = [deque() for _ in Priority]
-        self._free_at = 0.0
+        self._free_at = self._overhead_free_at = 0.0
         self._credits = dict.fromkeys(SHARING_PRIORITIES, 0.0)
         self._tensor_credit = 0.0  # against URGENT_FETCH, which any peer can request without limit
         self._timer: asyncio.TimerHandle | None = None
@@ -135,6 +137,17 @@ class Scheduler:
             get_wire_size(byte_count) / rate
         )
         return max(now, self._free_at)
+
+    def reserve_overhead(self, byte_count: int) -> float:
+        """Charge a probe or an acknowledgement to the cap, and return the seconds for which it should wait."""
+        if self.cap is None:
+            return 0.0
+        now = time.monotonic()
+        if (delay_s := max(0.0, self._overhead_free_at - now)) < MAX_OVERHEAD_DELAY_S:
+            rate = OVERHEAD_SHARE * (self.get_rate_limit() or self.cap)
+            self._overhead_free_at = now + delay_s + get_wire_size(byte_count) / rate
+            self.reserve_uplink(byte_count)
+        return delay_s
 
     def submit_frame(self, outbox: Outbox, priority: int, header: bytes, body: bytes) -> Frame | None:
         """Return the queued frame, or None if it has already left."""

@@ -76,6 +76,7 @@ class Stream(asyncio.Protocol):
         self.expected_node_id: int | None = None
         self.input_queue = InputQueue()
         self.wire_counter = WireCounter()
+        self.reserve_overhead: Callable[[int], float] = lambda _: 0.0
         self.max_queued_bytes = math.inf if is_client else CIPHERTEXT_SLICE_BYTES  # of input_queue; a ClientHello fits
         self.peer_session_id = b""
         self.created_at = time.monotonic()
@@ -150,6 +151,7 @@ class Stream(asyncio.Protocol):
             configure_transport(self._transport, SEGMENT_BYTES, 0)  # Unsent bytes leave in a burst, unpaced.
             self.subflow_group = SubflowGroup(self, self._received_byte_count, token, self.input_queue)
             self.subflow_group.wire_counter = self.wire_counter
+            self.subflow_group.reserve_overhead = self.reserve_overhead
         return self.subflow_group
 
     def close(self, reason: str, error_type: type[UnavailableError] = UnavailableError) -> None:

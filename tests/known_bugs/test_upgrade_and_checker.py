@@ -8,10 +8,9 @@ from swarmpipe.operations.runs import locate_run
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker.real_run import examine_log
 from swarmpipe.testbed.simulation import boundary
-from swarmpipe.testbed.simulation.search import create_pool, try_simulation
+from swarmpipe.testbed.simulation.search import try_simulation
 from swarmpipe.testbed.simulation.settings import sample_settings
 from tests.testbed.synthetic_run import SyntheticRun
-from tests.testbed.test_simulation import KNOWN_BUG_SEEDS
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="K52: only a supervisor's events show the lab's outage")
@@ -41,11 +40,3 @@ def assert_useful_rate(outcome):
 def test_step_takes_at_most_three_round_trips_without_queueing(seed, monkeypatch):
     monkeypatch.setattr(boundary, "MAX_QUEUEING_FACTOR", 1)
     assert_useful_rate(try_simulation(sample_settings(seed)))
-
-
-@pytest.mark.known_bug
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="K59: steps shorten slowly after faults")
-@pytest.mark.parametrize("seed", sorted(KNOWN_BUG_SEEDS))
-def test_steps_regain_their_length_within_two_minutes_after_faults(seed):
-    with create_pool(1) as pool:
-        assert_useful_rate(pool.apply(try_simulation, [sample_settings(seed)]))

@@ -15,7 +15,6 @@ from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSetti
 
 SEED_COUNT = 200
 SEEDS_PER_TEST = 20
-KNOWN_BUG_SEEDS = {107, 9100210}  # tests/known_bugs runs these.
 
 
 def create_settings(seed, duration_s=10.0, cheaters=(), **options):
@@ -35,13 +34,17 @@ def pool():
 
 @pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
 def test_promises_and_rules_hold_and_training_recovers(pool, first_seed):
-    seeds = [seed for seed in range(first_seed, first_seed + SEEDS_PER_TEST) if seed not in KNOWN_BUG_SEEDS]
+    seeds = range(first_seed, first_seed + SEEDS_PER_TEST)
     outcomes = pool.map(try_simulation, map(sample_settings, seeds), chunksize=1)
     assert [outcome for outcome in outcomes if isinstance(outcome, str)] == []
     assert all(outcome.counts["checked"]["saved hops"] for outcome in outcomes)
     assert len({outcome.log_digest for outcome in outcomes}) == len(seeds)
     assert any(outcome.counts["faults"] for outcome in outcomes)
     assert any(outcome.counts["mutations"] for outcome in outcomes)
+
+
+def test_steps_regain_their_length_within_two_minutes_after_faults(pool):
+    assert not isinstance(outcome := pool.apply(try_simulation, [sample_settings(9100210)]), str), outcome
 
 
 def test_promises_hold_under_every_fault_action_and_at_most_phases(pool, tmp_path):

@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from swarmpipe.worker.pipeline.update_schedule import get_next_close_time, get_update_period_s
+from swarmpipe.worker.pipeline.update_schedule import CloseDurations, get_next_close_time, get_update_period_s
 
 
 def list_close_times(start_time, last_submit_time, period_s, count):
@@ -28,3 +28,11 @@ def test_a_late_view_closes_the_update_at_once():
 
 def test_the_period_doubles_twice_while_a_save_is_late():
     assert [get_update_period_s(8.0, 4, count) for count in (0, 7, 8, 12, 16)] == [2.0, 2.0, 4.0, 8.0, 8.0]
+
+
+def test_one_late_admission_counts_for_two_updates_and_a_repeated_one_for_longer():
+    durations, estimates = CloseDurations(0.2), []
+    for duration_s in (0.2, 3.0, 0.2, 0.2, 2.0, 0.2, 0.2, 0.2):
+        durations.add_sample(duration_s)
+        estimates.append(durations.estimate_duration_s())
+    assert estimates == [0.2, 3.0, 3.0, 0.2, 2.0, 2.0, 2.0, 2.0]

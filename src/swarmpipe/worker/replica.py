@@ -22,7 +22,7 @@ from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.fetch_budget import MAX_OUTSIDE_BUDGETS, FetchBudget
 from swarmpipe.worker.pipeline.driver import Pipeline
 from swarmpipe.worker.pipeline.trainer import Trainer
-from swarmpipe.worker.pipeline.update_schedule import UpdateSchedule
+from swarmpipe.worker.pipeline.update_schedule import CloseDurations, UpdateSchedule
 from swarmpipe.worker.saver import Saver
 from swarmpipe.worker.uplink_meter import UplinkMeter
 from swarmpipe.worker.work_items import LocalUpdate
@@ -30,7 +30,6 @@ from swarmpipe.worker.work_items import LocalUpdate
 RETRY_DELAY_S = 0.5
 CLOSE_MARGIN = 1.6  # An update that misses its cutoff is lost if it has one hop of the oldest version.
 MAX_LINK_RATIO = 10.0  # A link's delay counts up to this many times the shortest round trip of a heartbeat.
-CLOSE_DURATION_DECAY = 0.93
 MAX_BUNDLE_COUNT = 8192  # Beyond this much evidence, a replica takes no hops until a saved step releases some.
 
 
@@ -61,7 +60,7 @@ class Replica:
         self._has_sync_failed = False
         self._cutoff_time = 0.0
         self._close_time = 0.0  # The latest update began to close at this time.
-        self._close_duration_s = context.view.step_interval_s / 10  # the recent maximum from then until its admission
+        self._close_durations = CloseDurations(context.view.step_interval_s / 10)
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
         self._replica_budget = FetchBudget(context.layout.parameter_count)
         self._outside_budget = FetchBudget(context.layout.parameter_count, MAX_OUTSIDE_BUDGETS)
@@ -220,7 +219,7 @@ class Replica:
     def _get_submit_margin_s(self) -> float:
         """The last update before a cutoff must add its deferred gradients, be encoded and reach the supervisor."""
         expected_s = self.context.session.round_trip.value + 2 * self.pipeline.state.statistics.backward_time.value
-        return max(expected_s, CLOSE_MARGIN * self._close_duration_s) + 0.02
+        return max(expected_s, CLOSE_MARGIN * self._close_durations.estimate_duration_s()) + 0.02
 
     def _is_able(self) -> bool:
         return self.is_enabled and self.base_step >= max(self.context.view.min_version, self.context.saved_step - 1)
@@ -315,7 +314,7 @@ class Replica:
             await self.context.changes.wait_until(lambda: self.evidence.admission_count > self._loaded_admission_count)
             self._loaded_admission_count = self.evidence.admission_count
             duration_s = min(time.monotonic() - self._close_time, self.context.view.step_interval_s / 3)
-            self._close_duration_s = max(duration_s, CLOSE_DURATION_DECAY * self._close_duration_s)
+            self._close_durations.add_sample(duration_s)
             # In a replica's first step, the view preceded every measurement of the margin.
             if (submit_time := self._cutoff_time - self._get_submit_margin_s()) > time.monotonic():
                 self.context.last_submit_time = min(self.context.last_submit_time, submit_time)

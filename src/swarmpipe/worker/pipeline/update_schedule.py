@@ -1,5 +1,8 @@
 """When a replica closes its next local update. No I/O or clock."""
 
+from collections import deque
+
+CLOSE_SAMPLE_COUNT = 12
 MAX_PERIOD_DOUBLINGS = 2
 TIMER_RESOLUTION_S = 0.005
 
@@ -19,6 +22,20 @@ def get_next_close_time(now: float, previous_close_time: float, last_submit_time
     if previous_close_time < last_submit_time <= earliest_time:
         return max(now, last_submit_time)
     return earliest_time + (last_submit_time - earliest_time) % period_s
+
+
+class CloseDurations:
+    """The recent times from the start of an update's close to its admission."""
+
+    def __init__(self, initial_s: float) -> None:
+        self._samples = deque([0.0, initial_s], maxlen=CLOSE_SAMPLE_COUNT)
+
+    def add_sample(self, duration_s: float) -> None:
+        self._samples.append(duration_s)
+
+    def estimate_duration_s(self) -> float:
+        """The largest sample counts for only two updates: it may span an outage, and the estimate delays cutoffs."""
+        return max(self._samples[-1], self._samples[-2], sorted(self._samples)[-2])
 
 
 class UpdateSchedule:

@@ -1,7 +1,7 @@
 import msgspec
 import pytest
 
-from swarmpipe.protocol.session_messages import PipelineReport
+from swarmpipe.protocol.session_messages import Heartbeat, PipelineReport
 from tests.coordinator.scripted_stage import ScriptedStage
 
 
@@ -31,3 +31,23 @@ def test_replica_with_few_connections_gets_no_tiles_and_saves_all_its_work():
     record = stage.save_steps(3)[-1]
     assert {tile.aggregator_id for tile in record.tiles} == stage.members.keys() - {100}
     assert [work.delivered_share for work in record.work if work.node_id == 100] == [1.0]
+
+
+def test_honest_uplink_that_delivers_a_third_of_its_contribution_keeps_its_wiring():
+    stage = ScriptedStage()
+    for node_id, member in stage.members.items():
+        report = PipelineReport(upload_rate=1e6 if node_id == 100 else 5e6)
+        member.create_heartbeat = lambda report=report: Heartbeat(stage.state.step, 0.1, 0.0, True, [], report)
+    stage.members[100].contributes_to = lambda aggregator_id: (aggregator_id + stage.state.step) % 3 == 0
+    shares = [work.delivered_share for record in stage.save_steps(20) for work in record.work if work.has_slow_uplink]
+    assert 0 < min(shares) < 0.5
+    assert (100, "contributing") not in stage.list_offenses()
+
+
+def test_report_of_a_slow_uplink_does_not_excuse_a_contributor_that_delivers_nothing():
+    stage = ScriptedStage()
+    for node_id, member in stage.members.items():
+        report_upload_rate(member, 1e6 if node_id == 100 else 5e6)
+    stage.members[100].contributes_to = lambda aggregator_id: aggregator_id == 100
+    stage.save_steps(8)
+    assert (100, "contributing") in stage.list_offenses()

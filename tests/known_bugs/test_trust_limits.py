@@ -1,15 +1,13 @@
-"""Open bugs of the trust boundary, and of slow uplinks."""
+"""Open bugs of the trust boundary."""
 
 import asyncio
 
 import pytest
 
-from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.invite import Invite
 from swarmpipe.transport.certificates import CertificateAuthority
 from swarmpipe.worker import identity
 from swarmpipe.worker.settings import WorkerSettings
-from tests.coordinator.scripted_stage import ScriptedStage
 from tests.transport.network import Network
 from tests.worker.test_identity import IdentityNetwork
 
@@ -42,14 +40,3 @@ def test_member_of_a_restored_lab_ignores_a_lab_that_the_old_key_endorses(tmp_pa
 
     network.run(run_case)
     assert not has_left
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K44: an uplink that delivers under half is suspended")
-def test_honest_uplink_that_delivers_a_third_of_its_contribution_keeps_its_wiring():
-    stage = ScriptedStage()
-    for node_id, member in stage.members.items():
-        report = messages.PipelineReport(upload_rate=1e6 if node_id == 100 else 5e6)
-        member.create_heartbeat = lambda report=report: messages.Heartbeat(stage.state.step, 0.1, 0.0, True, [], report)
-    stage.members[100].contributes_to = lambda aggregator_id: (aggregator_id + stage.state.step) % 3 == 0
-    stage.save_steps(20)
-    assert (100, "contributing") not in stage.list_offenses()

@@ -2,6 +2,7 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from swarmpipe.ledger.hops import iterate_hops
 from swarmpipe.ledger.prices import compute_hop_price
@@ -119,6 +120,14 @@ def test_partial_contribution_earns_in_proportion_to_that_of_the_others(tmp_path
     log, shares = RunLog(tmp_path, list("abcdefg")), {100: 0.55, 102: 0.95, 104: 1.0, 106: 1.0}
     log.save_step(*[log.create_work(node_id, [10], delivered_share=share) for node_id, share in shares.items()])
     assert [log.state.ledger.get_credit(node_id).pending for node_id in shares] == [6, 10, 10, 10]
+
+
+@pytest.mark.parametrize(("other_ids", "expected"), [([102], 3), ([], 6)])
+def test_slow_uplink_earns_in_proportion_also_for_under_half_of_its_contribution(tmp_path, other_ids, expected):
+    log = RunLog(tmp_path, list("abcdefg"))
+    work = replace(log.create_work(100, [10], delivered_share=0.3), has_slow_uplink=True)
+    log.save_step(work, *(log.create_work(node_id, [10]) for node_id in other_ids))
+    assert log.state.ledger.get_credit(100).pending == expected
 
 
 def test_undelivered_update_earns_nothing(log):

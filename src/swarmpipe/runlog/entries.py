@@ -42,6 +42,7 @@ class NodeWork(Record, frozen=True):
     delivered_share: float  # of the stage's parameters, the share whose published tile includes this contribution
     refused_hops: dict[str, int]  # by RefusalReason
     excused_share: float = 0.0  # It is missing at so few aggregators that they may be at fault, so it is paid.
+    has_slow_uplink: bool = False  # Its delivered_share is then paid however small it is.
 
 
 class TileRecord(Record, frozen=True):

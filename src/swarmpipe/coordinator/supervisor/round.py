@@ -34,7 +34,7 @@ from swarmpipe.protocol.session_messages import (
 )
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement
-from swarmpipe.runlog.credit.accounting import FULLY_PAID_RATIO, MIN_DELIVERED_SHARE
+from swarmpipe.runlog.credit.accounting import FULLY_PAID_RATIO
 from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
@@ -224,7 +224,7 @@ class Round:
 
     def create_record(self, audits: AuditOutcomes) -> StageRecord:
         assert isinstance(self.phase, Prepared)
-        shares = self._measure_shares()
+        shares, slow_ids = self._measure_shares(), self._list_slow_contributors()
         work = []
         for node_id, admission in self.admissions.items():
             if admission.admitted and node_id not in shares:
@@ -235,7 +235,8 @@ class Round:
             ]
             share, refused_hops = shares.get(node_id, 0.0), dict(admission.refused_hops)
             excused_share = self._measure_excused_share(node_id) if 0 < share < FULLY_PAID_RATIO else 0.0
-            work.append(NodeWork(node_id, admission.resolved_sequence, updates, share, refused_hops, excused_share))
+            sequence, is_slow = admission.resolved_sequence, node_id in slow_ids
+            work.append(NodeWork(node_id, sequence, updates, share, refused_hops, excused_share, is_slow))
         return StageRecord(
             self.stage.stage_index,
             self.step,
@@ -350,10 +351,12 @@ class Round:
             self.phase.tally.voter_ids -= {member.node_id for member in self.unreachable}
 
     def _list_slow_contributors(self) -> set[int]:
-        """A slow uplink misses the last tiles. That lowers its pay, and it is still useful while it delivers half."""
-        rates, shares = {key: item.pipeline.upload_rate for key, item in self.replicas.items()}, self._measure_shares()
+        """A slow uplink misses the last tiles. That lowers its pay in proportion, so it needs no suspension."""
+        rates = {key: item.pipeline.upload_rate for key, item in self.replicas.items()}
         min_rate = MIN_UPLOAD_RATIO * get_reported_median(rates.values())
-        return {key for key, rate in rates.items() if rate < min_rate and shares.get(key, 0.0) >= MIN_DELIVERED_SHARE}
+        groups = {(self._get_owner_id(index), item.contributor_ids) for index, item in self.statements.items()}
+        sender_ids = {key for owner_id, packed_ids in groups for key in unpack_ids(packed_ids) if key != owner_id}
+        return {key for key, rate in rates.items() if rate < min_rate and key in sender_ids}
 
     def _list_aggregators_without(self, tile_indices: Iterable[int]) -> set[int]:
         return {duty.aggregator_id for duty in self.plan.tiles} - set(map(self._get_owner_id, tile_indices))

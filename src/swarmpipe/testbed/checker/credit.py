@@ -275,7 +275,8 @@ class CreditRules:
 
     def _add_record(self, record: StageRecord) -> None:
         self._add_outcomes(record.step, record.audits)
-        shares = sorted(work.delivered_share for work in record.work if work.delivered_share >= PAID_SHARE)
+        paid = {w.node_id: w for w in record.work if w.delivered_share >= PAID_SHARE or w.has_slow_uplink}
+        shares = sorted(max(work.delivered_share, PAID_SHARE) for work in paid.values())
         full_share = FULL_PRICE_RATIO * shares[len(shares) // 2] if shares and not record.audits.is_migrated else 0.0
         for work in record.work:
             price = record.audits.hop_price
@@ -287,7 +288,7 @@ class CreditRules:
             for update in work.updates:
                 if update.sequence in node.updates or update.sequence <= node.max_folded_sequence:
                     self._report(f"step {record.step} saves sequence={update.sequence} of node {work.node_id} again")
-                paid_ids = update.batch_ids if work.delivered_share >= PAID_SHARE else []
+                paid_ids = update.batch_ids if work.node_id in paid else []
                 if undelivered_count := len(update.batch_ids) - len(paid_ids):  # saved, but without a ledger row
                     self._findings.coverage["undelivered hops"] += undelivered_count
                 checksum = hash_hops(paid_ids, record.stage_index, record.step)

@@ -15,7 +15,7 @@ OVERLOAD_WORKER_COUNT = 1008
 @pytest.mark.known_bug
 @pytest.mark.skipif(os.cpu_count() < 32, reason="1,008 worker processes need 32 cores")
 @pytest.mark.timeout(900)
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="K40, overload-2: overload causes registrations")
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="K40: a step lasts a round trip of about 30 s")
 def test_overloaded_swarm_keeps_its_sessions_and_saves(tmp_path):
     swarm = Swarm(tmp_path / "run")
     with start_command(
@@ -23,5 +23,6 @@ def test_overloaded_swarm_keeps_its_sessions_and_saves(tmp_path):
     ) as launcher:
         launcher.communicate()
     swarm.read_records()
-    assert len(swarm.find_records("member_joined")) < 3 * OVERLOAD_WORKER_COUNT
+    if (session_count := len(swarm.find_records("member_joined"))) >= 3 * OVERLOAD_WORKER_COUNT:
+        pytest.fail(f"session_count={session_count} for {OVERLOAD_WORKER_COUNT} workers")
     assert max(record["step"] for record in swarm.find_records("step_saved")) >= 10

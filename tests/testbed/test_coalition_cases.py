@@ -20,7 +20,9 @@ def start_coalition(tmp_path, monkeypatch):
     return start_with_components
 
 
-def test_late_check_of_a_tile_still_convicts_its_forged_contribution(start_coalition):
+def test_late_check_of_a_tile_still_convicts_its_forged_contribution(start_coalition, monkeypatch):
+    """The cheater is suspended after each late tile, so a sample of a quarter of the contributors often misses it."""
+    monkeypatch.setattr("swarmpipe.coordinator.audit.sampling.CONTRIBUTORS_PER_SAMPLE", 1)
     with start_coalition((coalitions.OwnTileContribution, coalitions.SlowTileEvidence), {"audit_rate": 1.0}) as case:
         case.wait_for_flag(timeout_s=120)
         assert list(case.state.flags) == case.list_cheater_ids()

@@ -69,14 +69,19 @@ def test_truncated_body_is_a_failed_read_and_not_corruption(server, tmp_path):
     assert source.read_range("a.tokens", DIGEST, 0, 10) == CONTENT[:10]
 
 
-def test_manifest_of_a_failing_server_is_read_from_the_cache_after_a_restart(server, tmp_path):
-    assert DatasetSource(server.url, tmp_path).read_manifest("manifest.json") == CONTENT
-    server.byte_count = 5
-    source = DatasetSource(server.url, tmp_path)
-    assert source.read_manifest("manifest.json") == source.read_manifest("manifest.json", DIGEST) == CONTENT
-    with pytest.raises(UserError, match="cannot read"):
-        source.read_manifest("manifest.json", compute_digest(b"another manifest"))
-    with pytest.raises(UserError, match="cannot read"):
+@pytest.mark.parametrize("failure", ["truncated body", "error page"])
+def test_manifest_of_a_failing_server_is_read_from_the_cache_after_a_restart(server, tmp_path, monkeypatch, failure):
+    monkeypatch.setitem(globals(), "CONTENT", manifest := b'{"format_version": 1}')
+    assert DatasetSource(server.url, tmp_path).read_manifest("manifest.json") == manifest
+    if failure == "error page":
+        monkeypatch.setitem(globals(), "CONTENT", b"<html>Maintenance</html>")
+    else:
+        server.byte_count = 5
+    for digest in (None, compute_digest(manifest)):
+        assert DatasetSource(server.url, tmp_path).read_manifest("manifest.json", digest) == manifest
+    with pytest.raises(UserError, match=r"manifest\.json"):
+        DatasetSource(server.url, tmp_path).read_manifest("manifest.json", compute_digest(b"another manifest"))
+    with pytest.raises(UserError, match=r"manifest\.json"):
         DatasetSource(f"{server.url}/other", tmp_path).read_manifest("manifest.json")
 
 

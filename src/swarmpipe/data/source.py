@@ -12,7 +12,7 @@ from array import array
 from collections import OrderedDict
 from pathlib import Path
 
-from swarmpipe.data.manifest import compute_digest
+from swarmpipe.data.manifest import Versioned, compute_digest, decode_manifest
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_atomically
 
@@ -85,6 +85,7 @@ class DatasetSource:
         path = self._directory / f"{compute_digest(f'{self.location}/{name}'.encode())}.json"
         try:
             content = self.read_file(name, expected_digest)
+            decode_manifest(content, Versioned, self.location)  # An error page can have status 200.
         except UserError:
             with contextlib.suppress(OSError):
                 if expected_digest in (None, compute_digest(content := path.read_bytes())):

@@ -9,6 +9,9 @@
 **Fix.** A lab's directory counts as `--log` only if the chosen log includes that of every coordinator in its `run.json`. Otherwise the command names the longest copy and its step.
 The operator can vouch for that copy by its own directory, or omit `--log`.
 
+**Later fault of the fix.** An independent test moved the damaged archive away and restarted the coordinator. Its new, empty archive passed, and 526 credits were paid for 263.
+Each coordinator's archive must now reach the backup. An old image from after the backup cannot be recognized; the operator vouches for it.
+
 **Cost.** `--log lab` is refused whenever a coordinator's archive is lost or on another machine.
 
 **Test.** `test_older_copy_does_not_replace_the_coordinator_log_of_a_named_lab` in `tests/ledger/test_restored_payouts.py`.

@@ -10,6 +10,7 @@
 On real processes, it waited through a pause of 80 s and lost no hop.
 
 **What remains.** SIGTERM, `--hours` and the other caps cannot wait without a bound. Those drains still time out, and say how many hops are unpaid. A finish during the pause loses the hops too.
+So does a drain that has no session for its whole timeout. It would otherwise wait without end for a lab that has stopped or upgraded.
 Saving them before the pause takes up to `max_staleness + 1` further steps, whereas `admin pause` promises to stop after the step in progress. That was not built.
 
 **Cost.** `volunteer drain` and `uninstall` last as long as the pause.

@@ -16,6 +16,7 @@ from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.transport.certificates import list_fingerprints
 from swarmpipe.transport.endpoint import Endpoint
@@ -232,8 +233,8 @@ def test_penalty_outlasts_a_restore(lab):
     assert not any(lab.state.penalties.is_barred(node_id, "a", "wire", lab.state.step) for node_id in (100, 104))
 
 
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_older_copy_does_not_replace_the_coordinator_log_of_a_named_lab(lab, is_deleted):
+@pytest.mark.parametrize("fault", ["damaged", "deleted", "empty"])
+def test_older_copy_does_not_replace_the_coordinator_log_of_a_named_lab(lab, fault):
     backup = lab.write_backup()
     shutil.copy(backup / "archive.sqlite", lab.directory / "referee")
     pay_after_escrow(lab)
@@ -241,10 +242,15 @@ def test_older_copy_does_not_replace_the_coordinator_log_of_a_named_lab(lab, is_
     for path in lab.coordinator_directory.glob("archive.sqlite*"):
         path.unlink()
     path = lab.coordinator_directory / "archive.sqlite"
-    if not is_deleted:
+    if fault == "empty":
+        Archive(path).close()
+    elif fault == "damaged":
         path.write_bytes(bytes(512))
     error = get_error(*lab.get_restore_command(backup, "--log", lab.directory))
-    assert f"{path} is missing or unreadable" in error and f"--log {lab.directory / 'referee'}" in error
+    assert (
+        f"{path} is missing, unreadable or older than the backup" in error
+        and f"--log {lab.directory / 'referee'}" in error
+    )
     lab.restore_backup(backup)
     pay_after_escrow(lab)
     assert lab.payouts == EARNED_CREDIT
@@ -294,3 +300,13 @@ def test_restored_run_without_workers_is_settled_by_a_forced_finish(lab):
 def test_restore_reports_the_loss_of_later_invites(lab, has_log):
     output = lab.restore_backup(backup := lab.write_backup(), *["--log", backup] * has_log)
     assert "Invites, admissions, flags and revocations that" in output
+
+
+def test_date_after_the_last_step_is_refused_if_a_restored_lab_finished_without_a_step(lab):
+    backup, date = lab.write_backup(), datetime.now(UTC).isoformat()
+    lose_lab(lab)
+    lab.restore_backup(backup)
+    lab.append_entry(entries.CreditCompensated(EARNED_CREDIT, "restore", datetime.now(UTC).timestamp()))
+    lab.finish_run()
+    assert "--from-step 6 includes them" in get_error("ledger", "export", lab.coordinator_directory, "--since", date)
+    assert sum(row["compensation"] for row in lab.export_rows("--from-step", 6)) == sum(EARNED_CREDIT.values())

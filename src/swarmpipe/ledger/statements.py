@@ -109,7 +109,8 @@ class Statements:
     def _find_unrecorded_step(self, first_step: int) -> int:
         """Return the lowest step that a date of first_step can have stood for in an export that this log lacks."""
         if first_step > self.state.step:
-            return self.state.step + 1 if self.state.period_ends.is_old_finish else first_step
+            is_uncertain = self.state.period_ends.is_old_finish or self.state.restored_step > max(0, self.state.step)
+            return self.state.step + 1 if is_uncertain else first_step
         steps = range(self.find_saved_step(first_step) + 1, first_step)
         return next((end.step for end in self.state.period_ends.items if end.step in steps), first_step)
 

@@ -117,7 +117,7 @@ def restore_run(
         if state.phase == "finished":
             raise UserError(f"the run finished at step {state.step}; `ledger export` reads {archive.path.parent}")
         if log_directory and archive.path.parent != log_directory:
-            check_coordinator_logs(archive, state.step)
+            check_coordinator_logs(archive, state.step, backup_archive.count_entries())
         records = [item for item in read_restore_records(former_directories) if item.next_step > state.restored_step]
         successors = ", ".join(sorted({record.output_directory for record in records}))
         if records and log_directory and not is_confirmed:

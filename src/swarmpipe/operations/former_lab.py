@@ -96,17 +96,18 @@ def list_successor_nodes(directories: Iterable[Path]) -> list[Path]:
     return sorted(path.parent for lab in labs for path in lab.glob(f"*/{DESCRIPTION_FILE_NAME}"))
 
 
-def check_coordinator_logs(archive: Archive, step: int) -> None:
+def check_coordinator_logs(archive: Archive, step: int, backup_entry_count: int) -> None:
     """A period can have been exported from any coordinator, so archive must include the log of each in its lab."""
     node_directory = archive.path.parent
     for index in range(max(1, len(read_coordinators(node_directory)))):
         path = node_directory.parent / f"coordinator-{index}" / ARCHIVE_FILE_NAME
         with contextlib.suppress(UserError), contextlib.closing(Archive(path, read_only=True)) as log:
-            if archive.contains_position(log.read_position()):
+            if log.count_entries() >= backup_entry_count and archive.contains_position(log.read_position()):
                 continue
         raise UserError(
-            f"{path} is missing or unreadable, and may have had later payouts than {archive.path}, which reaches "
-            f"step {step}. If you exported no later period, give --log {node_directory}; otherwise omit --log"
+            f"{path} is missing, unreadable or older than the backup. That coordinator may have had later payouts "
+            f"than {archive.path}, which reaches step {step}. If you exported no later period, give "
+            f"--log {node_directory}; otherwise omit --log"
         )
 
 

@@ -17,6 +17,7 @@ checked (arithmetic). More auditors lower that share, at one more upload each, b
 At first, each attempt had half a second more. An auditor that ignored its tasks then delayed 7 of 46 rounds by 1.1 s, and one seed's loss was 0.028 nats above its control's. That margin now precedes only the omission,
 and the same seed is 0.013 below. Chance may explain part of that difference.
 An independent test found that, without a referee, one false accuser disputed a tile of every other replica, and became its stage's only contributor. A party to a dispute now opens no second one.
+The same test had a forger that, on seeing an honest auditor, withheld its tiles from the replicas too. They were then omitted without a check, which now follows that omission as well.
 
 **Cost.** An aggregator uploads its inputs and parent states once more.
 

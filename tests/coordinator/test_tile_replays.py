@@ -4,6 +4,7 @@ import pytest
 
 from swarmpipe.protocol.audit_messages import AuditReport, Verdict, get_replay_id
 from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.session_messages import TilesMissing
 from swarmpipe.runlog.entries import CheckOpened
 from swarmpipe.runtime.errors import ProtocolError
 from tests.coordinator.scripted_stage import ScriptedMember, ScriptedStage
@@ -128,3 +129,18 @@ def test_false_accuser_makes_only_one_suspect_while_no_referee_decides(member_co
     assert len(stage.supervisor.audits.suspect_ids) == len(stage.list_events("tiles_rejected")) == 1
     assert 0 not in list_aggregator_ids(record)
     assert {node_id for node_id, _ in stage.list_offenses()} <= {101}
+
+
+def test_aggregator_that_withholds_its_tiles_from_the_replicas_too_still_gets_a_check(stage):
+    def patch_member(member, store_result):
+        def handle_result(result):
+            indices = stage.members[SUBJECT_ID].list_own_indices(stage.supervisor.round.plan)
+            return store_result(result) if result.revision else member.send(TilesMissing(result.round_id, indices))
+
+        member.handle_result = handle_result
+
+    for member in stage.members.values():
+        patch_member(member, member.handle_result)
+    stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: None
+    assert SUBJECT_ID not in list_aggregator_ids(stage.prepare_record())
+    assert list_checked_ids(stage) == [SUBJECT_ID]

@@ -113,9 +113,15 @@ class TileReplays:
                 self._start_attempt(replay, connected)
             else:
                 self.unserved_ids.add(node_id)
-                self.on_result(replay.subject, stage.random.choice(list(replay.statements.values())), None)
+                self.report_omission(node_id)
         failed_ids = {replay.subject.node_id for replay in replays if replay.has_failed}
         return failed_ids | self.unserved_ids.intersection(aggregator_ids)
+
+    def report_omission(self, aggregator_id: int) -> None:
+        """Request a check of an omitted tile without a result, or a forger could withdraw from each honest auditor."""
+        replay = self._replays[aggregator_id]
+        if replay.statements and not replay.has_failed:
+            self.on_result(replay.subject, self._stage.random.choice(list(replay.statements.values())), None)
 
     def _select_verifier(self, replay: Replay, members: Collection[Member]) -> int:
         """Each draw is independent, or an aggregator that reports last could infer that its partner is left."""

@@ -341,6 +341,8 @@ class Round:
             self._failed_ids |= {
                 self._get_owner_id(i) for i, count in copy_counts.items() if 2 * count <= len(held_masks)
             }
+            for node_id in sorted(set(map(self._get_owner_id, copy_counts))):
+                self.replays.report_omission(node_id)
             statements = {index: statement for index, statement in self._reported.items() if mask >> index & 1}
             self._announce_result(statements, phase.tally.revision + 1)
         self.unreachable = set(self.replicas.values()).difference(self._list_supplied_replicas())

@@ -9,13 +9,10 @@
 | K57 | The settlement test used 32 updates instead of 20 | `tests/verification/test_settlement_time.py` has 20 updates and 80 s again. All 20 must pass, where the original expected unverified ones |
 | K58, the fault during a finish | It excused every later penalty | It excuses those of six steps, like any fault |
 | K58, escrow behind an open check | It no longer counted as paid | Kept. That escrow is not paid, and the credit rules report its release |
-| K58, the bound on a step | It includes queueing | Kept in the search. Without it, 5 of 200 seeds failed, and seed 29 fails on 0.4.0 too. Seeds 29 and 34 are expected failures |
+| K58, the bound on a step | It includes queueing | Kept in the search. Without it, 5 of 200 seeds failed, and seed 29 fails on 0.4.0 too. See [K58](K58-queueing-lengthens-steps.md) |
 | K58, gradients through a flagged node | They are not traced | This is K16 |
-| K59 | CI ran 60 seeds | It runs seeds 0 to 199. Seed 107 is an expected failure |
+| K59 | CI ran 60 seeds | It runs seeds 0 to 199. Seed 107 showed [a bug](K59-late-admission-lengthens-steps.md) |
 | Three ports of reviewed cheats | They needed no forgery, bound or earlier escrow | `tests/testbed/test_verification_cases.py` asserts each, and has a case at the default audit rate |
-
-**Seed 107 is open.** At `max_staleness=1`, its steps took 9 s after the faults and still 5.9 s two minutes later, with a round trip of 1.9 s. From reading:
-the cutoff follows the feeders' latest return delays, which are counted and not aged, so those of a fault leave slowly at a low rate. No fix was tried.
 
 **K60.** On four cores that also ran a seed search and other swarms, the volunteer's journey failed in its first run. Its yielding worker has `nice` 15,
 so its hops were stale for 90 s. The test now fakes the priority, as it does the battery and the memory. The tests of the cutoff and of moved workers

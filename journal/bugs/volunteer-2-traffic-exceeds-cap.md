@@ -8,9 +8,11 @@
 
 **Fix.** `WireCounter` counts each read and write of a socket, with its packets' headers and TCP's acknowledgements. The interface then carried 98% of the cap at 1 Mbps, and 96% at 20 Mbps.
 
-**What remains.** Retransmissions are not counted. Probes and acknowledgements still bypass `--upload-mbps`, by up to 0.3 Mbps in the finder's runs. Charging them to the uplink would let a
-fast download use up a low cap and delay the worker's heartbeats, so that was not done.
+Probes and acknowledgements also bypassed `--upload-mbps`. They are now charged to it, with an estimate of TCP's own acknowledgements, and an acknowledgement waits once they exceed half of the cap.
+That slows the sender, and leaves the other half to heartbeats. On loopback at a cap of 1 Mbps, a download of 48 Mbps caused 0.72 Mbps of uncounted uploads. It now runs at 21 Mbps, with 0.17 Mbps inside the cap.
 
-**Cost.** One more call for each read and write.
+**What remains.** Retransmissions are not counted. `--upload-mbps` omits the headers of segments, and TCP's acknowledgements on connections without subflows.
 
-**Tests.** `tests/transport/test_wire_bytes.py`, and for the rest `tests/known_bugs/test_trust_limits.py`.
+**Cost.** One more call for each read and write. A cap limits downloads to about 20 times its rate.
+
+**Tests.** `tests/transport/test_wire_bytes.py` and `tests/transport/test_upload_cap.py`.

@@ -1,0 +1,12 @@
+# Workers that drop every microbatch cost over 15% of the goodput
+
+**Found by** the benchmarks.
+
+**How it showed.** Seven such workers of 144 leave 64 tokens a second of 124 in the 19 steps of `strategies_deep.toml`, and 20% of the honest hops unpaid.
+
+**Cause.** Most paths cross one of them, and the statistical test suspends them only after 6 to 13 steps.
+
+**Failed attempt.** With the limit of a score at 4 instead of 9, and first suspensions of 32 steps instead of 10, the goodput was 99, or 80% (simulated, one run). That still misses 85%.
+One step can add 4.05 to a score, so a single stall could then idle an honest worker for 32 steps. It was not kept.
+
+**Test.** Not fixed; `test_black_holes_leave_most_of_the_goodput` is an expected failure.

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
+from swarmpipe.operations.unlogged_dates import write_date
 from swarmpipe.runlog import entries
 from tests.cli.commands import capture_command, get_error, run_command
 from tests.compatibility.archives import parse_rows
@@ -108,17 +109,20 @@ def test_period_may_start_at_a_step_that_a_restore_skipped(lab):
     assert lab.payouts == lab.sum_owed_credit()
 
 
-def test_exported_date_keeps_its_step_after_the_only_clock_is_corrected(tmp_path, monkeypatch):
-    """One step is saved a day, from January 15. The clock of step 3 and of the first export is 60 days ahead."""
-    log = RunLog(tmp_path, ["ada", "bob"], audit_rate=0.0)
-
+def patch_live_location(monkeypatch, log, archive_paths):
     async def commit_entry(entry):
         assert not find_operator_rejection(log.state, entry, False)
         log.append_entry(entry)
 
     live = SimpleNamespace(execute=lambda operation: asyncio.run(operation(SimpleNamespace(commit_entry=commit_entry))))
-    location = SimpleNamespace(live=live, archive_paths=[], open_archive=lambda: log.archive)
+    location = SimpleNamespace(live=live, archive_paths=archive_paths, open_archive=lambda: log.archive)
     monkeypatch.setattr("swarmpipe.cli.ledger.get_run_location", lambda _: location)
+
+
+def test_exported_date_keeps_its_step_after_the_only_clock_is_corrected(tmp_path, monkeypatch):
+    """One step is saved a day, from January 15. The clock of step 3 and of the first export is 60 days ahead."""
+    log = RunLog(tmp_path, ["ada", "bob"], audit_rate=0.0)
+    patch_live_location(monkeypatch, log, [])
 
     def export_payable(*options):
         return int(parse_rows(run_command("ledger", "export", tmp_path, *options))[0]["payable"])
@@ -141,3 +145,17 @@ def test_date_that_was_exported_from_a_directory_keeps_its_step_after_the_clock_
     while log.state.step < 50:
         log.save_step(log.create_work(100, [1]))
     assert run_command(*command, "--before", "2026-02-01") == expected
+
+
+@pytest.mark.parametrize(("node_names", "expected_step"), [(["referee"], 3), (["coordinator-0", "referee"], 2)])
+def test_live_export_logs_its_date_and_ignores_the_file_of_a_single_copy(
+    tmp_path, monkeypatch, node_names, expected_step
+):
+    log, date = RunLog(tmp_path, ["ada", "bob"], audit_rate=0.0), datetime(2026, 2, 1, tzinfo=UTC)
+    for step in range(1, 4):
+        log.save_step(log.create_work(100, [1]), unix_time=START_TIME + (step + 60 * (step == 3)) * 86400)
+    (tmp_path / "referee").mkdir()
+    write_date((tmp_path / name for name in node_names), entries.PeriodClosed(date.timestamp(), 2))
+    patch_live_location(monkeypatch, log, [log.archive.path, tmp_path / "referee/archive.sqlite"])
+    run_command("ledger", "export", tmp_path, "--before", date.isoformat())
+    assert log.state.period_ends.date_steps == {date.timestamp(): expected_step}

@@ -131,10 +131,10 @@ def get_payout_period(arguments: argparse.Namespace, statements: "Statements") -
 def load_statements(location: "RunLocation", archive: "Archive") -> "Statements":
     """Return the statements of archive, with the exported dates that it has not logged yet."""
     from swarmpipe.ledger.statements import Statements
-    from swarmpipe.operations.unlogged_dates import is_date_loggable, read_dates
+    from swarmpipe.operations.unlogged_dates import is_date_loggable, read_common_dates
 
     statements = Statements(archive)
-    for entry in read_dates(path.parent for path in location.archive_paths):
+    for entry in read_common_dates(path.parent for path in location.archive_paths):
         if is_date_loggable(period_ends := statements.state.period_ends, entry):
             period_ends.date_steps[entry.unix_time] = entry.first_step
     return statements
@@ -142,11 +142,12 @@ def load_statements(location: "RunLocation", archive: "Archive") -> "Statements"
 
 def record_period_end(location: "RunLocation", statements: "Statements", date: datetime) -> None:
     """Log the step that date stands for, so that a corrected clock cannot move it. Without a leader, write a file."""
-    from swarmpipe.operations.unlogged_dates import write_date
+    from swarmpipe.operations.unlogged_dates import read_common_dates, write_date
     from swarmpipe.runlog.entries import PeriodClosed
 
     entry = PeriodClosed(date.timestamp(), statements.find_first_step(date))
-    if entry.unix_time in statements.state.period_ends.date_steps:
+    directories = [path.parent for path in location.archive_paths]
+    if entry.unix_time in statements.state.period_ends.date_steps and entry not in read_common_dates(directories):
         return
     if location.live:
         try:
@@ -155,7 +156,7 @@ def record_period_end(location: "RunLocation", statements: "Statements", date: d
         except UnavailableError:
             if not location.archive_paths:
                 raise
-    write_date((path.parent for path in location.archive_paths), entry)
+    write_date(directories, entry)
     if location.live or statements.state.phase != "finished":
         print_notice(f"the log cannot record this date now; the next period has --from-step {entry.first_step}")
 

@@ -29,7 +29,7 @@ from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME
 from swarmpipe.operations.run_file import RunFile, load_run_file
 from swarmpipe.operations.runs import LOG_CACHE_FILE_NAME, RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
-from swarmpipe.operations.unlogged_dates import read_dates, write_date
+from swarmpipe.operations.unlogged_dates import read_common_dates, read_dates, write_date
 from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, encode_json
@@ -71,7 +71,7 @@ def back_up_run(location: RunLocation, output_directory: Path, report_progress: 
         _copy_evidence(location, saved_step.state, lambda stage_index: [directory], report_progress)
         _copy_log(archive, saved_step.state, directory / ARCHIVE_FILE_NAME)
         write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(location.load_description())])
-        for date in read_dates(path.parent for path in location.archive_paths):
+        for date in read_common_dates(path.parent for path in location.archive_paths):
             write_date([directory], date)
         origin = location.live.admin.path if location.live and not location.archive_paths else Path(location.name)
         write_durably(directory / ORIGIN_FILE_NAME, [os.fsencode(origin.resolve())])

@@ -33,6 +33,12 @@ def read_dates(directories: Iterable[Path]) -> list[PeriodClosed]:
     return entries
 
 
+def read_common_dates(directories: Iterable[Path]) -> list[PeriodClosed]:
+    """Return the dates that all of directories have. Any other was exported from a single copy, which may lag."""
+    first, *others = [read_dates([directory]) for directory in directories] or [[]]
+    return [entry for entry in first if all(entry in other for other in others)]
+
+
 def is_date_loggable(period_ends: PeriodEnds, entry: PeriodClosed) -> bool:
     """Return whether period_ends lacks the date of entry, and has no date that contradicts its first_step."""
     is_ordered = period_ends.clamp_step(entry.unix_time, entry.first_step) == entry.first_step

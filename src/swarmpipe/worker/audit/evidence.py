@@ -56,6 +56,7 @@ class EvidenceStore:
         self._failed_pass_id = b""  # the evidence id of the latest pass that sync_pass could not store
         self._syncing_pass: Bundle | None = None  # sync_pass is writing it, so it is not released
         self._last_header = self._find_last_header()  # of the latest update, unless its admission has sampled it
+        self._offered_id = b""  # of the update that the latest call of retain_last_update returned
 
     @property
     def pinned_count(self) -> int:
@@ -178,6 +179,7 @@ class EvidenceStore:
         with self._lock:
             for signed in message.admissions:
                 self._apply_admission(signed)
+            self._offered_id = b""
             if not (self._last_header and (bundle := self._bundles.get(self._last_header.compute_id()))):
                 return None
             key, config = bundle.key, layout.config
@@ -188,7 +190,7 @@ class EvidenceStore:
                 or not is_checked_at_end(config, key.step, message.step)
             ):
                 return None
-            bundle.last_step = max(bundle.last_step, message.step)
+            self._offered_id = key.evidence_id
             return self._last_header
 
     def apply_retention(self, message: RetainEvidence) -> None:
@@ -204,7 +206,7 @@ class EvidenceStore:
                 )
                 self._add_bundle(Bundle(BundleKey(terms_id, message.step), blobs, -1, needs_sync=bool(blobs)))
             self._remove_resolved_updates(message)
-            listed_ids = {*message.checked_ids, *message.screened_ids, *message.checked_tiles}
+            listed_ids = {*message.checked_ids, *message.screened_ids, *message.checked_tiles, self._offered_id}
             for evidence_id, bundle in list(self._bundles.items()):
                 if bundle.is_checked:
                     bundle.last_step = max(bundle.last_step, message.step + FAILOVER_STEPS)

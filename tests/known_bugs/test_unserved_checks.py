@@ -1,5 +1,6 @@
 """Open bugs in which the lab cannot tell a forger that avoids a check from an honest node that cannot answer it."""
 
+from swarmpipe.protocol.contact import REFEREE_ID
 from tests.known_bugs.test_forged_work import mark_open
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_receipt_check
@@ -36,3 +37,20 @@ def test_older_copy_is_refused_or_keeps_the_escrow():
     harness.report_all("withheld")
     harness.save_step()
     assert rejection or not harness.get_credit().void
+
+
+@mark_open("rounds-4: without a referee, a worker that a partition kept from two auditors gets no work again")
+def test_worker_gets_work_after_its_partition_has_healed_during_a_referee_outage():
+    harness = Harness(audit_rate=1.0)
+    harness.stage.is_referee_available = False
+    harness.submit()
+    for _ in range(2):
+        harness.report("unanswered")
+    harness.save_step(harness.stage.config.revertible_step_count + 1)
+    for _ in range(10):  # The partition has healed, so every peer would pass the check.
+        harness.advance(60)
+        while harness.count_tasks():
+            if (assignment := harness.pop_task())[0] != REFEREE_ID:
+                harness.report("passed", assignment)
+        harness.save_step()
+    assert SUBJECT_ID not in harness.audits.excluded_ids

@@ -19,7 +19,7 @@ a suspect only if it has ignored the referee, or once it returns. That gave 5.4%
 Nothing becomes stale during the first timeout. That was not built: the supervisor cannot tell a silent subject from a slow screener, so 5% of the screeners could make suspects of 5% of the nodes,
 and in 24 stages nearly every update depends on one of those.
 
-**Cost.** A cutoff is up to a tenth of a step later, or 1 s. Without churn, `strategies_deep.toml` has 0.3% unpaid hops with and without these suspects.
+**Cost.** A cutoff is [up to a step later](K12-busy-uplinks-become-suspects.md). Without churn, `strategies_deep.toml` has 0.3% unpaid hops with and without these suspects.
 The calm `strategies.toml` had a goodput of 4,833 before and 5,049 after (simulated, one run each).
 
 **Test.** `tests/testbed/test_silent_forger.py`, and `test_consumers_of_a_node_that_serves_no_screen_wait_for_its_check` and its neighbours in `tests/verification/test_screening.py`.

@@ -28,7 +28,8 @@ RANDOM_ATTEMPT_COUNT = 8
 SLOW_SERVICE_RATIO = 3.0  # A replica whose service time exceeds the stage's median by this factor is the last choice.
 MIN_TIMEOUT_S = 15.0
 TIMEOUT_STEPS = 3
-SCREEN_TIMEOUT_SHARE = 0.3
+MIN_SCREEN_TIMEOUT_S = 4.5
+SCREEN_TIMEOUT_STEPS = 2  # A round can occupy an honest uplink for a whole step, and a timeout makes a suspect.
 AUDITED_PARAMETERS_PER_S = 1e6  # A replay downloads about 6 bits a parameter, at what training leaves of an uplink.
 LOSSY_BYTES_PER_S = 40_000  # This is half of what one socket carries with 2% loss.
 MAX_LOSSY_TIMEOUT_S = 120.0
@@ -153,6 +154,8 @@ class Verifiers:
         )
 
     def _get_timeout_s(self, task: Task) -> float:
+        if isinstance(task, ScreenTask):
+            return max(MIN_SCREEN_TIMEOUT_S, SCREEN_TIMEOUT_STEPS * self._stage.state.step_interval_s)
         timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * self._stage.state.step_interval_s)
         if isinstance(task, UpdateTask):
             hop_bytes = sum(get_nominal_size(self._stage.config, is_gradient=value) for value in (False, True))
@@ -160,7 +163,7 @@ class Verifiers:
             timeout_s = max(timeout_s, min(MAX_LOSSY_TIMEOUT_S, tensor_bytes / LOSSY_BYTES_PER_S))
         if isinstance(task, UpdateTask | ReceiptTask):
             return max(timeout_s, self._stage.layout.parameter_count / AUDITED_PARAMETERS_PER_S)
-        return SCREEN_TIMEOUT_SHARE * timeout_s if isinstance(task, ScreenTask) else timeout_s
+        return timeout_s
 
 
 def _list_signer_ids(task: Task) -> Sequence[int]:

@@ -99,7 +99,7 @@ class Worker:
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
         self._core_report = (-1, time.monotonic(), Counter[str]())  # the step, time and core seconds of the latest
         self._start_error = ""
-        self._version_error: UserError | None = None  # It ends this process once the open audits are answered.
+        self._exit_error: UserError | None = None  # It ends this process once the open audits are answered.
 
     async def run(self) -> None:
         """Work until leave(), the end of the run or its restore. Raises UserError if the run refuses this machine."""
@@ -243,7 +243,7 @@ class Worker:
         except UserError as error:
             if not self._evidence.may_be_checked:
                 raise
-            self._version_error = error
+            self._exit_error = error
             self.leave(drain=True)
         context = self.replica.context if self.replica else None
         if (
@@ -269,11 +269,14 @@ class Worker:
         is_device_allowed = settings.device == "cpu" or is_arithmetic_allowed(
             welcome.config, "inexact", welcome.account
         )
-        if not (is_device_allowed or self._evidence.may_be_checked):
-            raise UserError(
+        if not is_device_allowed:
+            self._exit_error = UserError(
                 f"device={settings.device!r} earns nothing unless the operator adds account={welcome.account!r} "
                 "to inexact_accounts; join with --device cpu instead"
             )
+            if not self._evidence.may_be_checked:
+                raise self._exit_error
+            self.leave(drain=True)
         directory = settings.directory / f"stage-{welcome.stage_index}"
         create_directory(directory)
         self.endpoint.raise_frame_limit(get_max_repair_size(welcome.config))
@@ -303,7 +306,7 @@ class Worker:
                 priority = REPLY_PRIORITIES.get(message_type, Priority.CONTROL)
                 self.endpoint.register(message_type, self._dispatch, roles, priority)
         self._refresh_enabled()
-        self.replica.is_audit_only = settings.is_audit_only or not is_device_allowed or bool(self._version_error)
+        self.replica.is_audit_only = settings.is_audit_only or bool(self._exit_error)
         self._replica_task = self._tasks.spawn_service(self.replica.run())
         self._tasks.spawn(self._leave_when_finished(context))
 
@@ -384,8 +387,8 @@ class Worker:
             with contextlib.suppress(UnavailableError):
                 await self.session.call(Leave(), type(None), timeout_s=1.0)
         self.events.emit("left", warning=self._handover.warning)
-        if self._version_error:
-            raise self._version_error
+        if self._exit_error:
+            raise self._exit_error
 
     async def _hand_over(self, get_deadline: Callable[[], float]) -> None:
         """Only a drain waits for a new session."""

@@ -32,6 +32,17 @@ def test_referee_without_a_route_to_a_subject_fetches_through_its_supervisor(tmp
     assert case.list_losses() == []
 
 
+def test_referee_fetches_through_the_supervisor_while_the_relay_is_down(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN, hidden_worker_count=1) as case:
+        world, (machine,) = case.world, case.world.relay.hidden_machines
+        with mock.patch.object(CheckTable, "assign_checks"):
+            case.wait_until(lambda: list_check_ids(case, machine), lambda: "an open check")
+        world.relay.kill_process()
+        case.faults.cut_links([machine], [item for item in world.workers + world.referees if item != machine])
+        wait_for_results(case, machine)
+    assert case.list_losses() == []
+
+
 def test_subject_that_reaches_only_another_coordinator_is_not_absent(tmp_path):
     with start_honest_case(tmp_path, CHECKED_RUN, coordinator_count=3) as case:
         machine = wait_for_open_check(case)

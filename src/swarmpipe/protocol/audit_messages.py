@@ -11,6 +11,7 @@ from swarmpipe.protocol.peer_messages import FetchChunks, Message
 from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Count, Digest
 
+NO_ROUTE_REASON = "the referee reached no other worker, or not the subject's relay"  # of a deferred Verdict
 MAX_SAMPLED_CONTRIBUTIONS = 8  # of one checked tile
 MAX_OPEN_TASKS = 3  # of one auditor
 MAX_EXTENSION_COUNT = 3  # An auditor continues a download after this many timeouts, each of which it reports.

@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.protocol.audit_messages import AuditAssignment, ProxyFetch, Verdict
+from swarmpipe.protocol.audit_messages import NO_ROUTE_REASON, AuditAssignment, ProxyFetch, Verdict
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import GetSources, Sources
@@ -70,7 +70,7 @@ class SubjectClient:
                 min_byte_count = initial_byte_count + MIN_UPLOAD_BYTES_PER_S * (time.monotonic() - start_time)
                 verdict = replace(verdict, has_progress=upload.byte_count > min_byte_count)
                 if not verdict.has_progress and (outage.done() or not await self._probe_routes(assignment)):
-                    verdict = Verdict("deferred", "the referee reached no other worker, or not the subject's relay")
+                    verdict = Verdict("deferred", NO_ROUTE_REASON)
         finally:
             outage.cancel()
         if verdict.outcome in ("unanswered", "deferred") and fetcher.byte_count:

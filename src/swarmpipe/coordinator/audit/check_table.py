@@ -22,6 +22,7 @@ from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.audit_messages import (
     MAX_EXTENSION_COUNT,
+    NO_ROUTE_REASON,
     Attestation,
     AuditReport,
     ContributionTask,
@@ -352,6 +353,9 @@ class CheckTable:
             start_s = phase.start_s if verdict.outcome == "unanswered" else self._stage.now
             check.phase = Queued(start_s + RETRY_DELAY_S * (1 << doubling_count))
             check.is_durable |= not check.origin.is_last_update
+            # A subject with a session is reachable on at least one of the routes.
+            if verdict.reason == NO_ROUTE_REASON or (verdict.outcome == "unanswered" and not verdict.has_progress):
+                (self._proxied_ids.discard if phase.is_proxied else self._proxied_ids.add)(check.node_id)
             if verdict.outcome == "failed":  # The check stays open until the flag is in the log.
                 self._open_dispute(check)
             elif verdict.outcome != "unanswered":
@@ -359,8 +363,6 @@ class CheckTable:
                     check.progress.record_delay()
             else:
                 check.progress.was_delayed &= verdict.has_progress or not self._is_subject_connected(check)
-                if not verdict.has_progress:  # A subject with a session is reachable on at least one of the routes.
-                    (self._proxied_ids.discard if phase.is_proxied else self._proxied_ids.add)(check.node_id)
                 self._advance_deadlines(check.node_id, waiting_s, can_end_settlement=not verdict.has_progress)
         self._update_exclusions()
 

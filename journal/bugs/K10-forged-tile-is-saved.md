@@ -26,6 +26,7 @@ The same test had a forger that, on seeing an honest auditor, withheld its tiles
 | Upload of a middle stage of `20b` with 167 replicas, a step (computed) | 270 MB | 495 MB |
 | `plan` for 4,008 workers of 2,400 GFLOP/s | 57,300 tokens/s, 80 days | 46,400 tokens/s, 99 days |
 | The same for 1,008 and for 240 workers | 11,200 and 1,640 tokens/s | 8,200 and 840 |
+| `strategies.toml`, 130 s, 15% slow uplinks, one simulation each; the second includes other fixes | 36 steps, 5,062 tokens/s | 8 steps, 3,570 tokens/s |
 | Simulated `20b` emulation, 3 stages of 3 replicas: a round; a step; saved hops a second | 2.0 s; 8 s; 16.7 | 9 to 16 s; 16 s; 14.6 |
 | The same with 12 replicas | 2.8 s; 8 s; 66 | 9 to 18 s; 20 s; 67 |
 

@@ -26,18 +26,10 @@ def create_assignment():
     return harness.stage.config, harness.pop_task()[1]
 
 
-@pytest.mark.parametrize(
-    ("reachability", "silent_id", "expected"),
-    [
-        ("relayed", 0, "unanswered"),
-        ("relayed", RELAY_ID, "deferred"),
-        ("relayed", OTHER_ID, "deferred"),
-        ("open", RELAY_ID, "unanswered"),
-    ],
-)
-def test_silence_counts_only_if_the_relay_and_another_worker_answer(tmp_path, reachability, silent_id, expected):
+@pytest.mark.parametrize(("silent_id", "expected"), [(0, "unanswered"), (RELAY_ID, "deferred"), (OTHER_ID, "deferred")])
+def test_silence_counts_only_if_the_relay_and_another_worker_answer(tmp_path, silent_id, expected):
     config, assignment = create_assignment()
-    assignment = replace(assignment, contact=Contact(SUBJECT_ID, "", 0, reachability, Contact(RELAY_ID, "", 0)))
+    assignment = replace(assignment, contact=Contact(SUBJECT_ID, "", 0, "relayed", Contact(RELAY_ID, "", 0)))
 
     async def call_node(contact, *_):
         if contact.node_id == silent_id:

@@ -1,24 +1,29 @@
 """Open bugs in which the run waits, and loses nothing."""
 
+from unittest import mock
+
 import pytest
 
+from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.entries import FinishRequested
 from tests.coordinator.test_unreadable_datasets import create_phase, train_steps
 from tests.testbed.copy_cases import start_copy_case
+from tests.testbed.test_split_stage import assert_split_stage_saves
 
 AUDIT_DEADLINE_S = 100.0
 
 
-def mark_open_bug(reason, strict=True):
-    return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
+def mark_open_bug(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
-@mark_open_bug("K38: a finish waits until --force if most workers have vanished", strict=False)
+@mark_open_bug("K38: a finish waits until --force if most workers have vanished")
 def test_finish_ends_although_all_workers_have_vanished(tmp_path):
     with start_copy_case(tmp_path, audit_rate=1.0, audit_deadline_s=AUDIT_DEADLINE_S) as case:
         case.wait_for_steps(1)
-        case.wait_until(lambda: any(case.state.ledger.iterate_open_checks()), lambda: "an open check")
+        with mock.patch.object(CheckTable, "assign_checks"):  # The sampled updates of these steps stay unchecked.
+            case.wait_for_steps(2)
         case.remove_machines(case.world.workers)
         case.operate_run(FinishRequested())
         case.advance_time(3 * AUDIT_DEADLINE_S)
@@ -27,14 +32,7 @@ def test_finish_ends_although_all_workers_have_vanished(tmp_path):
 
 @mark_open_bug("K39: a stage that a partition has split gets another replica only after a long wait")
 def test_larger_side_of_a_partition_refills_a_split_stage_within_ten_steps(tmp_path):
-    with start_copy_case(tmp_path, replica_counts=[6, 4], rebalance_after_s=10.0) as case:
-        case.wait_for_steps(1)
-        minority = case.list_workers(1)[:2]
-        case.faults.cut_links(minority, [machine for machine in case.world.workers if machine not in minority])
-        case.advance_time(10.0)
-        step = case.state.step
-        case.advance_time(10.0)
-    assert case.state.step > step
+    assert_split_stage_saves(tmp_path, 10.0)
 
 
 @mark_open_bug("user-6: the unsaved batch ids of an unreadable dataset accumulate, and slow every lease")

@@ -9,15 +9,15 @@ from tests.verification.audit_harness import Harness
 from tests.verification.test_routine_checks import RARE_SAMPLES, end_training
 
 
-def mark_open(reason, strict=True):
-    return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
+def mark_open(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
-@mark_open("K19: a partner's zero gradients buy cheap paid hops", strict=False)
+@mark_open("K19: a partner's zero gradients buy cheap paid hops")
 def test_hops_that_skipped_the_weight_gradient_of_a_zero_gradient_are_not_paid(tmp_path):
     run = {"screening": False, "max_window_size": 8}
     groups = {"count": 2, "stage": None, "start_s": 10.0}
-    with start_case(tmp_path, "zero_gradient_pay", run, **groups) as case:
+    with start_case(tmp_path, "zero_gradient_pay", run, seed=2, **groups) as case:
         work = []
         case.oracle.listeners.append(lambda _, records: work.extend(records[0].work if records else ()))
         case.wait_for_steps(12)

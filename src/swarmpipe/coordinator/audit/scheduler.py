@@ -67,6 +67,7 @@ class Process:
     arrival_step: int  # After this step, the node has worked in no other stage.
     connected_step: int  # This is the latest saved step at which it had a session.
     unchecked_header: Signed | None = None  # Of its latest update, which is checked if training ends while it is fresh.
+    has_left: bool = False  # Its latest session ended with Leave.
 
 
 def _has_all_terms(task: CheckTask, evidence_ids: Collection[bytes]) -> bool:
@@ -154,6 +155,11 @@ class AuditScheduler:
             arrival_step = process.arrival_step if process else step
             self._processes[node_id] = Process(member.incarnation, start_step, arrival_step, step)
         self._send_retention(node_id, [update.admission for update in member.submitted.values() if update.admission])
+        self._processes[node_id].has_left = False
+
+    def record_leave(self, node_id: int) -> None:
+        if process := self._processes.get(node_id):
+            process.has_left = True
 
     def has_checks(self, node_id: int, incarnation: int) -> bool:
         """Return whether this process of the node may still have to serve evidence, here or after a failover."""
@@ -349,7 +355,9 @@ class AuditScheduler:
 
     def _open_check(self, task: CheckTask, step: int) -> None:
         """An earlier supervisor can have released the evidence of a pass up to start_step."""
-        is_stored = isinstance(task, ContributionTask) or step > self._start_step
+        is_stored = step > self._start_step
+        if isinstance(task, ContributionTask):  # No drain can await this check, so it must not await a drained node.
+            is_stored = not self._processes[task.node_id].has_left
         self._checks.open_check(Origin(task, self._get_incarnation(task.node_id, step), is_stored=is_stored))
 
     def _open_tile_check(self, subject: Member, signed: Signed, sampled_ids: list[int]) -> None:

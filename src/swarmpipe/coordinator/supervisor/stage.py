@@ -152,6 +152,7 @@ class Supervisor:
             member.state_roots = set(message.roots)
             member.state_sizes = dict(zip(message.roots, message.sizes, strict=False))
         elif isinstance(message, messages.Leave):
+            self.audits.record_leave(node_id)
             self.remove_member(node_id, "left")
             if self.stage.state.has_training_ended:
                 self.stage.departed_ids.add(node_id)

@@ -84,3 +84,12 @@ def test_moved_dataset_is_read_at_its_new_location(tmp_path):
     (tmp_path / "1").rename(tmp_path / "moved")
     phases.append(create_phase(1, "moved"))
     assert np.array_equal(mixture.read_batch(300), expected)
+
+
+def test_phases_are_read_with_any_sequence_chunk_count_of_the_run(create_mixture):
+    expected = create_mixture((0, 32, 2, [1.0]), (10, 96, 2, [1.0]))
+    config = CONFIG.replace_values(sequence_length=96, sequence_chunk_count=3)
+    mixture = Mixture(expected.first, config, expected._phases)
+    for batch_id in (0, 10):
+        assert np.array_equal(mixture.read_batch(batch_id), expected.read_batch(batch_id))
+        assert mixture.locate_batch(batch_id) == expected.locate_batch(batch_id)

@@ -1,20 +1,29 @@
 """Datasets of a mix that share documents must hold out the same ones."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import create_mix
 from swarmpipe.data.writer import write_dataset
+from swarmpipe.operations.service import OperatorService
+from swarmpipe.operations.update import _resolve_mix
 from swarmpipe.runtime.errors import UserError
+
+
+def write_numbered_documents(location, fraction, indices):
+    documents = [b"a common start, %d, and a common end\0" % index for index in indices]
+    options = {"vocabulary_size": 256, "tokenizer_json": "{}", "shard_token_count": 1000}
+    write_dataset(location, documents, heldout_fraction=fraction, **options)
 
 
 def mix_datasets(directory, fractions, second_indices):
     locations = [directory / "first", directory / "second"]
     for location, fraction, indices in zip(locations, fractions, (range(4000), second_indices), strict=True):
-        documents = [b"a common start, %d, and a common end\0" % index for index in indices]
-        options = {"vocabulary_size": 256, "tokenizer_json": "{}", "shard_token_count": 1000}
-        write_dataset(location, documents, heldout_fraction=fraction, **options)
+        write_numbered_documents(location, fraction, indices)
     config = create_config({"model": "tiny", "stage_count": 2})
     return create_mix(Dataset.open(str(locations[0])), dict.fromkeys(map(str, locations), 1.0), config)
 
@@ -28,3 +37,33 @@ def test_shared_documents_with_different_heldout_fractions_are_refused(tmp_path,
 @pytest.mark.parametrize(("fractions", "start"), [((0.04, 0.04), 2000), ((0.04, 0.01), 4000)])
 def test_equal_fractions_or_distinct_documents_are_accepted(tmp_path, fractions, start):
     assert len(mix_datasets(tmp_path, fractions, range(start, start + 4000))) == 2
+
+
+def write_overlapping_further_datasets(directory):
+    """Return three locations. Only the second and third datasets share documents, and their fractions differ."""
+    locations = [directory / name for name in ("first", "second", "third")]
+    for location, fraction, start in zip(locations, (0.04, 0.04, 0.01), (0, 4000, 6000), strict=True):
+        write_numbered_documents(location, fraction, range(start, start + 4000))
+    return list(map(str, locations))
+
+
+def test_documents_that_two_further_datasets_share_are_compared(tmp_path):
+    locations, config = write_overlapping_further_datasets(tmp_path), create_config({"model": "tiny", "stage_count": 2})
+    with pytest.raises(UserError, match=r"third shares documents with dataset .*second"):
+        create_mix(Dataset.open(locations[0]), dict.fromkeys(locations, 1.0), config)
+
+
+def test_update_compares_a_dataset_with_each_earlier_one(tmp_path):
+    locations, config = write_overlapping_further_datasets(tmp_path), create_config({"model": "tiny", "stage_count": 2})
+    first = Dataset.open(locations[0])
+    service = SimpleNamespace(_coordinator=SimpleNamespace(mixture=SimpleNamespace(first=first)))
+
+    async def call_coordinator(contact, request, *arguments):
+        return OperatorService._check_dataset(service, request)
+
+    contacts = [SimpleNamespace(host="127.0.0.1", port=1)]
+    client = SimpleNamespace(endpoint=SimpleNamespace(call=call_coordinator), contacts=contacts)
+    run_file = SimpleNamespace(dataset=locations[0], weights=dict.fromkeys(locations, 1.0))
+    settings = SimpleNamespace(config=config, datasets=create_mix(first, dict.fromkeys(locations[:2], 1.0), config))
+    with pytest.raises(UserError, match=r"third shares documents with dataset .*second"):
+        asyncio.run(_resolve_mix(client, run_file, run_file, config, settings, False, print))

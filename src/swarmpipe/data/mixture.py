@@ -21,38 +21,42 @@ def create_mix(first: Dataset, weights: Mapping[str, float], config: RunConfig) 
     first_weight, *_ = weights.values()
     records = [DatasetRecord("", first.digest, first_weight)]
     for location, weight in list(weights.items())[1:]:
-        digest = check_compatibility(first, location, config)
+        digest = check_compatibility(first, location, config, [record.location for record in records[1:]])
         if digest in [record.digest for record in records]:
             raise UserError(f"dataset {location} is a copy of another dataset of the mix")
         records.append(DatasetRecord(location, digest, weight))
     return records
 
 
-def check_compatibility(first: Dataset, location: str, config: RunConfig) -> bytes:
-    """Return the digest of the dataset at location, if it can be mixed with first."""
+def check_compatibility(first: Dataset, location: str, config: RunConfig, other_locations: Sequence[str] = ()) -> bytes:
+    """Return the digest of the dataset at location, if it can be mixed with first and those at other_locations."""
     dataset = Dataset.open(location)
     if (dataset.vocabulary_size, dataset.read_tokenizer()) != (first.vocabulary_size, first.read_tokenizer()):
         raise UserError(f"dataset {location} has another tokenizer or end token than the run's first dataset")
     dataset.count_batches(config)
     dataset.read_heldout(config, "report", 1)
-    if _is_report_exposed(first, dataset) or _is_report_exposed(dataset, first):
-        raise UserError(
-            f"dataset {location} shares documents with the run's first dataset but holds out others, so workers would "
-            "get documents of the held-out loss; prepare both with the same --heldout-fraction"
-        )
+    report_digests, scoring_digests = _hash_heldout_documents(dataset)
+    others = {"the run's first dataset": first} | {f"dataset {name}": Dataset.open(name) for name in other_locations}
+    for name, other in others.items():
+        other_report_digests, other_scoring_digests = _hash_heldout_documents(other)
+        if report_digests & other_scoring_digests or scoring_digests & other_report_digests:
+            raise UserError(
+                f"dataset {location} shares documents with {name} but holds out others, so workers would "
+                "get documents of the held-out loss; prepare both with the same --heldout-fraction"
+            )
     return dataset.digest
 
 
-def _is_report_exposed(dataset: Dataset, other: Dataset) -> bool:
-    """Return whether the scoring split of other has a report document of dataset.
+def _hash_heldout_documents(dataset: Dataset) -> tuple[set[str], set[str]]:
+    """Return the digests of documents of the report split, and of the scoring split.
 
-    A document's hash selects its split. The scoring split is therefore a random sample of all documents that other
+    A document's hash selects its split. The scoring split is therefore a random sample of all documents that dataset
     gives to workers, and with equal fractions it has no report document of any dataset.
     """
     if (tokenizer := dataset.read_tokenizer()) is None:  # The terminator of UTF-8 bytes also occurs within documents.
-        return False
-    report_digests = dataset.hash_documents("report", tokenizer.end_token_id)
-    return not report_digests.isdisjoint(other.hash_documents("scoring", tokenizer.end_token_id))
+        return set(), set()
+    end_token_id = tokenizer.end_token_id
+    return dataset.hash_documents("report", end_token_id), dataset.hash_documents("scoring", end_token_id)
 
 
 @functools.lru_cache(maxsize=64)
@@ -130,8 +134,9 @@ class Mixture:
         return self._start_ids[phase_index, index]
 
     def _get_config(self, phase: DataPhase) -> RunConfig:
+        """A reader uses only the shape and the seed. The run's sequence_chunk_count may not suit the phase."""
         shape = {"sequence_length": phase.sequence_length, "microbatch_size": phase.microbatch_size}
-        return self._config.replace_values(**shape)
+        return self._config.replace_values(**shape, sequence_chunk_count=1)
 
     def open_dataset(self, index: int) -> Dataset:
         if index >= len(self._phases[-1].datasets):

@@ -66,6 +66,7 @@ class CheckDataset(Message, frozen=True):
 
     location: str  # "" for the run's first dataset
     config: RunConfig
+    other_locations: tuple[str, ...] = ()  # further datasets of the mix, whose held-out documents are compared
 
 
 class DatasetCheck(Message, frozen=True):

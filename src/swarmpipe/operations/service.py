@@ -115,7 +115,9 @@ class OperatorService:
         first = self._coordinator.mixture.first
         try:
             if request.location:
-                return DatasetCheck(check_compatibility(first, request.location, request.config))
+                return DatasetCheck(
+                    check_compatibility(first, request.location, request.config, request.other_locations)
+                )
             first.count_batches(request.config)
             first.read_heldout(request.config, "scoring", 1)  # probes have the shape of a batch
         except UserError as error:

@@ -100,6 +100,7 @@ async def _resolve_mix(
 ) -> list[DatasetRecord]:
     """A dataset is known by its digest, so one that moves keeps its position. One that the file drops gets weight 0."""
     records: dict[bytes, DatasetRecord] = {}
+    checked_locations: list[str] = []
     current = settings.datasets
     known_records = {record.location or lab.dataset: record for record in current}
     is_shape_changed = any(config.get_values()[key] != settings.config.get_values()[key] for key in BATCH_SHAPE_KEYS)
@@ -110,7 +111,10 @@ async def _resolve_mix(
             digest = known.digest
         else:
             try:
-                digest = await _check_dataset(client, "" if is_first and location == lab.dataset else location, config)
+                name = "" if is_first and location == lab.dataset else location
+                digest = await _check_dataset(client, name, config, tuple(checked_locations))
+                if not is_first:
+                    checked_locations.append(location)
             except UserError as error:
                 if not known or not known.weight or is_shape_changed:
                     raise
@@ -130,9 +134,11 @@ async def _resolve_mix(
     return kept + list(records.values())
 
 
-async def _check_dataset(client: AdminClient, location: str, config: RunConfig) -> bytes:
+async def _check_dataset(
+    client: AdminClient, location: str, config: RunConfig, other_locations: tuple[str, ...]
+) -> bytes:
     """Return the digest. Any coordinator may come to issue the batches, so each that is up must read the same data."""
-    request = CheckDataset(location, config)
+    request = CheckDataset(location, config, other_locations)
     calls = (client.endpoint.call(contact, request, DatasetCheck, DATASET_TIMEOUT_S) for contact in client.contacts)
     replies = await asyncio.gather(*calls, return_exceptions=True)
     digests = set()

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.ledger.statements import require_state
-from swarmpipe.operations.client import AdminClient
+from swarmpipe.operations.client import LOG_CACHE_FILE_NAME, AdminClient
 from swarmpipe.operations.former_lab import (
     RestoreRecord,
     check_coordinator_logs,
@@ -25,9 +25,10 @@ from swarmpipe.operations.former_lab import (
     record_restore,
 )
 from swarmpipe.operations.provisioning import create_output_directory, write_lab
+from swarmpipe.operations.restore_target import find_restore_step, get_backup_step
 from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME
 from swarmpipe.operations.run_file import RunFile, load_run_file
-from swarmpipe.operations.runs import LOG_CACHE_FILE_NAME, RunLocation
+from swarmpipe.operations.runs import RunLocation, list_sibling_referees
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.operations.unlogged_dates import read_common_dates, read_dates, write_date
 from swarmpipe.operations.update import find_changes
@@ -35,7 +36,8 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, encode_json
 from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.replication.retention import list_contestable_flags
-from swarmpipe.runlog.entries import Entry, Flag, KeysRetired, RunCreated, RunRestored, StepSaved
+from swarmpipe.runlog.divergence import find_best_loss
+from swarmpipe.runlog.entries import Entry, Flag, KeysRetired, PauseChanged, RunCreated, RunRestored, StepSaved
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, AUTHORITY_DIRECTORY_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, Replay, create_rollback
@@ -65,11 +67,17 @@ STEP_RATE_MARGIN = 2  # step_interval_s is a minimum, but a failover or a rollba
 def back_up_run(location: RunLocation, output_directory: Path, report_progress: Callable[[str], None]) -> int:
     """Return the step that was backed up. The backup holds no key."""
     archive = location.open_archive()
-    saved_step = SavedStep.open(location, archive)
+    latest = SavedStep.open(location, archive)
+    state, step = latest.state, get_backup_step(latest.state)
     with create_output_directory(output_directory) as directory:
-        _copy_weights(saved_step, lambda stage_index: [directory], report_progress)
-        _copy_evidence(location, saved_step.state, lambda stage_index: [directory], report_progress)
-        _copy_log(archive, saved_step.state, directory / ARCHIVE_FILE_NAME)
+        _copy_weights(latest.select_step(archive, step), lambda stage_index: [directory], report_progress)
+        if state.rollback and state.rollback.step != step:  # Copied last, since a snapshot deletes older segments.
+            try:
+                _copy_weights(latest.select_step(archive, state.rollback.step), lambda _: [directory], report_progress)
+            except UserError as error:
+                report_progress(f"This backup lacks the target of the unsaved rollback: {error}")
+        _copy_evidence(location, state, lambda stage_index: [directory], report_progress)
+        _copy_log(archive, state, directory / ARCHIVE_FILE_NAME)
         write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(location.load_description())])
         for date in read_common_dates(path.parent for path in location.archive_paths):
             write_date([directory], date)
@@ -77,7 +85,7 @@ def back_up_run(location: RunLocation, output_directory: Path, report_progress: 
         write_durably(directory / ORIGIN_FILE_NAME, [os.fsencode(origin.resolve())])
         for path in _find_files(origin, AUTHORITY_FILE)[:1]:
             write_durably(directory / AUTHORITY_FILE, [path.read_bytes()])
-    return saved_step.state.step
+    return step
 
 
 def restore_run(
@@ -89,14 +97,14 @@ def restore_run(
     report_progress: Callable[[str], None],
     is_confirmed: bool = False,
 ) -> None:
-    """Create a lab that rolls the longest known log back to the backup's weights.
+    """Create a lab that rolls the longest known log back to the backup's weights, unless a rollback discarded those.
 
     The lab gets a new certificate authority, so no process of the old lab can join it. The old authority endorses the
     new one, so workers follow. Step numbers start above any that the old lab can have reached. Only the operator knows
     which periods were exported, so a log covers the payouts only if it is in log_directory.
     """
     backup_archive = backup.open_archive()
-    saved_step = SavedStep.open(backup, backup_archive)
+    backup_state = SavedStep.open(backup, backup_archive).state
     named_paths = [  # A backup that merely lies below log_directory is not the log that the operator vouches for.
         path
         for path in _find_logs(backup_archive, log_directory)
@@ -113,18 +121,43 @@ def restore_run(
         other_paths = [path for path in other_paths if not path.with_name(RESTORED_MARKER_NAME).exists()]
         logs = (Archive(path, read_only=True) for path in named_paths or other_paths)
         archive = max(logs, key=Archive.count_entries, default=backup_archive)
-        state, step = require_state(archive), saved_step.state.step
+        state, doubts = require_state(archive), []
         if state.phase == "finished":
             raise UserError(f"the run finished at step {state.step}; `ledger export` reads {archive.path.parent}")
         if log_directory and archive.path.parent != log_directory:
             check_coordinator_logs(archive, state.step, backup_archive.count_entries())
         records = [item for item in read_restore_records(former_directories) if item.next_step > state.restored_step]
         successors = ", ".join(sorted({record.output_directory for record in records}))
-        if records and log_directory and not is_confirmed:
-            raise UserError(
+        if records and log_directory:
+            doubts.append(
                 f"this run was already restored to {successors}, whose payouts --log {log_directory} lacks; give that "
                 "lab's log as --log, omit --log, or confirm with --yes that it has paid nothing and will not run"
             )
+        if later_path := _find_later_credit(archive, state, other_paths):
+            doubts.append(
+                f"{later_path} continues the log of --log {log_directory}, and has final credit that would be lost; "
+                f"give --log {later_path.parent}, or confirm that loss with --yes"
+            )
+        survivors = [
+            path.parent
+            for directory in (log_directory, _read_origin(backup))
+            for path in _find_files(directory, DESCRIPTION_FILE_NAME)
+        ]
+        survivors += [sibling for directory in survivors for sibling in list_sibling_referees(directory)]
+        node_directories = list(dict.fromkeys(backup.node_directories + survivors + successor_nodes))
+        sources = dataclasses.replace(backup, node_directories=node_directories)
+        latest, backup_step = SavedStep(sources, backup_state), get_backup_step(backup_state)
+        step = target = backup_step if state.has_training_ended else find_restore_step(archive, backup_state)
+        saved_step = latest.select_step(archive, step)
+        if step != backup_step and not saved_step.is_stored():
+            saved_step, step = latest.select_step(archive, backup_step), backup_step
+            doubts.append(
+                f"a rollback to step {target} has discarded the backup's weights of step {step}, and no intact copy "
+                f"of step {target} was found; restore an earlier backup, put the referees' directories beside --log, "
+                "or confirm with --yes that the run continues from the discarded weights"
+            )
+        if doubts and not is_confirmed:
+            raise UserError(". Also, ".join(doubts))
         run_file = _load_lab_file(run_path, state)
         key_directories = [log_directory, _read_origin(backup), Path(backup.name), *successor_nodes]
         key_directories = [authority_directory] if authority_directory else key_directories
@@ -147,8 +180,8 @@ def restore_run(
         ]
         if not state.has_training_ended:
             new_entries.append(create_rollback(archive, step))
-        survivors = [path.parent for path in _find_files(log_directory or _read_origin(backup), DESCRIPTION_FILE_NAME)]
-        sources = dataclasses.replace(backup, node_directories=backup.node_directories + survivors)
+        if is_diverged := _is_step_diverged(state, step):
+            new_entries.append(PauseChanged(True))
         with create_output_directory(output_directory) as directory:
             _provision_successor(run_file, archive, directory, predecessor)
             counts = state.config.model.stage_count, len(run_file.referees)
@@ -168,6 +201,12 @@ def restore_run(
     else:
         outcome = f"Step {record.next_step} will have the weights of step {step}."
     report_progress(f"The log reaches step {state.step}. {outcome}")
+    if step != backup_step:
+        report_progress(f"That is the target of a rollback, which has discarded the backup's step {backup_step}.")
+    if step != target:
+        report_progress(f"The rollback to step {target} is undone, because no copy of that step was found.")
+    if is_diverged:
+        report_progress(f"The run stays paused until `swarmpipe admin resume`, because {state.divergence}.")
     report_progress(_describe_invites(archive.path.parent, run_file, predecessor, predecessor is latest_authority))
     if records:
         report_progress(f"This run was also restored to {successors}. That lab must not run, and its log is not used.")
@@ -194,6 +233,14 @@ def get_unused_step(state: RunState, unix_time: float, records: Iterable[Restore
         for next_step, start_time in starts  # either clock may be wrong
     )
     return (step // config.membership.snapshot_steps + 1) * config.membership.snapshot_steps
+
+
+def _is_step_diverged(state: RunState, step: int) -> bool:
+    """Return whether the rollback to step would end a pause for divergence without the operator's decision."""
+    if not state.divergence or state.has_training_ended or (state.rollback and state.rollback.step == step):
+        return False
+    best = find_best_loss(state)
+    return best is None or step > best[0]
 
 
 def _load_lab_file(path: Path, state: RunState) -> RunFile:
@@ -273,6 +320,18 @@ def _find_logs(archive: Archive, directory: Path | None) -> list[Path]:
     return paths
 
 
+def _find_later_credit(archive: Archive, state: RunState, paths: Iterable[Path]) -> Path | None:
+    """Return the longest readable log among paths that continues archive, if a node has more final credit there."""
+    logs = [Archive(path, read_only=True) for path in paths]
+    for log in sorted(logs, key=Archive.count_entries, reverse=True):
+        with contextlib.suppress(UserError):
+            if log.count_entries() > state.entry_count and log.contains_position(archive.read_position()):
+                later = require_state(log)
+                is_higher = (later.ledger.get_credit(n).final > state.ledger.get_credit(n).final for n in later.nodes)
+                return log.path if any(is_higher) else None
+    return None
+
+
 def _copy_weights(
     saved_step: SavedStep, list_directories: Callable[[int], list[Path]], report_progress: Callable[[str], None]
 ) -> None:
@@ -292,7 +351,7 @@ def _copy_evidence(
     """Copy the evidence that source retains. Referees delete the oldest first, unless its flag can be contested."""
 
     async def locate_files(client: AdminClient) -> dict[bytes, list[Contact]]:
-        return await locate_evidence(client.endpoint, [*await client.fetch_referees(), *client.contacts])
+        return await locate_evidence(client.endpoint, [*source.list_referees(state), *client.contacts])
 
     def copy_flag(flag: Flag) -> bool:
         directories, holders = (
@@ -316,7 +375,7 @@ def _copy_evidence(
 def _copy_evidence_file(source: RunLocation, holders: Sequence[Contact], flag: Flag, directory: Path) -> bool:
     """Return whether the disks of source, or holders, had the evidence of flag."""
     create_directory((path := get_evidence_path(directory, flag.node_id)).parent)
-    if holder := next((holder for holder in source.node_directories if has_intact_evidence(holder, flag)), None):
+    if holder := next((holder for holder in source.list_copy_directories() if has_intact_evidence(holder, flag)), None):
         sync_file(shutil.copyfile(find_evidence_path(holder, flag.node_id, flag), path))
     elif source.live and holders:
         with contextlib.suppress(UnavailableError):

@@ -1,25 +1,32 @@
 """The operator's authenticated connection to a live run."""
 
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from swarmpipe.operations.messages import GetSettings, RunSettings
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.log_position import DivergedLogError
+from swarmpipe.runlog.archive_client import ArchiveClient
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import OperatorEntry
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import CountEntries
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.runlog.replica import LogReplica
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.storage.archive import Archive, DamagedArchiveError
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.hedging import call_first_available
 
 T = TypeVar("T")
 
+LOG_CACHE_FILE_NAME = "log-cache.sqlite"
 QUERY_TIMEOUT_S = 5.0
 COMMIT_TIMEOUT_S = 60.0
 
@@ -33,7 +40,7 @@ class LiveRun:
     async def connect(self) -> AsyncIterator["AdminClient"]:
         endpoint = Endpoint(self.admin.credentials)
         try:
-            yield AdminClient(endpoint, self.coordinators)
+            yield AdminClient(endpoint, self.coordinators, self.admin.path / LOG_CACHE_FILE_NAME)
         finally:
             await endpoint.close()
 
@@ -46,6 +53,10 @@ class LiveRun:
 
 
 class AdminClient(CoordinatorClient):
+    def __init__(self, endpoint: Endpoint, contacts: Sequence[Contact], cache_path: Path | None = None) -> None:
+        super().__init__(endpoint, contacts)
+        self._cache_path = cache_path
+
     async def query(self, message: msgspec.Struct, reply_type: type[T]) -> T:
         """Return the first coordinator's answer to a read-only request."""
         return await call_first_available(
@@ -56,7 +67,46 @@ class AdminClient(CoordinatorClient):
         return (await self.query(GetSettings(), RunSettings)).referees
 
     async def commit_entry(self, entry: OperatorEntry, is_confirmed: bool = False) -> None:
-        """Return once the leader has committed entry to the log."""
+        """Return once the leader has committed entry to the log.
+
+        An existing cache, which every backup of a live run leaves, gets entry too, so that a restore finds it there.
+        """
         await self.query(CountEntries(), int)  # Fails at once if the run is down; the next call waits for an election.
         if rejection := await self.submit_entry(entry, is_confirmed, COMMIT_TIMEOUT_S):
             raise UserError(rejection)
+        if self._cache_path and self._cache_path.exists():
+            try:
+                await self.update_log_cache(self._cache_path)
+            except (UserError, UnavailableError, OSError) as error:
+                print(f"swarmpipe: the command took effect, but {self._cache_path} lacks it: {error}", file=sys.stderr)
+
+    async def update_log_cache(self, path: Path) -> None:
+        with closing(Archive(path)) as cache:
+            try:
+                await _update_cache(cache, self)
+            except DivergedLogError as error:
+                raise DivergedLogError(
+                    f"{error}. If the lab was restored since, move {path} away with its -wal file. Otherwise the "
+                    "coordinators have lost entries; use `swarmpipe admin restore` with the longest log as --log"
+                ) from error
+            except DamagedArchiveError as error:  # The caller takes an UnavailableError for a lab that is down.
+                raise UserError(str(error)) from error
+
+
+async def _update_cache(cache: Archive, client: AdminClient) -> None:
+    """Return once cache is a verified copy of the log, with every entry that was committed before this call."""
+    while True:
+        with suppress(DamagedArchiveError):
+            replica = LogReplica(cache, client)
+            break
+        await ArchiveClient(cache, client).repair_damage()
+    try:
+        entry_count = await client.fetch_entry_count()
+    except UnavailableError as error:
+        raise UserError(
+            f"no coordinator that answers has a quorum, so its log may be out of date: {error}. "
+            "To read such a copy anyway, give a coordinator's directory as RUN"
+        ) from error
+    if replica.entry_count > entry_count:
+        raise DivergedLogError(f"{cache.path} has {replica.entry_count} entries, but the live log has {entry_count}")
+    await replica.pull_entries(entry_count)

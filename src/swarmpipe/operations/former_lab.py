@@ -26,6 +26,7 @@ from swarmpipe.transport.certificates import AUTHORITY_FILE, compute_fingerprint
 
 REPLACED_MARKER_NAME = "replaced"  # It holds the authority of the lab that a restore replaced.
 PROBE_TIMEOUT_S = 3.0
+SUCCESSOR_POLL_INTERVAL_S = 10.0
 STOP_ADVICE = "stop every coordinator of the old lab first, or both labs would save the same steps and pay twice"
 
 
@@ -121,23 +122,42 @@ def check_labs_stopped(node_directories: Iterable[Path]) -> None:
 
 def check_coordinators_stopped(contacts: Sequence[Contact], authority_pem: bytes) -> None:
     """Raise UserError if a coordinator of this authority, or of one that it endorsed, answers at one of contacts."""
-    fingerprint = compute_fingerprint(authority_pem)
-
-    async def probe_coordinator(contact: Contact) -> str:
-        try:
-            request = GetAuthority()
-            await call_anonymously(
-                contact.host, contact.port, fingerprint, request, AuthorityCertificate, PROBE_TIMEOUT_S
-            )
-        except UnavailableError:
-            return ""
-        return format_address(contact.host, contact.port)
-
-    async def probe_coordinators() -> list[str]:
-        return await asyncio.gather(*map(probe_coordinator, contacts))
-
-    if addresses := list(filter(None, run_event_loop(probe_coordinators()))):
+    if addresses := run_event_loop(probe_coordinators(contacts, authority_pem)):
         raise UserError(f"a coordinator of this run answers at {', '.join(addresses)}; {STOP_ADVICE}")
+
+
+async def probe_coordinators(contacts: Sequence[Contact], authority_pem: bytes) -> dict[str, bytes]:
+    """Return by address the authority of each coordinator that answers, and has or succeeds authority_pem."""
+    fingerprint, pems = compute_fingerprint(authority_pem), {}
+
+    async def probe_coordinator(contact: Contact) -> None:
+        with contextlib.suppress(UnavailableError):
+            _, pems[format_address(contact.host, contact.port)] = await call_anonymously(
+                contact.host, contact.port, fingerprint, GetAuthority(), AuthorityCertificate, PROBE_TIMEOUT_S
+            )
+
+    await asyncio.gather(*map(probe_coordinator, contacts))
+    return dict(sorted(pems.items()))
+
+
+async def check_no_successor(coordinator: LabDirectory) -> None:
+    """Mark coordinator as replaced and raise UserError if a restored lab answers at one of its lab's addresses."""
+    own_pem = coordinator.credentials.authority_pem
+    for address, pem in (await probe_coordinators(coordinator.description.coordinators, own_pem)).items():
+        if compute_fingerprint(pem) != compute_fingerprint(own_pem):
+            with contextlib.suppress(OSError):
+                write_durably(coordinator.path / REPLACED_MARKER_NAME, [own_pem])
+            raise UserError(
+                f"`swarmpipe admin restore` has replaced the lab of {coordinator.path}, and the restored lab answers "
+                f"at {address}; {STOP_ADVICE}"
+            )
+
+
+async def watch_successors(coordinator: LabDirectory) -> None:
+    """A restore cannot mark a coordinator that is cut off, so that one detects the restored lab when the link heals."""
+    while True:
+        await asyncio.sleep(SUCCESSOR_POLL_INTERVAL_S)
+        await check_no_successor(coordinator)
 
 
 def _is_coordinator(directory: Path) -> bool:

@@ -13,7 +13,7 @@ from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.dashboard.server import PASSWORD_FILE_NAME, is_loopback, serve_dashboard
 from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
-from swarmpipe.operations.former_lab import check_not_replaced
+from swarmpipe.operations.former_lab import check_no_successor, check_not_replaced, watch_successors
 from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME, refill_log
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
@@ -69,6 +69,7 @@ async def run_coordinator(
 ) -> None:
     lab = LabDirectory.open(directory, "coordinator")
     check_not_replaced(lab)
+    await check_no_successor(lab)
     own_contact, contacts = lab.get_own_contact(), lab.description.coordinators
     uses_etcd = len(contacts) > 1
     settings = CoordinatorSettings(
@@ -81,7 +82,7 @@ async def run_coordinator(
     asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     gc.freeze()  # A collection that scans the imported modules would block the event loop for 0.1 to 0.2 s.
     coordinator = Coordinator(settings)
-    coordinator.on_start.append(_log_exported_dates)
+    coordinator.on_start += [_log_exported_dates, lambda _: watch_successors(lab)]
     service = OperatorService(coordinator)
     host, port = dashboard_address or ("127.0.0.1", own_contact.port + DASHBOARD_PORT_OFFSET)
     async with contextlib.AsyncExitStack() as stack:

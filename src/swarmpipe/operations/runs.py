@@ -7,11 +7,10 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.operations.client import AdminClient, LiveRun
+from swarmpipe.operations.client import LOG_CACHE_FILE_NAME, AdminClient, LiveRun
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
-from swarmpipe.runlog.archive_client import ArchiveClient
 from swarmpipe.runlog.lab_directories import (
     ARCHIVE_FILE_NAME,
     DESCRIPTION_FILE_NAME,
@@ -20,12 +19,11 @@ from swarmpipe.runlog.lab_directories import (
     parse_address,
 )
 from swarmpipe.runlog.messages import CountEntries
-from swarmpipe.runlog.replica import LogReplica
+from swarmpipe.runlog.referees import list_referees
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
-from swarmpipe.storage.archive import Archive, DamagedArchiveError
+from swarmpipe.storage.archive import Archive
 from swarmpipe.transport.certificates import Credentials
-
-LOG_CACHE_FILE_NAME = "log-cache.sqlite"
 
 
 @dataclass(frozen=True)
@@ -46,6 +44,15 @@ class RunLocation:
             return decode_json(path.read_bytes(), RunDescription)
         except msgspec.DecodeError as error:
             raise UserError(f"{path} is damaged: {error}") from error
+
+    def list_referees(self, state: RunState) -> list[Contact]:
+        with suppress(OSError, UserError):
+            return list_referees(self.load_description(), state) if self.live or self.archive_paths else []
+        return []
+
+    def list_copy_directories(self) -> list[Path]:
+        """Return the directories that may hold weights or evidence. The log's hashes verify every copy."""
+        return list(dict.fromkeys([*self.node_directories, *list_sibling_referees(Path(self.name))]))
 
     def open_archive(self) -> Archive:
         """Return the log of the live run, or the longest one on disk if no coordinator answers. It never grows."""
@@ -84,36 +91,13 @@ class RunLocation:
     async def _copy_live_log(self, client: AdminClient) -> Archive:
         await client.query(CountEntries(), int)
         path = self.require_live().admin.path / LOG_CACHE_FILE_NAME
-        with closing(Archive(path)) as cache:
-            try:
-                await _update_cache(cache, client)
-            except DivergedLogError as error:
-                raise DivergedLogError(
-                    f"{error}. If the lab was restored since, move {path} away with its -wal file. Otherwise the "
-                    "coordinators have lost entries; use `swarmpipe admin restore` with the longest log as --log"
-                ) from error
-            except DamagedArchiveError as error:  # The caller takes an UnavailableError for a lab that is down.
-                raise UserError(str(error)) from error
+        await client.update_log_cache(path)
         return Archive.open_pinned(path)
 
 
-async def _update_cache(cache: Archive, client: AdminClient) -> None:
-    """Return once cache is a verified copy of the log, with every entry that was committed before this call."""
-    while True:
-        with suppress(DamagedArchiveError):
-            replica = LogReplica(cache, client)
-            break
-        await ArchiveClient(cache, client).repair_damage()
-    try:
-        entry_count = await client.fetch_entry_count()
-    except UnavailableError as error:
-        raise UserError(
-            f"no coordinator that answers has a quorum, so its log may be out of date: {error}. "
-            "To read such a copy anyway, give a coordinator's directory as RUN"
-        ) from error
-    if replica.entry_count > entry_count:
-        raise DivergedLogError(f"{cache.path} has {replica.entry_count} entries, but the live log has {entry_count}")
-    await replica.pull_entries(entry_count)
+def list_sibling_referees(directory: Path) -> list[Path]:
+    """Return the referees' directories beside a lab node's. Of three or more referees, each has only some stages."""
+    return sorted(directory.absolute().parent.glob("referee*/")) if Credentials.is_stored(directory) else []
 
 
 def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocation:

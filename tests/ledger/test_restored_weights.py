@@ -1,0 +1,127 @@
+"""A restore keeps the operator's rollbacks and a pause for divergence, and finds the stages of every referee."""
+
+import shutil
+import time
+
+import numpy as np
+import pytest
+
+from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.replica import create_rollback, read_summaries
+from tests.cli.commands import get_error, run_command
+from tests.ledger.paying_lab import PayingLab
+from tests.ledger.run_log import RunLog
+
+
+class TrainingLab(PayingLab):
+    """Each trained step has other weights, and the referee retains all of them."""
+
+    def create_weights(self, stage_index, step):
+        saved = super().create_weights(stage_index, step)
+        source_step = self.state.rollback.step if self.state.rollback and step > self.state.step else step
+        saved.reset(step, np.full(saved.layout.parameter_count, self.state.get_trained_step(source_step), np.float32))
+        return saved
+
+    def open_checkpoints(self, stage_index):
+        directory = get_checkpoint_directory(self.directory / "referee", stage_index)
+        return Checkpoints(directory, self.create_weights(stage_index, 0).layout)
+
+    def save_step(self):
+        weights = [self.create_weights(index, self.state.next_step) for index in range(2)]
+        for index, saved in enumerate(weights):
+            self.open_checkpoints(index).put_candidate(saved.step, saved.get_snapshot())
+        RunLog.save_step(self, unix_time=time.time(), weights_roots=[saved.root for saved in weights])
+
+    def write_backup(self):
+        shutil.rmtree(self.directory / "admin", ignore_errors=True)
+        run_command("admin", "backup", self.directory, "--output-directory", path := self.create_output_path("backup"))
+        return path
+
+    def request_rollback(self, step, is_saved=False):
+        self.append_entry(create_rollback(self.archive, step))
+        for _ in range(2 * is_saved):
+            self.save_step()
+
+    def assert_restored_step(self, step):
+        assert self.state.rollback.step == step
+        for index in range(2):
+            history = read_summaries(self.archive, index, range(step, step + 1))
+            assert set(self.open_checkpoints(index).restore(history)) == {step}
+
+
+@pytest.fixture
+def lab(tmp_path, small_dataset):
+    with TrainingLab(tmp_path, small_dataset) as lab:
+        for _ in range(5):
+            lab.save_step()
+        yield lab
+
+
+def test_unsaved_rollback_is_restored_from_the_backup_alone(lab):
+    lab.request_rollback(2)
+    backup = lab.write_backup()
+    shutil.rmtree(lab.directory)
+    lab.restore_backup(backup)
+    lab.assert_restored_step(2)
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_rollback_after_the_backup_survives_two_restores(lab, is_saved):
+    backup = lab.write_backup()
+    lab.request_rollback(2, is_saved)
+    for _ in range(2):
+        assert "target of a rollback" in lab.restore_backup(backup, "--log", lab.coordinator_directory)
+        lab.assert_restored_step(2)
+        lab.save_step()
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_restore_of_discarded_weights_needs_confirmation(lab, is_saved):
+    backup = lab.write_backup()
+    lab.request_rollback(2, is_saved)
+    shutil.rmtree(lab.directory / "referee/stage-1")
+    assert "a rollback to step 2 has discarded" in get_error(*lab.get_restore_command(backup))
+    assert "rollback to step 2 is undone" in lab.restore_backup(backup, "--yes")
+    lab.assert_restored_step(5)
+
+
+def test_rollbacks_that_keep_the_weights_of_the_backup_do_not_change_the_restore(lab):
+    backup = lab.write_backup()
+    lab.save_step()
+    lab.request_rollback(2, is_saved=True)
+    lab.request_rollback(6, is_saved=True)
+    lab.request_rollback(3)
+    lab.append_entry(entries.RollbackCancelled())
+    lab.restore_backup(backup)
+    lab.assert_restored_step(5)
+
+
+def test_restored_lab_is_backed_up_before_its_first_step(lab):
+    backup = lab.write_backup()
+    lab.save_step()
+    lab.restore_backup(backup)
+    lab.restore_backup(lab.write_backup())
+    lab.assert_restored_step(5)
+
+
+@pytest.mark.parametrize(("best_step", "is_paused"), [(2, True), (5, False)])
+def test_pause_for_divergence_ends_only_with_weights_from_before_it(lab, best_step, is_paused):
+    backup = lab.write_backup()
+    lab.append_entry(entries.HeldoutMeasured(best_step, 2.0))
+    lab.save_step()
+    lab.append_entry(entries.HeldoutMeasured(6, 9.0, "the held-out loss diverged"))
+    lab.restore_backup(backup)
+    lab.save_step()
+    assert bool(lab.state.stop_reason) == is_paused
+
+
+def test_backup_of_one_referee_has_the_stages_of_the_others(lab):
+    lab.archive.close()
+    shutil.copy(lab.archive.path, lab.directory / "referee")
+    (lab.directory / "referee-2").mkdir()
+    shutil.move(lab.directory / "referee/stage-1", lab.directory / "referee-2")
+    run_command("admin", "backup", lab.directory / "referee", "--output-directory", lab.root / "backup")
+    shutil.rmtree(lab.directory)
+    lab.restore_backup(lab.root / "backup")
+    lab.assert_restored_step(5)

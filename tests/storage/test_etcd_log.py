@@ -1,6 +1,7 @@
 """Faults and limits that only the etcd backend has."""
 
 import asyncio
+import base64
 import datetime
 import ipaddress
 import socket
@@ -15,6 +16,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage import etcd_log
 from swarmpipe.storage.etcd_client import EtcdClient, RevisionCompactedError
@@ -134,13 +136,37 @@ def test_writing_twice_the_quota_fits_because_history_is_compacted(cluster, monk
     asyncio.run(run())
 
 
+@pytest.mark.parametrize("has_digests", [False, True])
+def test_log_of_format_1_opens_and_excludes_earlier_releases_from_the_first_write(cluster, has_digests):
+    prefix, position = f"/format-1-{has_digests}", LogPosition().add_entry(b"old")
+    values = {"format": b"1", "end": b"1", f"entries/{0:020}": b"old", f"sizes/{0:020}": b"3"}
+    values |= {f"digests/{0:020}": position.digest} if has_digests else {"first": b"%020d" % 0}
+
+    async def run():
+        async def read_key(name):
+            (pair,) = (await client.call("kv/range", {"key": f"{prefix}/{name}".encode()}, 30))["kvs"]
+            return int(base64.b64decode(pair["value"])), int(pair["version"])
+
+        async with open_logs([EtcdClient(cluster.client_urls), EtcdLog(cluster.client_urls, prefix)]) as (client, log):
+            for name, value in values.items():
+                await client.call("kv/put", {"key": f"{prefix}/{name}".encode(), "value": value}, 30)
+            assert await retry_until_available(log.read, 0, 256, LogPosition().digest) == [b"old"]
+            assert (await read_key("format"))[0] == 1
+            assert await retry_until_available(log.append, 1, b"new", position.add_entry(b"new").digest)
+            assert await retry_until_available(log.read, 0, 256, LogPosition().digest) == [b"old", b"new"]
+            end_index, end_version = await read_key("end")
+            assert (await read_key("format"))[0] == 2 == end_index < min(end_version, (await read_key("first"))[0])
+
+    asyncio.run(run())
+
+
 def test_newer_format_is_refused_under_its_prefix_only(cluster):
     async def run():
         client = EtcdClient(cluster.client_urls)
-        await client.call("kv/put", {"key": b"/newer/format", "value": b"2"}, 30)
+        await client.call("kv/put", {"key": b"/newer/format", "value": b"3"}, 30)
         await client.close()
         async with open_logs([EtcdLog(cluster.client_urls, prefix) for prefix in ["/newer", "/new"]]) as logs:
-            with pytest.raises(UserError, match="format version 2"):
+            with pytest.raises(UserError, match="format version 3"):
                 await retry_until_available(logs[0].append, 0, b"entry")
             assert await retry_until_available(logs[1].append, 0, b"entry")
 

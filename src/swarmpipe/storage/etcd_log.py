@@ -4,6 +4,7 @@ Keys under the prefix, with decimal values:
 
     format          FORMAT_VERSION
     end             the number of entries ever appended; absent at 0
+    first           only in an upgraded log, where it makes releases up to 0.4.0 treat every entry as compacted
     entries/INDEX   one entry, unless it is compacted
     sizes/INDEX     its length, because etcd can limit a range only by key count
     digests/INDEX   the binary digest of the LogPosition after it; the last compacted entry keeps it
@@ -25,7 +26,7 @@ from swarmpipe.storage.log import CompactedError, check_entry_size, verify_page
 
 __all__ = ["EtcdLog", "EtcdTls"]
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 ANNOUNCE_TIMEOUT_S = 1.0
 REQUEST_TIMEOUT_S = 2.5
 # etcd keeps every overwritten heartbeat and deleted entry until its history is compacted, which it never does by
@@ -45,13 +46,14 @@ class EtcdLog:
         self._prefix = prefix.rstrip("/")
         self._format_key = self._get_key("format")
         self._end_key = self._get_key("end")
-        self._is_format_checked = False
+        self._format_version: int | None = None  # None until it is read
         self._liveness = LivenessTracker()
         self._compacted_revision = 0
         self._history_compaction: asyncio.Task[None] | None = None
 
     async def append(self, index: int, entry: bytes, digest: bytes = b"") -> bool:
         check_entry_size(entry)
+        await self._upgrade_format(REQUEST_TIMEOUT_S)
         key = self._get_indexed_key("entries", index)
         # Comparing the absence of key instead would accept compacted indices and gaps.
         reply = await self._run_transaction(
@@ -100,6 +102,7 @@ class EtcdLog:
             _get_range(self._get_key("heartbeats/0"), self._get_key("heartbeats/:")),  # ":" follows "9".
         ]
         try:
+            await self._upgrade_format(ANNOUNCE_TIMEOUT_S)
             reply = await self._run_transaction(success=operations, timeout_s=ANNOUNCE_TIMEOUT_S)
         except BaseException:
             self._liveness.record_outage()
@@ -145,7 +148,7 @@ class EtcdLog:
         ]
 
     async def _run_transaction(self, *, timeout_s: float = REQUEST_TIMEOUT_S, **transaction: list[Json]) -> Json:
-        if not self._is_format_checked:
+        if self._format_version is None:
             await self._check_format(timeout_s)
         return await self._client.call("kv/txn", transaction, timeout_s)
 
@@ -157,7 +160,28 @@ class EtcdLog:
             transaction = {"compare": [_compare_version(self._format_key, 0)], "success": initialization}
             await self._client.call("kv/txn", transaction, timeout_s)
         check_format_version(f"The etcd log under {self._prefix!r}", version, FORMAT_VERSION)
-        self._is_format_checked = True
+        self._format_version = version or FORMAT_VERSION
+
+    async def _upgrade_format(self, timeout_s: float) -> None:
+        """Exclude the coordinators of earlier releases, which would apply their rules to this release's entries.
+
+        One that starts refuses FORMAT_VERSION. One that runs appends only while the version of "end" equals its value,
+        and reads only from the index in "first".
+        """
+        while self._format_version != FORMAT_VERSION:
+            reply = await self._run_transaction(success=[_get_range(self._end_key)], timeout_s=timeout_s)
+            if self._format_version == FORMAT_VERSION:
+                return
+            end_index = _decode_integer(reply, 0)
+            operations = [
+                _put_value(self._format_key, b"%d" % FORMAT_VERSION),
+                _put_value(self._get_key("first"), _encode_index(1 << 62)),
+                *([_put_value(self._end_key, b"%d" % end_index)] if end_index else []),
+            ]
+            comparisons = [self._compare_end(end_index)]
+            reply = await self._run_transaction(compare=comparisons, success=operations, timeout_s=timeout_s)
+            if reply.get("succeeded"):
+                self._format_version = FORMAT_VERSION
 
     def _schedule_history_compaction(self, current_revision: int) -> None:
         revision = current_revision - RETAINED_REVISION_COUNT

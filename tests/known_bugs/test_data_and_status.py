@@ -6,10 +6,8 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import create_mix
 from swarmpipe.data.writer import select_split, write_dataset
-from swarmpipe.replication.retention import list_return_steps
 from swarmpipe.runtime.errors import UserError
 from tests.dashboard.synthetic_run import SyntheticRun
-from tests.referee.test_best_step import iterate_overfitting_states
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="client-5: datasets without a tokenizer are not compared")
@@ -34,12 +32,3 @@ def test_worker_chart_shows_an_outage_between_two_steps(tmp_path):
     run.observed = {}
     run.save_steps(1)
     assert min(count for _, count in run.get_status().worker_counts) <= 2
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="swarm-5: the best recent step may already be deleted")
-def test_best_recent_step_was_never_released(tmp_path):
-    released_steps = set()
-    for state in iterate_overfitting_states(tmp_path):
-        steps = list_return_steps(state)
-        assert released_steps.isdisjoint(steps)
-        released_steps |= set(range(state.evaluated_step - 64)) - steps

@@ -1,6 +1,10 @@
 """The steps with the lowest held-out loss stay available for a rollback."""
 
+import math
+import re
+
 from swarmpipe.replication.retention import list_return_steps
+from swarmpipe.runlog.divergence import find_best_loss, find_divergence
 from swarmpipe.runlog.entries import HeldoutMeasured
 from tests.dashboard.synthetic_run import SyntheticRun
 
@@ -18,3 +22,17 @@ def iterate_overfitting_states(directory):
 
 def test_best_step_is_retained_however_long_the_loss_does_not_improve(tmp_path):
     assert all(BEST_STEP in list_return_steps(state) for state in iterate_overfitting_states(tmp_path))
+
+
+def test_best_recent_step_was_never_released(tmp_path):
+    released_steps = set()
+    for state in iterate_overfitting_states(tmp_path):
+        steps = list_return_steps(state)
+        assert released_steps.isdisjoint(steps)
+        released_steps |= set(range(state.evaluated_step - 64)) - steps
+
+
+def test_divergence_names_a_retained_recent_step_that_no_later_one_beats(tmp_path):
+    for state in iterate_overfitting_states(tmp_path):
+        step = int(re.search(r"at step (\d+) to", find_divergence(state, state.evaluated_step + 1, math.inf))[1])
+        assert step in list_return_steps(state) and state.evaluated_step - 512 < step <= find_best_loss(state)[0]

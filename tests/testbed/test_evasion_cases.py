@@ -18,7 +18,7 @@ def list_outcomes(case, task):
 
 def test_step_that_the_subject_chose_is_not_a_failure_of_the_lab(tmp_path, monkeypatch):
     monkeypatch.setattr("swarmpipe.config.run.MIN_RETAINED_STEPS", 4)
-    monkeypatch.setattr("swarmpipe.replication.retention.find_best_loss", lambda _: None)  # It could be the chosen one.
+    monkeypatch.setattr("swarmpipe.replication.retention.list_best_recent_losses", lambda _: [])  # It could be chosen.
     monkeypatch.setattr("swarmpipe.replication.retention.find_lowest_loss", lambda *_: None)
     with start_case(tmp_path, "pruned_weights_step", RARE_SAMPLES | {"snapshot_steps": 2}, start_s=40) as case:
         (cheater_id,) = case.list_cheater_ids()

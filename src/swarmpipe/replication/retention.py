@@ -1,6 +1,6 @@
 """The earlier steps and the evidence that a referee keeps, so that the operator can return to them."""
 
-from swarmpipe.runlog.divergence import find_best_loss
+from swarmpipe.runlog.divergence import list_best_recent_losses
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.progress import find_lowest_loss
 from swarmpipe.runlog.state import RunState
@@ -17,10 +17,9 @@ def list_milestones(step: int, snapshot_steps: int) -> set[int]:
 
 
 def list_return_steps(state: RunState) -> set[int]:
-    """Return at most ten steps: the milestones, the best step, the best recent one and the target of a rollback."""
+    """Return at most 11 steps: the milestones, the best step, two best recent ones and the target of a rollback."""
     steps = list_milestones(state.step, state.config.membership.snapshot_steps)
-    if best := find_best_loss(state):
-        steps.add(best[0])
+    steps.update(point.step for point in list_best_recent_losses(state))
     if lowest := find_lowest_loss(state.progress.losses, state.baseline_step):
         steps.add(lowest.step)
     return steps | {state.rollback.step} if state.rollback else steps

@@ -34,6 +34,17 @@ class Progress(msgspec.Struct):
     steps: list[StepPoint] = []
     losses: list[LossPoint] = []  # held-out
     dataset_losses: list[DatasetLoss] = []  # at the last of losses
+    loss_count: int = 0
+    # The lowest loss of the previous and of the current block of RECENT_LOSS_COUNT losses, by the index of the block.
+    # Unlike the minimum of a sliding window, each is known while its step is new, so the referees can retain it.
+    block_minima: dict[int, LossPoint] = {}
+
+    def add_loss(self, point: LossPoint, baseline_step: int) -> None:
+        append_point(self.losses, point, RECENT_LOSS_COUNT, find_lowest_loss(self.losses, baseline_step))
+        index, self.loss_count = self.loss_count // RECENT_LOSS_COUNT, self.loss_count + 1
+        self.block_minima.pop(index - 2, None)
+        if lowest := find_lowest_loss([self.block_minima.get(index, point), point], baseline_step):
+            self.block_minima[index] = lowest
 
 
 def find_lowest_loss(points: Iterable[LossPoint], min_step: int) -> LossPoint | None:

@@ -26,7 +26,7 @@ from swarmpipe.runlog.migration import MigratedLedger, create_ledger
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
 from swarmpipe.runlog.period_ends import PeriodEnds
-from swarmpipe.runlog.progress import RECENT_LOSS_COUNT, LossPoint, Progress, StepPoint, append_point, find_lowest_loss
+from swarmpipe.runlog.progress import LossPoint, Progress, StepPoint, append_point
 from swarmpipe.runlog.tables import Table
 
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
@@ -401,8 +401,7 @@ class RunState(msgspec.Struct):
             case entries.RefereeAdded():
                 self.added_referees.append(entry.contact)
             case entries.HeldoutMeasured():
-                best = find_lowest_loss(self.progress.losses, self.baseline_step)
-                append_point(self.progress.losses, LossPoint(entry.step, entry.loss), RECENT_LOSS_COUNT, best)
+                self.progress.add_loss(LossPoint(entry.step, entry.loss), self.baseline_step)
                 self.progress.dataset_losses = entry.datasets
                 self.divergence = self.divergence or entry.pause_reason
             case entries.RollbackRequested():

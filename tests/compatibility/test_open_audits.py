@@ -1,6 +1,7 @@
 """The upgrade from 0.3.0 voids no audited update without the operator's decision."""
 
 import contextlib
+import sqlite3
 
 import pytest
 
@@ -14,8 +15,6 @@ from swarmpipe.runtime import signals
 from swarmpipe.storage.archive import Archive
 from tests.cli.commands import get_error, run_command
 from tests.compatibility.archives import extract_archive
-
-NODES = [("coordinator", "coordinator-0"), ("referee", "referee")]
 
 
 @pytest.fixture(autouse=True)
@@ -50,8 +49,36 @@ def apply_outcomes(state, **fields):
     state.apply_entry(AuditsRecorded(0, MigratedOutcomes(stored=StoredOutcomes(**fields)), False))
 
 
-@pytest.mark.parametrize(("command", "name"), NODES)
-def test_upgrade_with_open_audits_is_refused_before_any_conversion(lab_directory, started_processes, command, name):
+def truncate_archive(directory):
+    """Leave only the entries before the first step, which have no audit."""
+    with contextlib.closing(sqlite3.connect(directory / "archive.sqlite")) as connection, connection:
+        connection.execute("DELETE FROM entries WHERE entry_index >= 2")
+
+
+@pytest.mark.parametrize("is_lagging", [False, True])
+def test_referee_starts_only_after_a_coordinator_has_accepted_the_upgrade(
+    lab_directory, started_processes, monkeypatch, is_lagging
+):
+    if is_lagging:
+        truncate_archive(lab_directory / "referee")
+    path, replies = lab_directory / "referee/archive.sqlite", [{"coordinator": b""}, {}, {}]
+    expected_content = path.read_bytes()
+
+    async def probe_coordinators(contacts, authority_pem):
+        assert contacts and not started_processes and path.read_bytes() == expected_content
+        return replies.pop()
+
+    monkeypatch.setattr(log_upgrade, "probe_coordinators", probe_coordinators)
+    monkeypatch.setattr(log_upgrade, "RETRY_DELAY_S", 0.0)
+    run_command("referee", lab_directory / "referee")
+    assert started_processes and not replies
+
+
+@pytest.mark.parametrize("is_lagging", [False, True])
+def test_upgrade_with_open_audits_is_refused_before_any_conversion(lab_directory, started_processes, is_lagging):
+    command, name = "coordinator", "coordinator-0"
+    if is_lagging:
+        truncate_archive(lab_directory / name)
     expected_contents = {path: path.read_bytes() for path in (lab_directory / name).glob("*.sqlite")}
     assert "has open audits of" in get_error(command, lab_directory / name)
     assert {path: path.read_bytes() for path in expected_contents} == expected_contents != {}

@@ -11,7 +11,9 @@ from msgspec.structs import replace
 from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.ledger.unverified import list_unverified_rows
+from swarmpipe.operations import former_lab
 from swarmpipe.operations.former_lab import check_not_replaced
+from swarmpipe.operations.lab_processes import run_coordinator
 from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
@@ -310,3 +312,36 @@ def test_date_after_the_last_step_is_refused_if_a_restored_lab_finished_without_
     lab.finish_run()
     assert "--from-step 6 includes them" in get_error("ledger", "export", lab.coordinator_directory, "--since", date)
     assert sum(row["compensation"] for row in lab.export_rows("--from-step", 6)) == sum(EARNED_CREDIT.values())
+
+
+def test_restore_refuses_to_lose_final_credit_that_another_log_has(lab):
+    backup = lab.write_backup()
+    for _ in range(4):
+        lab.save_step()
+    assert "has final credit that would be lost" in get_error(*lab.get_restore_command(backup, "--log", backup))
+    lab.restore_backup(backup, "--log", backup, "--yes")
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_unmarked_coordinator_exits_once_the_restored_lab_answers(lab, monkeypatch, is_running):
+    monkeypatch.setattr(former_lab, "SUCCESSOR_POLL_INTERVAL_S", 0.0)
+    monkeypatch.setattr(former_lab, "PROBE_TIMEOUT_S", 60.0)
+    backup = lab.write_backup()
+    former = LabDirectory.open(shutil.copytree(lab.coordinator_directory, lab.root / "other-machine"))
+    lab.restore_backup(backup)
+    check_not_replaced(former)
+
+    async def run_beside(credentials, coroutine):
+        endpoint = Endpoint(credentials)
+        await endpoint.listen("127.0.0.1", lab.port)
+        try:
+            await coroutine
+        finally:
+            await endpoint.close()
+
+    asyncio.run(run_beside(former.credentials, former_lab.check_no_successor(former)))
+    task = former_lab.watch_successors(former) if is_running else run_coordinator(former.path, None, None, None, None)
+    with pytest.raises(UserError, match="the restored lab answers"):
+        asyncio.run(run_beside(LabDirectory.open(lab.coordinator_directory).credentials, task))
+    with pytest.raises(UserError, match="has replaced the lab"):
+        check_not_replaced(former)

@@ -21,19 +21,8 @@ CREATED = entries.RunCreated(entries.LOG_FORMAT_VERSION, create_config({"model":
 MISSED_ENTRIES = [entries.InviteCreated(entries.InviteRecord(hash_bytes(TOKEN), "ada", 4)), entries.PauseChanged(True)]
 
 
-def ask_lagging_leader(message, log_behaviour="readable"):
-    """Return the reply of a coordinator that believes it leads, and has not applied MISSED_ENTRIES."""
-    state, handlers = apply_entry(None, CREATED, []), {}
-
-    async def catch_up():
-        if log_behaviour == "failing":
-            raise UnavailableError("no quorum")
-        if log_behaviour == "silent":
-            await asyncio.Event().wait()
-        for entry in MISSED_ENTRIES:
-            apply_entry(state, entry, [])
-
-    coordinator = SimpleNamespace(
+def create_coordinator(state, catch_up, handlers):
+    return SimpleNamespace(
         state=state,
         is_leader=True,
         on_start=[],
@@ -52,6 +41,21 @@ def ask_lagging_leader(message, log_behaviour="readable"):
         lab=SimpleNamespace(description=SimpleNamespace(coordinators=[], relays=[], referees=[])),
         endpoint=SimpleNamespace(call=AsyncMock(), register=lambda kind, handler, _: handlers.update({kind: handler})),
     )
+
+
+def ask_lagging_leader(message, log_behaviour="readable"):
+    """Return the reply of a coordinator that believes it leads, and has not applied MISSED_ENTRIES."""
+    state, handlers = apply_entry(None, CREATED, []), {}
+
+    async def catch_up():
+        if log_behaviour == "failing":
+            raise UnavailableError("no quorum")
+        if log_behaviour == "silent":
+            await asyncio.Event().wait()
+        for entry in MISSED_ENTRIES:
+            apply_entry(state, entry, [])
+
+    coordinator = create_coordinator(state, catch_up, handlers)
 
     async def send_message():
         service.OperatorService(coordinator)

@@ -1,7 +1,9 @@
 """The long-running processes of the lab: `coordinator`, `supervisor`, `referee` and `relay`."""
 
 import argparse
+from collections.abc import Callable, Coroutine
 from pathlib import Path
+from typing import Any
 
 from swarmpipe.cli.arguments import Subparsers, add_command, parse_count, parse_positive_number
 
@@ -52,6 +54,14 @@ def add_commands(subparsers: Subparsers) -> None:
     )
 
 
+def run_process(serve: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    from swarmpipe.operations.lab_processes import log_line
+    from swarmpipe.runtime.signals import run_until_signal
+
+    if stop_signal := run_until_signal(serve):
+        log_line(f"stopped by {stop_signal.name}")
+
+
 def check_upgrade(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.log_upgrade import check_audits_closed
 
@@ -62,26 +72,23 @@ def check_upgrade(arguments: argparse.Namespace) -> None:
 def run_coordinator(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations import lab_processes
     from swarmpipe.runlog.lab_directories import parse_address
-    from swarmpipe.runtime.signals import run_until_signal
 
     check_upgrade(arguments)
     private, public = (text and parse_address(text) for text in (arguments.dashboard, arguments.public_dashboard))
     options = (arguments.listen_host, private, public, arguments.dataset)
-    run_until_signal(lambda: lab_processes.run_coordinator(arguments.directory, *options))
+    run_process(lambda: lab_processes.run_coordinator(arguments.directory, *options))
 
 
 def run_supervisor(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.lab_processes import run_supervisor_host
-    from swarmpipe.runtime.signals import run_until_signal
 
     check_upgrade(arguments)
-    run_until_signal(lambda: run_supervisor_host(arguments.directory, arguments.listen_host, arguments.dataset))
+    run_process(lambda: run_supervisor_host(arguments.directory, arguments.listen_host, arguments.dataset))
 
 
 def run_referee(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.lab_processes import select_listen_host
     from swarmpipe.runlog.lab_directories import LabDirectory
-    from swarmpipe.runtime.signals import run_until_signal
 
     listen_host = select_listen_host(LabDirectory.open(arguments.directory, "referee"), arguments.listen_host)
     check_upgrade(arguments)
@@ -97,15 +104,14 @@ def run_referee(arguments: argparse.Namespace) -> None:
         device=arguments.device,
         retained_steps=arguments.retained_steps,
     )
-    run_until_signal(lambda: Referee(settings).run())
+    run_process(lambda: Referee(settings).run())
 
 
 def run_relay(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.lab_processes import select_listen_host
     from swarmpipe.runlog.lab_directories import LabDirectory
-    from swarmpipe.runtime.signals import run_until_signal
     from swarmpipe.transport import relay
 
     lab = LabDirectory.open(arguments.directory, "relay")
     host, port = select_listen_host(lab, arguments.listen_host), lab.get_own_contact().port
-    run_until_signal(lambda: relay.run_relay(lab.credentials, host, port, arguments.rate_mbps))
+    run_process(lambda: relay.run_relay(lab.credentials, host, port, arguments.rate_mbps))

@@ -65,7 +65,8 @@ def list_alerts(
     if not observations.is_live:
         return []
     if observations.log_error:  # every other observation may be a result of this one
-        return [Alert("quorum", "This coordinator has lost the quorum", QUORUM_ACTION, detail=observations.log_error)]
+        summary = "This coordinator has lost the quorum, or is too slow to follow the log"
+        return [Alert("quorum", summary, QUORUM_ACTION, detail=observations.log_error)]
     if state.phase == "finished":
         return []
     alerts = []

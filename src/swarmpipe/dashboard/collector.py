@@ -69,7 +69,8 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
     worst_nodes = [state.nodes[node_id] for node_id in heapq.nlargest(MAX_TABLE_ROWS, scores, scores.__getitem__)]
     return RunStatus(
         model=state.config.model.preset,
-        is_current=observations.is_live and not (observations.log_error or observations.stale_stage_indices),
+        is_current=observations.is_live
+        and not (observations.log_error or observations.is_log_unconfirmed or observations.stale_stage_indices),
         alerts=alerts,
         notice=_get_notice(state, observations, short_indices),
         step=state.step,

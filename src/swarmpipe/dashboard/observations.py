@@ -20,6 +20,7 @@ class Observations:
     stale_stage_indices: Collection[int] = ()  # whose supervisor has sent no recent status
     path_scores: Mapping[int, float] = field(default_factory=dict)
     pause_reasons: Sequence[str] = ()
+    is_log_unconfirmed: bool = False  # The read for this status was too slow, so the log may have later entries.
     log_error: str = ""  # why the state may lack committed entries
     referee_silences_s: Mapping[Contact, float] = field(default_factory=dict)  # of every referee, in order
     referee_lags_s: Mapping[int, float] = field(default_factory=dict)  # by stage: since a referee had a recent step

@@ -6,6 +6,7 @@ import functools
 import gc
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +41,13 @@ def select_listen_host(lab: LabDirectory, listen_host: str | None) -> str:
     return listen_host
 
 
+def create_coordinator_settings(lab: LabDirectory) -> CoordinatorSettings:
+    if len(contacts := lab.description.coordinators) == 1:
+        return CoordinatorSettings(directory=lab.path)
+    endpoints = [*map(get_client_url, dict.fromkeys([lab.get_own_contact(), *contacts]))]
+    return CoordinatorSettings(directory=lab.path, etcd_endpoints=endpoints, etcd_tls=get_client_tls(lab.path))
+
+
 def _store_dashboard_password(lab: LabDirectory) -> str:
     """Return the password, which is the same for all coordinators and changes with a restore."""
     password, path = lab.load_secret().derive("dashboard password")[:16].hex(), lab.path / PASSWORD_FILE_NAME
@@ -70,29 +78,23 @@ async def run_coordinator(
     lab = LabDirectory.open(directory, "coordinator")
     check_not_replaced(lab)
     await check_no_successor(lab)
-    own_contact, contacts = lab.get_own_contact(), lab.description.coordinators
-    uses_etcd = len(contacts) > 1
-    settings = CoordinatorSettings(
-        directory=directory,
-        listen_host=select_listen_host(lab, listen_host),
-        etcd_endpoints=[*map(get_client_url, dict.fromkeys([own_contact, *contacts]))] if uses_etcd else [],
-        etcd_tls=get_client_tls(directory) if uses_etcd else None,
-        dataset=dataset,
+    settings = replace(
+        create_coordinator_settings(lab), listen_host=select_listen_host(lab, listen_host), dataset=dataset
     )
     asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     gc.freeze()  # A collection that scans the imported modules would block the event loop for 0.1 to 0.2 s.
     coordinator = Coordinator(settings)
     coordinator.on_start += [_log_exported_dates, lambda _: watch_successors(lab)]
     service = OperatorService(coordinator)
-    host, port = dashboard_address or ("127.0.0.1", own_contact.port + DASHBOARD_PORT_OFFSET)
+    host, port = dashboard_address or ("127.0.0.1", lab.get_own_contact().port + DASHBOARD_PORT_OFFSET)
     async with contextlib.AsyncExitStack() as stack:
         password = "" if is_loopback(host) else _store_dashboard_password(lab)
-        await stack.enter_async_context(serve_dashboard(service.status, host, port, password=password))
+        await stack.enter_async_context(serve_dashboard(service, host, port, password=password))
         log_line(f"dashboard at http://{format_address(host, port)}/, metrics at /metrics")
         if public_address:
-            await stack.enter_async_context(serve_dashboard(service.status, *public_address, is_public=True))
+            await stack.enter_async_context(serve_dashboard(service, *public_address, is_public=True))
             log_line(f"public dashboard at http://{format_address(*public_address)}/")
-        if uses_etcd:
+        if settings.etcd_endpoints:
             stack.callback(asyncio.create_task(_watch_etcd_start(directory)).cancel)
         if (directory / RESTORED_MARKER_NAME).exists():
             await _refill_restored_log(settings, lab)
@@ -160,7 +162,7 @@ async def _log_state(service: OperatorService) -> None:
     while True:
         await asyncio.sleep(STATE_POLL_INTERVAL_S)
         try:
-            status = await service.status.fetch_status()
+            status = await service.fetch_status()
         except UnavailableError as error:
             progress, condition = "", str(error)
         else:

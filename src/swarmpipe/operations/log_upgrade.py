@@ -1,21 +1,71 @@
 """Refuses an upgrade that would void credit, while the earlier release can still open the node's directory."""
 
+import asyncio
+import shutil
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
+from swarmpipe.coordinator.process import LOG_FILE_NAME, open_log
+from swarmpipe.operations.former_lab import probe_coordinators
+from swarmpipe.operations.lab_processes import create_coordinator_settings, log_line
 from swarmpipe.runlog.entries import LOG_FORMAT_VERSION, LogUpgraded, RunCreated
-from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.migration import decode_entry
-from swarmpipe.runlog.replica import load_state
+from swarmpipe.runlog.replica import load_state, read_records
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.archive import Archive
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.storage.archive import Archive, DamagedArchiveError
+from swarmpipe.storage.log import CompactedError
+
+RETRY_DELAY_S = 1.0
 
 
 def check_audits_closed(directory: Path) -> None:
-    """Raise UserError if LogUpgraded would void credit. Call it before any file in directory is opened for writing."""
-    if (state := _load_earlier_state(directory / ARCHIVE_FILE_NAME)) is None:
-        return
+    """Raise UserError if LogUpgraded would void credit. Call it before any file in directory is opened for writing.
+
+    An archive may lag, so only a coordinator that reads the whole log decides. Any other process waits for one.
+    """
+    if (state := _load_earlier_state(directory / ARCHIVE_FILE_NAME)) and state.needs_upgrade:
+        run_event_loop(_wait_for_decision(LabDirectory.open(directory), state))
+
+
+async def _wait_for_decision(lab: LabDirectory, state: RunState) -> None:
+    peers = [contact for contact in lab.description.coordinators if contact != lab.get_own_contact()]
+    logged_reason, reason = "", "only a coordinator has the whole log"
+    while not await probe_coordinators(peers, lab.credentials.authority_pem):
+        if lab.role == "coordinator":
+            try:
+                await _apply_unarchived_entries(lab, state)
+            except (UnavailableError, CompactedError) as error:
+                reason = f"this one cannot read the whole log: {error}"
+            else:
+                return _check_void_credit(lab.path, state)
+        if reason != logged_reason:
+            log_line(f"waiting until a coordinator accepts the upgrade from 0.3.0 or earlier, because {reason}")
+            logged_reason = reason
+        await asyncio.sleep(RETRY_DELAY_S)
+
+
+async def _apply_unarchived_entries(lab: LabDirectory, state: RunState) -> None:
+    """Opening a SQLite log converts it, so this reads a copy."""
+    with TemporaryDirectory() as copy, closing(Archive(lab.path / ARCHIVE_FILE_NAME, read_only=True)) as archive:
+        for path in lab.path.glob(f"{LOG_FILE_NAME}*"):
+            shutil.copy(path, copy)
+        log = open_log(replace(create_coordinator_settings(lab), directory=Path(copy)), lab)
+        try:
+            while encoded_entries := await log.read(state.entry_count):
+                for entry in map(decode_entry, encoded_entries):
+                    state.apply_entry(entry, read_records(archive, entry))
+        except DamagedArchiveError as error:
+            raise UnavailableError(f"{archive.path} lacks the records of step {state.next_step}") from error
+        finally:
+            await log.close()
+
+
+def _check_void_credit(directory: Path, state: RunState) -> None:
     node_ids = list(state.ledger.audited_ids)
     previous_credit = sum(map(state.ledger.get_unverified_credit, node_ids))
     state.apply_entry(LogUpgraded(LOG_FORMAT_VERSION))

@@ -6,6 +6,7 @@ import itertools
 from swarmpipe.config.changes import apply_changes
 from swarmpipe.coordinator.leader.join_rules import find_directory_rejection
 from swarmpipe.coordinator.process import Coordinator
+from swarmpipe.dashboard.accounts import find_accounts
 from swarmpipe.dashboard.status import AccountMatches, FindAccounts, GetStatus, RunStatus
 from swarmpipe.data.mixture import check_compatibility
 from swarmpipe.operations.messages import (
@@ -32,7 +33,6 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.port_probe import probe_port
-from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection
 
 DIAL_BACK_TIMEOUT_S = 2.0
@@ -51,10 +51,17 @@ class OperatorService:
             lambda endpoint: endpoint.register(GetStatus, lambda *_: self.status.create_status(), ["admin"])
         )
 
+    async def fetch_status(self) -> RunStatus:
+        """Serve the dashboard. Like an answer to GetStatus, a current status has every committed entry."""
+        self.status.require_state()
+        return self.status.get_cached_status("" if await self._catch_up() else STALE_REASON)
+
+    async def find_accounts(self, query: str) -> AccountMatches:
+        self.status.require_state()
+        return await find_accounts(await self._read_state(), self._coordinator.stage_statuses, query)
+
     async def _start(self, coordinator: Coordinator) -> None:
-        tasks = TaskSet()
-        tasks.spawn_service(self.status.run())
-        coordinator.endpoint.register(FindAccounts, self._find_accounts, ["admin"])
+        coordinator.endpoint.register(FindAccounts, lambda _, request: self.find_accounts(request.query), ["admin"])
         coordinator.endpoint.register(GetStatus, lambda *_: self._read_status(), ["admin"])
         coordinator.endpoint.register(GetRoster, self._get_roster, ["admin"])
         coordinator.endpoint.register(GetProgress, lambda *_: self._read_progress(), ["admin"])
@@ -62,7 +69,7 @@ class OperatorService:
         coordinator.endpoint.register(CheckDataset, lambda _, m: asyncio.to_thread(self._check_dataset, m), ["admin"])
         coordinator.endpoint.register(DescribeRun, self._describe_run, ["anonymous"])
         VolunteerService(coordinator, self._read_state)
-        await tasks.run()
+        await self.status.run()
 
     async def _catch_up(self) -> bool:
         """Return whether the state now holds every committed entry. A frozen or isolated coordinator lacks some."""
@@ -76,10 +83,6 @@ class OperatorService:
         if not await self._catch_up():
             raise UnavailableError("this coordinator has no quorum, so its answer may be out of date")
         return self._coordinator.state
-
-    async def _find_accounts(self, connection: Connection, request: FindAccounts) -> AccountMatches:
-        await self._read_state()
-        return await self.status.find_accounts(request.query)
 
     async def _read_status(self) -> RunStatus:
         return self.status.create_status("" if await self._catch_up() else STALE_REASON)

@@ -1,25 +1,27 @@
 """Reports the status of the run from inside a coordinator, to the operator's commands and to the dashboard."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter
 
 from swarmpipe.coordinator.process import Coordinator
-from swarmpipe.dashboard.accounts import find_accounts
 from swarmpipe.dashboard.collector import create_status
 from swarmpipe.dashboard.observations import Observations
-from swarmpipe.dashboard.status import AccountMatches, DiskRow, RunStatus
+from swarmpipe.dashboard.status import DiskRow, RunStatus
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, REFEREE_IDS, Contact
 from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeReport, RefereeStatus
 from swarmpipe.runlog.lab_directories import get_referee_name
 from swarmpipe.runlog.messages import GetDiskSpace
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.transport.endpoint import Connection
 
 POLL_INTERVAL_S = 2.0
 FAILURE_SCORE = 6  # three failed polls in a row
+ETCD_TIMEOUT_S = 3 * POLL_INTERVAL_S
 REFEREE_START_S = 20.0  # added to the silence that is allowed before its first answer, until step 0 is saved
 MAX_LOG_AGE_S = 4.0  # the coordinator reads the log several times a second
 STATUS_CACHE_S = 0.5  # bounds the share of the event loop that dashboard clients can take
@@ -28,7 +30,7 @@ STATUS_CACHE_S = 0.5  # bounds the share of the event loop that dashboard client
 class StatusService:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
-        self._cached_status: tuple[float, RunStatus] | None = None
+        self._cached_status: tuple[tuple[int, str], float, RunStatus] | None = None
         self._path_scores: dict[int, float] = {}
         self._is_serving = False
         self._running_time = self._unpaused_time = time.monotonic()
@@ -45,6 +47,13 @@ class StatusService:
         coordinator.endpoint.register(RefereeReport, self._handle_report, ["referee"])
         coordinator.endpoint.register(GetDiskSpace, lambda *_: coordinator.lab.read_disk_space(), COORDINATORS)
         self._is_serving, self._running_time = True, time.monotonic()
+        tasks = TaskSet()
+        for coroutine in (self._poll_lab(), *map(self._poll_etcd_member, coordinator.settings.etcd_endpoints)):
+            tasks.spawn_service(coroutine)
+        await tasks.run()
+
+    async def _poll_lab(self) -> None:
+        coordinator = self._coordinator
         while True:
             if coordinator.log_error:
                 self._running_time = time.monotonic()
@@ -54,7 +63,6 @@ class StatusService:
             referees = list_referees(coordinator.lab.description, coordinator.state)
             await asyncio.gather(
                 *map(self._poll_referee, referees),
-                *map(self._poll_etcd_member, coordinator.settings.etcd_endpoints),
                 *(self._poll_disk(f"coordinator-{index}", contact) for index, contact in enumerate(contacts)),
                 *(self._poll_disk(get_referee_name(REFEREE_IDS.index(item.node_id)), item) for item in referees),
             )
@@ -83,14 +91,19 @@ class StatusService:
             self._task_counts.pop(contact, None)
 
     async def _poll_etcd_member(self, url: str) -> None:
-        client, has_failed = EtcdClient([url], self._coordinator.settings.etcd_tls), False
-        try:
-            await client.call("kv/range", {"key": b"health"}, POLL_INTERVAL_S)
-        except UnavailableError:
-            has_failed = True
-        finally:
-            await client.close()
-        self._record_result(url, has_failed)
+        """A slow answer is no failure. A silence of ETCD_TIMEOUT_S counts like the polls that fit into it."""
+        async with contextlib.AsyncExitStack() as stack:
+            client = EtcdClient([url], self._coordinator.settings.etcd_tls)
+            stack.push_async_callback(client.close)
+            while True:
+                previous_count = client.failure_count
+                try:
+                    await client.call("kv/range", {"key": b"health"}, ETCD_TIMEOUT_S)
+                except UnavailableError:
+                    self._failure_scores[url] = FAILURE_SCORE + 2
+                else:
+                    self._record_result(url, client.failure_count > previous_count)
+                await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _poll_disk(self, name: str, contact: Contact) -> None:
         coordinator = self._coordinator
@@ -107,12 +120,11 @@ class StatusService:
         return [contact for contact in self._referee_times if contact not in self._task_counts]
 
     def create_status(self, log_error: str = "") -> RunStatus:
-        """log_error is the reason for which the caller could not read the log."""
-        self._require_state()
+        """The caller must have just read the log, or pass as log_error why it could not."""
+        self.require_state()
         coordinator, now = self._coordinator, time.monotonic()
         reasons = coordinator.get_pause_reasons()
-        if (log_age_s := now - coordinator.log_read_time) > MAX_LOG_AGE_S and not log_error:
-            log_error = coordinator.log_error or f"it has not read the log for {log_age_s:.0f} s"
+        is_log_lost = bool(coordinator.log_error) or now - coordinator.log_read_time > MAX_LOG_AGE_S
         state, unix_time = coordinator.state, coordinator.get_unix_time()
         failed = [key for key, score in self._failure_scores.items() if score >= FAILURE_SCORE]
         supervisors = state.list_supervisor_contacts(coordinator.lab.description.coordinators)
@@ -127,7 +139,8 @@ class StatusService:
             stage_statuses=coordinator.stage_statuses,
             path_scores=self._path_scores,
             pause_reasons=[*reasons, log_error] if log_error and not coordinator.log_error else reasons,
-            log_error=log_error,
+            log_error=(coordinator.log_error or log_error) if is_log_lost else "",
+            is_log_unconfirmed=bool(log_error),
             referee_silences_s={contact: now - answer_time for contact, answer_time in self._referee_times.items()},
             stale_stage_indices=set(range(len(state.stages))) - current_indices,
             referee_lags_s={index: now - copy_time for index, copy_time in self._copy_times.items()},
@@ -144,18 +157,14 @@ class StatusService:
         )
         return create_status(coordinator.state, observations)
 
-    async def fetch_status(self) -> RunStatus:
-        if self._cached_status is None or time.monotonic() - self._cached_status[0] > STATUS_CACHE_S:
-            self._cached_status = time.monotonic(), self.create_status()
-        return self._cached_status[1]
+    def get_cached_status(self, log_error: str) -> RunStatus:
+        """Like create_status, but only the observations outside the log may be up to STATUS_CACHE_S old."""
+        key, cached = (self._coordinator.state.entry_count, log_error), self._cached_status
+        if cached is None or cached[0] != key or time.monotonic() - cached[1] > STATUS_CACHE_S:
+            cached = self._cached_status = key, time.monotonic(), self.create_status(log_error)
+        return cached[2]
 
-    async def find_accounts(self, query: str) -> AccountMatches:
-        self._require_state()
-        if (log_age_s := time.monotonic() - self._coordinator.log_read_time) > MAX_LOG_AGE_S:
-            raise UnavailableError(f"this coordinator has not read the log for {log_age_s:.0f} s")
-        return await find_accounts(self._coordinator.state, self._coordinator.stage_statuses, query)
-
-    def _require_state(self) -> None:
+    def require_state(self) -> None:
         if not self._is_serving:
             reason = self._coordinator.log_error or "with several, check that etcd has a quorum"
             raise UnavailableError(f"the coordinator has not read the log yet; {reason}")

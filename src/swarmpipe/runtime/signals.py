@@ -29,16 +29,20 @@ def exit_on_hangup() -> Iterator[None]:
 
 def run_until_signal(
     serve: Callable[[], Coroutine[Any, Any, None]], on_shutdown: Callable[[], None] | None = None
-) -> None:
+) -> signal.Signals | None:
     """Cancel serve() on SIGINT or SIGTERM and return once it has cleaned up. A second signal kills the process.
 
     If on_shutdown is given, SIGTERM calls it instead, and serve() is expected to return by itself.
+    Return the signal that was received, if any.
     """
+    stop_signal = None
 
     async def run_service() -> None:
         loop, task = asyncio.get_running_loop(), asyncio.create_task(serve())
 
         def request_stop(received_signal: int, _: object) -> None:
+            nonlocal stop_signal
+            stop_signal = signal.Signals(received_signal)
             for signal_number in STOP_SIGNALS:
                 signal.signal(signal_number, signal.SIG_DFL)
             loop.call_soon_threadsafe(on_shutdown if on_shutdown and received_signal == signal.SIGTERM else task.cancel)
@@ -46,7 +50,7 @@ def run_until_signal(
         for signal_number in STOP_SIGNALS:
             signal.signal(signal_number, request_stop)
         await asyncio.wait([task])
-        if not task.cancelled():
+        if not (task.cancelled() and stop_signal):  # Any other cancellation is a failure.
             task.result()
 
     previous_handlers = [signal.getsignal(signal_number) for signal_number in STOP_SIGNALS]
@@ -55,3 +59,4 @@ def run_until_signal(
     finally:
         for signal_number, handler in zip(STOP_SIGNALS, previous_handlers, strict=True):
             signal.signal(signal_number, handler)
+    return stop_signal

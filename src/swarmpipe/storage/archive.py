@@ -88,6 +88,7 @@ class Archive:
         self.is_read_only = read_only
         self.has_damaged_entry = False
         self.missing_digests: set[bytes] = set()
+        self._is_closed = False
         self._database = Database(path, _SCHEMA, read_only=read_only)
         self._has_digests = self._database.version >= _DIGESTS_VERSION
         self._executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="archive")
@@ -105,8 +106,16 @@ class Archive:
         return self._database.version == _SCHEMA.version
 
     async def run_in_thread(self, function: Callable[..., Result], *arguments: object) -> Result:
-        """Call a function that uses this archive. Blocked reads of a dataset can fill the default executor."""
-        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+        """Call a function that uses this archive. Blocked reads of a dataset can fill the default executor.
+
+        A task that outlives the archive, as at the shutdown of its process, gets UnavailableError.
+        """
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+        except (RuntimeError, sqlite3.ProgrammingError) as error:
+            if self._is_closed:
+                raise UnavailableError(f"{self.path} is closed") from error
+            raise
 
     def count_entries(self) -> int:
         with self._database.begin_read() as connection:
@@ -263,6 +272,7 @@ class Archive:
         return Snapshot(row[0], row[2], tables)
 
     def close(self) -> None:
+        self._is_closed = True
         self._executor.shutdown(wait=False, cancel_futures=True)
         self._database.close()
 

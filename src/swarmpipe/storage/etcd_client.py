@@ -69,6 +69,7 @@ class EtcdClient:
         for endpoint in endpoints:
             _check_endpoint(endpoint, schemes)
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self.failure_count = 0  # of the attempts that ended in an error, unlike those that were merely slow
         self._preferred_index = 0
         self._ssl_context = None if tls is None else tls.create_context()
         self._session: aiohttp.ClientSession | None = None
@@ -101,6 +102,7 @@ class EtcdClient:
                         self._preferred_index = attempt_index
                         return result
                     failures[self._endpoints[attempt_index]] = result
+                    self.failure_count += 1
                 if finished and len(failures) == len(set(self._endpoints)):
                     await asyncio.sleep(_RETRY_DELAY_S)
                     remaining_s -= _RETRY_DELAY_S

@@ -1,0 +1,30 @@
+"""The admin directory keeps a copy of each command for a restore."""
+
+import pytest
+
+from swarmpipe.runlog.replica import load_state
+from swarmpipe.storage.archive import Archive
+from tests.cli.commands import run_command
+from tests.cli.deployment import Deployment
+from tests.compatibility.archives import extract_archive
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with Deployment(tmp_path, extract_archive("run-7d48098", tmp_path / "stored") / "dataset") as deployment:
+        deployment.start_without_referee("coordinator-0")
+        yield deployment
+
+
+def test_log_of_the_admin_directory_has_every_acknowledged_command(deployment):
+    deployment.create_invite("ada")
+    run_command("admin", "flags", deployment.lab)  # It creates the cache, as a backup does.
+    deployment.create_invite("bob")
+    run_command("invite", "revoke", deployment.lab, "--account", "ada")
+    state = load_state(Archive(deployment.lab / "admin/log-cache.sqlite", read_only=True))
+    assert (len(state.invites), len(state.revoked_invite_ids)) == (2, 1)
+
+
+def test_damaged_cache_does_not_withhold_a_committed_invite(deployment):
+    (deployment.lab / "admin/log-cache.sqlite").write_bytes(b"damaged" * 1000)
+    assert deployment.create_invite("ada").startswith("swarmpipe1-")

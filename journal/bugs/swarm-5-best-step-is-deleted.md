@@ -1,4 +1,4 @@
-# The best step was deleted after 256 evaluations without improvement (partly open)
+# The best step was deleted after 256 evaluations without improvement
 
 **Found by** an independent test of the core.
 
@@ -6,9 +6,11 @@
 
 **Cause.** Only the minimum of a sliding window was retained. When it left the window, the next minimum had long been deleted.
 
-**Fix.** The step with the lowest loss since the latest rollback, accepted divergence or change of the mix is retained too, and the thinned series of losses keeps its point.
-The best of the latest 256 can still be deleted, but only while a better step is retained. Retaining every step that could become that minimum was rejected: a slow rise makes it 256 steps, 20 TB at `20b` if each needs a snapshot.
+**Fix.** The referees retain the best step since the latest rollback, accepted divergence or change of the mix, and the best of the current and of the previous block of 256 evaluations.
+Each is known while its step is new. The best recent step is thus the best of the latest 257 to 512 evaluations, and no worse than any of the latest 256. A divergence names that step.
 
-**Cost.** One more retained step, only while the best one is over 256 evaluations old.
+**Rejected.** Retaining the minimum of exactly 256. In a slow rise every step becomes that minimum, which takes 20 TB at `20b` if each needs a snapshot.
 
-**Test.** `tests/referee/test_best_step.py`, and the expected failure `test_best_recent_step_was_never_released`.
+**Cost.** Up to two more retained steps.
+
+**Test.** `tests/referee/test_best_step.py`.

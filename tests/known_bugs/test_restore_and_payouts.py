@@ -58,7 +58,7 @@ def test_invite_and_final_credit_survive_the_loss_of_every_later_log(lab, get_va
     path = lab.write_backup()
     lab.append_entry(InviteCreated(InviteRecord(bytes(32), "ada", 4)))
     for _ in range(5):
-        lab.save_work()
+        lab.save_step()
     expected = get_value(lab.state)
     shutil.rmtree(lab.coordinator_directory)
     lab.restore_backup(path)

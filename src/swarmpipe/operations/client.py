@@ -76,21 +76,22 @@ class AdminClient(CoordinatorClient):
             raise UserError(rejection)
         if self._cache_path and self._cache_path.exists():
             try:
-                await self.update_log_cache(self._cache_path)
+                await update_log_cache(self, self._cache_path)
             except (UserError, UnavailableError, OSError) as error:
                 print(f"swarmpipe: the command took effect, but {self._cache_path} lacks it: {error}", file=sys.stderr)
 
-    async def update_log_cache(self, path: Path) -> None:
-        with closing(Archive(path)) as cache:
-            try:
-                await _update_cache(cache, self)
-            except DivergedLogError as error:
-                raise DivergedLogError(
-                    f"{error}. If the lab was restored since, move {path} away with its -wal file. Otherwise the "
-                    "coordinators have lost entries; use `swarmpipe admin restore` with the longest log as --log"
-                ) from error
-            except DamagedArchiveError as error:  # The caller takes an UnavailableError for a lab that is down.
-                raise UserError(str(error)) from error
+
+async def update_log_cache(client: AdminClient, path: Path) -> None:
+    with closing(Archive(path)) as cache:
+        try:
+            await _update_cache(cache, client)
+        except DivergedLogError as error:
+            raise DivergedLogError(
+                f"{error}. If the lab was restored since, move {path} away with its -wal file. Otherwise the "
+                "coordinators have lost entries; use `swarmpipe admin restore` with the longest log as --log"
+            ) from error
+        except DamagedArchiveError as error:  # The caller takes an UnavailableError for a lab that is down.
+            raise UserError(str(error)) from error
 
 
 async def _update_cache(cache: Archive, client: AdminClient) -> None:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.operations.client import LOG_CACHE_FILE_NAME, AdminClient, LiveRun
+from swarmpipe.operations.client import LOG_CACHE_FILE_NAME, AdminClient, LiveRun, update_log_cache
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
@@ -91,7 +91,7 @@ class RunLocation:
     async def _copy_live_log(self, client: AdminClient) -> Archive:
         await client.query(CountEntries(), int)
         path = self.require_live().admin.path / LOG_CACHE_FILE_NAME
-        await client.update_log_cache(path)
+        await update_log_cache(client, path)
         return Archive.open_pinned(path)
 
 

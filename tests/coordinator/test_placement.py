@@ -7,8 +7,8 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
 
-def create_loads(replica_counts, arrivals=None, idle_ids=(), draining_ids=()):
-    conditions = dict.fromkeys([*idle_ids, *draining_ids], "idle")
+def create_loads(replica_counts, arrivals=None, idle_ids=(), draining_ids=(), suspended_ids=()):
+    conditions = dict.fromkeys([*idle_ids, *draining_ids], "idle") | dict.fromkeys(suspended_ids, "suspended")
     statuses = {}
     for stage_index, count in enumerate(replica_counts):
         node_ids = range(1000 * (stage_index + 1), 1000 * (stage_index + 1) + count)
@@ -45,6 +45,14 @@ def test_difference_of_one_replica_causes_no_move():
 def test_stage_without_three_hosts_gets_a_spare_but_never_a_needed_copy():
     assert list(plan_moves(create_loads([4, 2, 3])).values()) == [1]
     assert plan_moves(create_loads([3, 2, 3])) == {}
+
+
+def test_suspended_replica_is_a_copy_of_its_stage_only_while_saves_are_stopped():
+    ((mover_id, stage_index),) = plan_moves(create_loads([4, 2], suspended_ids=[1000])).items()
+    assert mover_id != 1000 and stage_index == 1
+    assert plan_moves(create_loads([3, 3], suspended_ids=[1000])) == {}
+    assert plan_moves(create_loads([4, 3], suspended_ids=[1000, 2000])) == {}
+    assert plan_moves(create_loads([4, 2], suspended_ids=[1000, 1001, 1002])) == {}
 
 
 def test_stage_without_replicas_is_refilled():

@@ -6,9 +6,7 @@ import itertools
 import msgspec
 import pytest
 
-from swarmpipe.coordinator.audit.verifiers import Verifiers
 from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask
-from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.runlog.entries import FinishRequested, RollbackRequested
@@ -167,9 +165,7 @@ def test_tasks_are_repeated_when_the_connection_to_the_referee_is_reset(simulati
     assert task_ids.count(task_ids[0]) == 2
 
 
-def test_moved_worker_serves_the_steps_of_its_open_audits_until_they_are_closed(tmp_path, monkeypatch):
-    # A replica that two peers cannot audit is excluded, which would leave its stage without a spare one.
-    monkeypatch.setattr(Verifiers, "select_verifier", lambda *_, is_screen=False: REFEREE_ID)
+def test_moved_worker_serves_the_steps_of_its_open_audits_until_they_are_closed(tmp_path):
     run = {**MINIMAL_MODEL, "stage_count": 2, "step_interval_s": 2.0, "max_window_size": 1}
     run |= {"audit_rate": 1.0, "rebalance_after_s": 0.0}
     scenario = Scenario(duration_s=100, run=run, swarm=SwarmTable(replicas_per_stage=[4, 3]))

@@ -34,6 +34,7 @@ class StageLoad:
         self.capacity = sum(replica.capacity or replica_capacity for replica in replicas)
         self.syncing_capacity = sum(r.capacity or replica_capacity for r in replicas if r.condition == "syncing")
         self.is_split = False  # Its rounds fail, so its replicas may lack the hosts for a save on every side.
+        self.suspended_holders: list[ReplicaStatus] = []  # These get no work, but a round counts their copies.
         self._host_count = count_hosts(replicas)
         self._arriving_count = 0
 
@@ -105,11 +106,13 @@ def measure_stages(
         replicas = [replica for replica in roster if arrivals.get(replica.contact.node_id, index) == index]
         registered_ids = {replica.contact.node_id for replica in replicas}
         arriving_count = sum(stage == index and node_id not in registered_ids for node_id, stage in arrivals.items())
+        suspended_holders = [replica for replica in replicas if replica.condition == "suspended" and replica.may_hold]
         replicas = [replica for replica in replicas if replica.condition != "suspended"]
         if is_any_working and all(replica.condition != "working" for replica in replicas):  # Idle hosts save nothing.
             replicas = [replace(r, may_hold=False) if r.condition == "idle" else r for r in replicas]
         capacities = [replica.capacity for replica in replicas if replica.capacity] or overall
         loads.append(load := StageLoad(index, replicas, statistics.fmean(capacities)))
+        load.suspended_holders = suspended_holders
         load.add_arrivals(arriving_count)
         if is_any_working:
             leaving = (r for r in replicas if r.condition == "idle" and r.contact.node_id not in draining_ids)
@@ -168,4 +171,7 @@ def _is_move_allowed(donor: StageLoad, mover: ReplicaStatus, receiver: StageLoad
         if (mover.capacity or donor.replica_capacity) >= spare_capacity or len(donor.replicas) <= min_count:
             return False
     staying = (replica for replica in donor.replicas if replica.condition == "working" and replica is not mover)
-    return donor is not receiver and not donor.is_split and count_hosts(staying) >= MIN_HOLDER_COUNT
+    # A suspended replica may be flagged, so donor relies on one only if no step can be saved without the move.
+    are_saves_stopped = receiver.host_count + len(receiver.suspended_holders) < MIN_HOLDER_COUNT
+    holders = itertools.chain(staying, donor.suspended_holders[: MIN_HOLDER_COUNT - 1] if are_saves_stopped else ())
+    return donor is not receiver and not donor.is_split and count_hosts(holders) >= MIN_HOLDER_COUNT

@@ -8,6 +8,6 @@
 
 **Fix.** Missing evidence is a violation only if `RUN` has as many referee directories as the run has referees. Otherwise `check` says that it could not examine the flag, and names `admin evidence`.
 
-**Cost.** A lab whose referees are on several machines must use that command to find lost evidence.
+**Later change.** That fix missed lost evidence, so `check` now [asks a live lab](strict-2-check-skips-evidence.md).
 
 **Test.** `test_flag_without_evidence` in `tests/testbed/test_checker_boundary.py`.

@@ -7,11 +7,14 @@ from msgspec.structs import replace
 
 from swarmpipe.cli.main import main
 from swarmpipe.ledger.hops import iterate_hops
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, REFEREE_IDS, Contact
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker import check
 from swarmpipe.testbed.checker.findings import Promise, Rule
+from swarmpipe.verification.evidence_directory import get_evidence_path
+from swarmpipe.verification.evidence_format import EARLIER_MAGIC, PREFIX
 from tests.testbed.synthetic_run import STEP_INTERVAL_S, SyntheticRun
 
 
@@ -166,6 +169,14 @@ def test_honest_credit_that_expires(run, fault):
     else:
         run.history += [{"event": "event_started", "time": 5, "action": fault, "names": [name]}] if fault else []
         assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its pending credit")
+
+
+def test_cancelled_check_that_voids_an_update_of_a_node_without_a_fault(run):
+    run.advance_step()
+    opened, closed = create_check(run.path[0], -1, "cancelled")
+    checks = [opened, replace(closed, void_sequence=0)]
+    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, checks=checks))
+    assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "although the node had no fault")
 
 
 @pytest.mark.parametrize("action", ["partition", "cut_links"])
@@ -473,13 +484,36 @@ def test_log_of_a_real_run(run, capsys):
 
 def test_flag_without_evidence(run, capsys):
     run.flag_node(run.cheater_id)
-    assert check_lab(run, capsys)[0] == 0
+    status, output = check_lab(run, capsys)
+    assert status == 0 and "was not verified" in output
     shutil.copytree(run.directory / "lab/coordinator-0", run.directory / "lab/referee")
     status, output = check_lab(run, capsys)
     assert status == 1 and "has no evidence" in output
     run.log.append(entries.RefereeAdded(Contact(REFEREE_IDS[1], "127.0.0.1", 7451)))
     status, output = check_lab(run, capsys)
     assert status == 0 and "1 of 2 referee directories" in output
+
+
+def write_minimal_evidence(directory, node_id):
+    """Return the flag of a file in the format of 0.3.0, of which only the header is hashed."""
+    (path := get_evidence_path(directory, node_id)).parent.mkdir(exist_ok=True)
+    path.write_bytes(PREFIX.pack(EARLIER_MAGIC, 6) + b"header")
+    return entries.Flag(node_id, "wrong output", hash_bytes(b"header"))
+
+
+@pytest.mark.parametrize("holder_name", ["coordinator-0", "referee"])
+@pytest.mark.parametrize("has_unused_directory", [False, True])
+def test_evidence_is_read_from_any_lab_directory(run, capsys, holder_name, has_unused_directory):
+    """A referee that runs on another machine leaves a directory without an archive."""
+    run.write_files()
+    shutil.copytree(run.directory / "lab/coordinator-0", run.directory / "lab/referee")
+    if has_unused_directory:
+        (run.directory / "lab/referee-1").mkdir()
+    run.log.append(entries.NodesFlagged([write_minimal_evidence(run.directory, run.cheater_id)]))
+    run.write_files()
+    write_minimal_evidence(run.directory / "lab" / holder_name, run.cheater_id)
+    assert main(["check", str(run.directory / "lab")]) == 0
+    assert "1 flags of earlier releases" in capsys.readouterr().out
 
 
 # Failures of the lab

@@ -55,8 +55,8 @@ def _examine_location(arguments: argparse.Namespace) -> "Findings":
         print("This is no testbed run, so only its log, ledger and evidence are examined, not the workers' disks.")
     wiped_names = {r["name"] for r in read_history(directory) if r["event"] == "wiped"} if is_testbed else set()
     referees = [path for path in location.node_directories if path.name.startswith("referee")]
-    has_evidence = all((path / ARCHIVE_FILE_NAME).exists() and path.name not in wiped_names for path in referees)
+    referees = [path for path in referees if (path / ARCHIVE_FILE_NAME).exists() and path.name not in wiped_names]
     # After such a violation, the log may not replay, or its copies may differ.
     if not (findings.counts[Promise.CREDIT_AND_EXCLUSION] or findings.counts[Promise.PARTITIONS]):
-        findings.add_findings(examine_settlement(location, referees if has_evidence else []))
+        findings.add_findings(examine_settlement(location, referees))
     return findings

@@ -62,9 +62,11 @@ class BoundaryRules:
     def _check_audits(self, audits: AuditOutcomes, latest_time: float) -> None:
         self._attributed_ids.update(penalty.node_id for penalty in audits.penalties)
         for opened, closed in self._checks.follow_events(audits.checks):
-            if closed and closed.outcome == "expired" and self._truth.is_honest(closed.node_id):
+            if not (closed and self._truth.is_honest(closed.node_id)):
+                continue
+            if closed.outcome == "expired":
                 self._check_expiry(closed.node_id, latest_time)
-            elif closed and closed.outcome == "unverified" and self._truth.is_honest(closed.node_id):
+            elif closed.outcome == "unverified" or closed.void_sequence >= 0:
                 self._check_unverified(self._truth.names[closed.node_id], opened.step, latest_time)
 
     def _check_unverified(self, name: str, opened_step: int, latest_time: float) -> None:

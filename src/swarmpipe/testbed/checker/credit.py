@@ -264,7 +264,7 @@ class CreditRules:
             node.forfeited_sequence = max(node.forfeited_sequence, closed.last_sequence, *node.list_open_sequences())
             node.expiry_step, node.open_steps = step, {}
         node.open_steps.pop(closed.check_id, None)
-        if closed.void_sequence >= 0:
+        if closed.outcome == "cancelled" and closed.void_sequence >= 0:
             node.dismissed_sequences.add(closed.void_sequence)
         if closed.outcome == "passed":
             node.passed_sequences.add(node.checked_sequences[closed.check_id])

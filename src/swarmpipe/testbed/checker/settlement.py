@@ -1,5 +1,6 @@
 """What a lab relies on when it pays or excludes a volunteer: the payout periods, and the evidence of each flag."""
 
+import tempfile
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import closing
@@ -7,27 +8,33 @@ from pathlib import Path
 
 from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements
 from swarmpipe.ledger.unverified import list_unverified_rows
+from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.operations.runs import RunLocation
-from swarmpipe.protocol.contact import REFEREE_IDS
 from swarmpipe.replication.retention import list_contestable_flags
+from swarmpipe.runlog.entries import Flag
+from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.verification.evidence import replay_evidence
-from swarmpipe.verification.evidence_directory import find_evidence_path, has_evidence, has_intact_evidence
+from swarmpipe.verification.evidence_directory import (
+    download_evidence,
+    find_evidence_path,
+    has_evidence,
+    has_intact_evidence,
+)
 from swarmpipe.verification.evidence_format import EarlierEvidenceError
 
 
 def examine_settlement(location: RunLocation, referee_directories: Sequence[Path]) -> Findings:
-    """Verify two payout periods, and replay the evidence of every flag unless referee_directories is empty."""
+    """Verify two payout periods, and replay the evidence of every flag. referee_directories omits wiped ones."""
     findings = Findings()
     with closing(location.open_archive()) as archive:
         statements = Statements(archive)
         if len(statements.saves) > 1:
             _check_periods(statements, findings)
     _check_unverified_credit(statements.state, findings)
-    if referee_directories:
-        _check_evidence(referee_directories, statements.state, findings)
+    _check_evidence(location, referee_directories, statements.state, findings)
     return findings
 
 
@@ -60,35 +67,78 @@ def _check_unverified_credit(state: RunState, findings: Findings) -> None:
         )
 
 
-def _check_evidence(referee_directories: Sequence[Path], state: RunState, findings: Findings) -> None:
-    referee_count = 1 + max((REFEREE_IDS.index(contact.node_id) for contact in state.added_referees), default=0)
-    contestable_flags = set(list_contestable_flags(state))
+def _check_evidence(
+    location: RunLocation, referee_directories: Sequence[Path], state: RunState, findings: Findings
+) -> None:
+    """Missing evidence is a violation if all referee directories were read, or if a live lab has no copy."""
+    directories = [*referee_directories, *(path.parent for path in location.archive_paths)]  # Coordinators have copies.
+    referee_count, contestable_flags = _count_referees(location, state), set(list_contestable_flags(state))
+    live = location.live
     for flag in state.flags.values():
-        directory = max(
-            referee_directories, key=lambda path: (has_intact_evidence(path, flag), has_evidence(path, flag))
-        )
-        if flag not in contestable_flags and not has_evidence(directory, flag):
+        holders = [directory for directory in directories if has_evidence(directory, flag)]
+        if directory := next((directory for directory in holders if has_intact_evidence(directory, flag)), None):
+            _replay_flag(find_evidence_path(directory, flag.node_id, flag), flag, findings)
             continue
-        flag_step = max(0, state.ledger.get_balance(flag.node_id).flag_step)
-        if flag_step < state.restored_step and not has_evidence(directory, flag):
+        if not (holders or flag in contestable_flags):
+            continue
+        reason = f"the file in {holders[0]} is damaged" if holders else "no directory of the lab has its file"
+        if live:
+            try:
+                if not (reason := _replay_remote_evidence(live, flag, findings)):
+                    continue
+            except UnavailableError:
+                live = None
+        if not holders and max(0, state.ledger.get_balance(flag.node_id).flag_step) < state.restored_step:
             findings.add_warning(f"the evidence against node {flag.node_id} was lost with the lab before a restore")
-            continue
-        if len(referee_directories) < referee_count and not has_intact_evidence(directory, flag):
-            findings.add_warning(
-                f"the evidence against node {flag.node_id} is not in these {len(referee_directories)} of "
-                f"{referee_count} referee directories; `swarmpipe admin evidence` asks every referee"
-            )
-            continue
-        try:
-            replay = replay_evidence(find_evidence_path(directory, flag.node_id, flag))
-        except EarlierEvidenceError:
-            findings.coverage["flags of earlier releases"] += 1
-            continue
-        except UserError as error:
+        elif live or len(referee_directories) >= referee_count:
             findings.add_violation(
-                Promise.CREDIT_AND_EXCLUSION, f"the flag of node {flag.node_id} has no evidence: {error}"
+                Promise.CREDIT_AND_EXCLUSION, f"the flag of node {flag.node_id} has no evidence: {reason}"
             )
-            continue
+        else:
+            findings.add_warning(
+                f"the flag of node {flag.node_id} was not verified: {reason}, but RUN has only "
+                f"{len(referee_directories)} of {referee_count} referee directories; repeat `check` with all of them, "
+                "or with the admin directory while the lab runs"
+            )
+
+
+def _count_referees(location: RunLocation, state: RunState) -> int:
+    try:
+        return len(set(list_referees(location.load_description(), state)))
+    except FileNotFoundError:
+        return 1 + len(state.added_referees)
+
+
+def _replay_remote_evidence(live: LiveRun, flag: Flag, findings: Findings) -> str:
+    """Return why no lab node supplied the evidence of flag, or "". Raises UnavailableError if no referee answers."""
+
+    async def download_file(client: AdminClient) -> str:
+        referees = await client.fetch_referees()
+        try:
+            await download_evidence(client.endpoint, [*referees, *client.contacts], flag, path)
+        except UnavailableError as error:
+            if not any(client.endpoint.get_connection(contact.node_id) for contact in referees):
+                raise
+            return str(error)
+        return ""
+
+    with tempfile.TemporaryDirectory(prefix=".check-", dir=live.admin.path) as directory:  # A file can exceed a tmpfs.
+        path = Path(directory, "evidence")
+        if not (reason := live.execute(download_file)):
+            _replay_flag(path, flag, findings)
+    return reason
+
+
+def _replay_flag(path: Path, flag: Flag, findings: Findings) -> None:
+    try:
+        replay = replay_evidence(path)
+    except EarlierEvidenceError:
+        findings.coverage["flags of earlier releases"] += 1
+    except UserError as error:
+        findings.add_violation(
+            Promise.CREDIT_AND_EXCLUSION, f"the flag of node {flag.node_id} has no evidence: {error}"
+        )
+    else:
         findings.coverage["replayed flags"] += 1
         if not replay.is_confirmed:
             findings.add_violation(Promise.CREDIT_AND_EXCLUSION, f"the evidence against node {flag.node_id} is refuted")

@@ -48,7 +48,6 @@ def list_events(machine, kind):
 def test_hosts_audit_their_stages_and_admit_a_restarted_worker(simulation):
     world, state = simulation.world, simulation.oracle.state
     simulation.wait_until(lambda: state.flags, lambda: "the cheater's flag")
-    simulation.boundary._is_calm = False  # A worker that is killed during a round is rightly suspended.
     world.kill_machine(worker := world.workers[0], is_silent=False)
     world.start_machine(worker)
     simulation.wait_until(lambda: len(list_events(worker, "registered")) == 2, lambda: "the second registration")

@@ -20,25 +20,25 @@ def test_microbatches_of_killed_and_frozen_workers_are_repaired(tmp_path):
         {"at_step": 6, "action": "pause", "stage": 1, "count": 2, "duration_s": 7},
     ]
 
-    def has_saved_repair(swarm):
-        repaired_ids = {record["batch_id"] for record in swarm.find_records("repaired")}
-        return repaired_ids.intersection(*(list_saved_batches(swarm, stage_index) for stage_index in range(3)))
+    repaired_ids = set()  # Only the repairs before the recovery count. Their last stage can save them a step later.
+
+    def has_recovered(swarm):
+        end_time = swarm.find_fault_period(1)[1]
+        return swarm.has_saved_work(end_time) and all(
+            swarm.find_records("backward", end_time, source=name)
+            for index in (0, 1)
+            for name in swarm.list_targets(index)
+        )
 
     def is_done(swarm):
-        end_time = swarm.find_fault_period(1)[1]
-        return (
-            swarm.has_saved_work(end_time)
-            and has_saved_repair(swarm)
-            and all(
-                swarm.find_records("backward", end_time, source=name)
-                for index in (0, 1)
-                for name in swarm.list_targets(index)
-            )
-        )
+        if not repaired_ids and has_recovered(swarm):
+            repaired_ids.update(record["batch_id"] for record in swarm.find_records("repaired"))
+            assert repaired_ids
+        return repaired_ids and repaired_ids.intersection(*(list_saved_batches(swarm, index) for index in range(3)))
 
     # The long delay keeps microbatches in flight, and the large staleness keeps the repaired ones admissible.
     swarm = run_swarm(tmp_path, [3, 5, 3], events, is_done, run={"max_staleness": 12}, rtt_ms=200)
-    assert has_saved_repair(swarm)
+    assert is_done(swarm)
     frozen_id = swarm.get_node_id(swarm.list_targets(1)[0])
     assert swarm.find_records("member_lost", member_id=frozen_id, reason="silent")
 

@@ -1,4 +1,4 @@
-"""Cheaters that need a prepared situation, so that only test_coalition_cases.py runs them."""
+"""Cheaters that need a prepared situation, so that only tests run them."""
 
 import asyncio
 
@@ -17,7 +17,9 @@ from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.cheaters.equivocation import EquivocatedGradient
 from swarmpipe.testbed.cheaters.interception import Interceptor
 from swarmpipe.testbed.cheaters.sessions import FalseRestart
+from swarmpipe.testbed.cheaters.withholding import WithholdFromTileChecks
 from swarmpipe.worker.averaging.averager import Averager
+from swarmpipe.worker.replica import Replica
 
 
 class OwnTileContribution(Dishonest, Averager):
@@ -52,6 +54,22 @@ class SlowTileEvidence(Interceptor):
             last_step = self._input_steps[request.root] + context.config.revertible_step_count
             await context.changes.wait_until(lambda: context.saved_step > last_step, 14.0)
         return await super().handle_fetch(connection, request)
+
+
+class SlowTileChecks(SlowTileEvidence):
+    """Serves the replay of its round at once, so that its tiles are saved, and delays only their logged checks."""
+
+    async def handle_fetch(self, connection, request):
+        handler_class = SlowTileEvidence if request.is_bulk else Interceptor
+        return await handler_class.handle_fetch(self, connection, request)
+
+
+class WithholdOnlyFromChecks(WithholdFromTileChecks):
+    """Serves every screen, so that nothing but the check of a contribution can stop it."""
+
+    async def handle_fetch(self, connection, request):
+        handler_class = WithholdFromTileChecks if request.is_bulk else Replica
+        return await handler_class.handle_fetch(self, connection, request)
 
 
 class UnservedUpdates(Interceptor):

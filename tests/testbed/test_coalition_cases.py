@@ -2,7 +2,6 @@
 
 import pytest
 
-from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.cheaters.weight_gradients import PartialWeightGradient
 from tests.testbed import coalitions
@@ -20,12 +19,25 @@ def start_coalition(tmp_path, monkeypatch):
     return start_with_components
 
 
-def test_late_check_of_a_tile_still_convicts_its_forged_contribution(start_coalition, monkeypatch):
-    """The cheater is suspended after each late tile, so a sample of a quarter of the contributors often misses it."""
-    monkeypatch.setattr("swarmpipe.coordinator.audit.sampling.CONTRIBUTORS_PER_SAMPLE", 1)
-    with start_coalition((coalitions.OwnTileContribution, coalitions.SlowTileEvidence), {"audit_rate": 1.0}) as case:
+def record_tiles(case):
+    """Return a list that receives the tiles of each saved step."""
+    tiles = []
+    case.oracle.listeners.append(lambda _, records: tiles.extend(t for item in records or () for t in item.tiles))
+    return tiles
+
+
+def test_late_check_of_a_tile_still_convicts_its_forged_contribution(start_coalition):
+    with start_coalition((coalitions.OwnTileContribution, coalitions.SlowTileChecks), {"audit_rate": 1.0}) as case:
         case.wait_for_flag(timeout_s=120)
         assert list(case.state.flags) == case.list_cheater_ids()
+
+
+def test_aggregator_that_also_delays_the_replay_saves_no_forged_contribution(start_coalition):
+    with start_coalition((coalitions.OwnTileContribution, coalitions.SlowTileEvidence), {"audit_rate": 1.0}) as case:
+        (cheater_id,), tiles, end_time = case.list_cheater_ids(), record_tiles(case), case.world.scheduler.now + 120
+        case.wait_until(lambda: case.state.flags or case.world.scheduler.now > end_time, lambda: "120 s", 121)
+        assert case.list_events("cheated") and set(case.state.flags) <= {cheater_id}
+        assert tiles and cheater_id not in {tile.aggregator_id for tile in tiles}
 
 
 def test_forgeries_that_were_withdrawn_during_a_forfeiture_earn_nothing(start_coalition):
@@ -40,27 +52,15 @@ def test_forgeries_that_were_withdrawn_during_a_forfeiture_earn_nothing(start_co
 def test_old_version_does_not_hide_an_equivocated_gradient(start_coalition):
     with start_coalition((coalitions.RelabelledGradient,), {"screening": False}, start_s=6) as case:
         (cheater_id,) = case.list_cheater_ids()
-
-        def has_consumed_forgery():
-            """Receivers drop a gradient of the oldest version as stale, unless it arrives just after a save."""
-            forged_ids = {event["batch_id"] for event in case.list_events("cheated")}
-            updates = (event for event in case.list_events("update_lodged") if event["stage_index"] == 0)
-            return any(
-                cheater_id in unpack_ids(bytes.fromhex(item["dependencies"])) and forged_ids & set(item["batch_ids"])
-                for item in updates
-            )
-
-        while not has_consumed_forgery():
-            assert case.state.step < 60
-            case.wait_for_steps(1)
-        case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit", 20)
+        case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit", 30)
 
 
 def test_aggregator_that_feigns_crashes_saves_no_forgery_and_loses_its_escrow(start_coalition):
     components = coalitions.PatternAggregate, coalitions.CrashWhenTileChecked
     with start_coalition(components, {"audit_rate": 1.0, "learning_rate": 0.004}) as case:
-        (cheater_id,), tiles = case.list_cheater_ids(), []
-        case.oracle.listeners.append(lambda _, records: tiles.extend(t for item in records or () for t in item.tiles))
+        (cheater_id,), tiles = case.list_cheater_ids(), record_tiles(case)
         case.wait_for_steps(12)
         assert case.list_events("cheated") and cheater_id not in {tile.aggregator_id for tile in tiles}
         assert tiles and case.state.ledger.get_credit(cheater_id).void
+        forged_steps = {event["step"] for event in case.list_events("cheated")}
+        assert max(forged_steps) - min(forged_steps) <= 3

@@ -59,6 +59,23 @@ def test_open_check_does_not_excuse_unserved_screens(tmp_path, monkeypatch, is_f
             assert is_penalized and "withheld" in list_outcomes(case, "UpdateTask")
 
 
+def test_decoy_that_serves_no_screen_never_has_credit(tmp_path, monkeypatch):
+    """None of its updates is saved, so it has no credit that could become void."""
+
+    async def withhold_screens(self, connection, request):
+        is_screen = self.plan.is_active() and not request.is_bulk
+        return Chunks([]) if is_screen else await handle_fetch(self, connection, request)
+
+    handle_fetch = DecoyCheck.handle_fetch
+    monkeypatch.setattr(DecoyCheck, "handle_fetch", withhold_screens)
+    with start_case(tmp_path, "decoy_check", RARE_SAMPLES, stage=0) as case:
+        cheater_ids, scheduler = case.list_cheater_ids(), case.world.scheduler
+        end_time = scheduler.now + 60
+        case.wait_until(lambda: case.sum_credit(cheater_ids) or scheduler.now > end_time, lambda: "60 s")
+        assert case.list_events("cheated") and "withheld" in list_outcomes(case, "ScreenTask")
+        assert case.sum_credit(cheater_ids) == 0 < case.sum_credit(case.state.nodes)
+
+
 def test_aggregator_of_empty_tiles_loses_its_duty(tmp_path):
     with start_case(tmp_path, "empty_tiles", {"tile_rows": 16}, replica_count=[3, 6]) as case:
         case.wait_until(lambda: case.state.penalties.nodes.keys(), lambda: "a penalty", 40)

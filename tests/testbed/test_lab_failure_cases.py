@@ -3,6 +3,8 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.protocol.encoding import encode
@@ -11,9 +13,11 @@ from swarmpipe.runlog.entries import FinishRequested, Flag
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.testbed.checker.check import check_run
 from swarmpipe.testbed.checker.settlement import examine_settlement
+from swarmpipe.testbed.scenario import CheaterGroup
 from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.verification.evidence_directory import get_evidence_path, has_evidence
 from swarmpipe.worker.replica import Replica
+from tests.testbed.copy_cases import start_copy_case
 from tests.testbed.trust_cases import start_case
 
 
@@ -165,6 +169,34 @@ def test_operator_can_end_a_settlement_whose_last_step_no_referee_can_copy(tmp_p
     assert any(credit.final for credit in credits) and not any(credit.pending or credit.void for credit in credits)
 
 
+def store_flag(case, referee, node_id):
+    flag = Flag(node_id, "its update differs from the replay", b"evidence", case.state.entry_count)
+    (path := get_evidence_path(referee.directory, node_id)).parent.mkdir(exist_ok=True)
+    path.with_suffix(".flag").write_bytes(encode(flag))
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_finish_waits_for_a_stored_flag_after_a_crash_of_the_whole_lab(tmp_path, monkeypatch, coordinator_count):
+    """Three coordinators restart and settle without the referee. A single one needs it to confirm the log."""
+    cheaters = [CheaterGroup(strategy="zero_update", stage=1, probability=0.0)]
+    with start_copy_case(tmp_path, 4, 1, cheaters, coordinator_count, audit_rate=1.0) as case:
+        world, (referee,), (node_id,) = case.world, case.world.referees, case.list_cheater_ids()
+        case.oracle.listeners.append(case.boundary.check_entry)  # end_training_with_open_checks removes it.
+        with monkeypatch.context() as patch:
+            end_training_with_open_checks(case, patch)
+        assert case.sum_credit([node_id])
+        for machine in (referee, *world.coordinators):
+            world.kill_machine(machine, is_silent=False)
+        case.restart_machines(world.coordinators)
+        store_flag(case, referee, node_id)
+        if coordinator_count > 1:
+            case.wait_until(lambda: len(case.state.settled_stages) == 2, lambda: "the audits of peers")
+        case.advance_time(10)
+        world.start_machine(referee)
+        wait_for_entry(case, "RunFinished")
+    assert case.sum_credit([node_id]) == 0
+
+
 def test_finish_waits_for_a_referee_that_is_down_with_a_stored_flag(tmp_path, monkeypatch):
     with start_case(tmp_path, "zero_update", {"audit_rate": 1.0}, probability=0.0) as case:
         world, (referee,), (node_id,) = case.world, case.world.referees, case.list_cheater_ids()
@@ -175,8 +207,7 @@ def test_finish_waits_for_a_referee_that_is_down_with_a_stored_flag(tmp_path, mo
         world.start_machine(coordinator)
         case.wait_until(lambda: coordinator.event_counts["caught_up"] == 2, lambda: "the referee's confirmation")
         world.kill_machine(referee, is_silent=False)
-        flag = Flag(node_id, "its update differs from the replay", b"evidence", case.state.entry_count)
-        get_evidence_path(referee.directory, node_id).with_suffix(".flag").write_bytes(encode(flag))
+        store_flag(case, referee, node_id)
         case.wait_until(lambda: len(case.state.settled_stages) == 2, lambda: "the audits of peers")
         world.scheduler.run_until(world.scheduler.now + 10)
         world.start_machine(referee)

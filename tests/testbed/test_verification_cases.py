@@ -1,7 +1,12 @@
 """Cheats that 0.3.0 neither stopped nor noticed, each judged by its outcome."""
 
+import pytest
+
 from swarmpipe.coordinator.audit.check_table import MAX_BACKLOG_COUNT
 from swarmpipe.runlog.entries import AuditsRecorded, CheckOpened
+from swarmpipe.testbed.cheaters.factory import COMPONENTS
+from swarmpipe.testbed.cheaters.withholding import PatternContribution
+from tests.testbed.coalitions import WithholdOnlyFromChecks
 from tests.testbed.trust_cases import start_case
 
 
@@ -24,9 +29,19 @@ def test_zero_gradients_between_partners_cost_one_of_them_its_credit(tmp_path):
         assert min(case.sum_credit([node_id]) for node_id in case.list_cheater_ids()) == 0
 
 
-def test_withholding_the_evidence_of_contributions_costs_the_credit(tmp_path):
-    """This cheater serves no screen either, so with screens it would never contribute."""
-    with start_case(tmp_path, "withheld_contribution", {"audit_rate": 0.2, "screening": False}) as case:
+def test_withholding_from_screens_too_delays_the_forgeries_but_keeps_no_credit(tmp_path):
+    """Each unserved screen defers the cheater's updates, so the limit of 10 steps counts those with a forgery."""
+    with start_case(tmp_path, "withheld_contribution", {"audit_rate": 0.2}) as case:
+        (cheater_id,) = case.list_cheater_ids()
+        case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit")
+        assert 0 < len({event["step"] for event in case.list_events("cheated")}) <= 10
+        assert case.sum_credit([cheater_id]) < compute_mean_peer_credit(case) / 4
+
+
+@pytest.mark.parametrize("has_screens", [True, False])
+def test_withholding_the_evidence_of_contributions_costs_the_credit(tmp_path, monkeypatch, has_screens):
+    monkeypatch.setitem(COMPONENTS, "withheld_contribution", (PatternContribution, WithholdOnlyFromChecks))
+    with start_case(tmp_path, "withheld_contribution", {"audit_rate": 0.2, "screening": has_screens}) as case:
         case.wait_for_steps(10)
         (cheater_id,) = case.list_cheater_ids()
         assert case.list_events("cheated")

@@ -89,6 +89,14 @@ def test_update_that_a_flag_voided_needs_a_review_after_the_overturn(harness):
     assert is_under_review(harness)
 
 
+def test_overturn_needs_a_review_after_a_restore_without_the_later_log(harness):
+    harness.stage.state.apply_entry(NodesFlagged([Flag(SUBJECT_ID, "false update", b"evidence")]))
+    harness.stage.state.apply_entry(RunRestored(10, covers_payouts=False))
+    harness.stage.state.apply_entry(FlagOverturned(SUBJECT_ID, 1.0))
+    assert is_under_review(harness)
+    assert harness.stage.state.ledger.get_balance(SUBJECT_ID).uncertain_credit == 1
+
+
 def test_credit_that_0_4_0_left_unverified_needs_a_review(harness):
     (check,) = harness.stage.state.ledger.iterate_open_checks()
     closed = decode(encode([2, check.opened.check_id, SUBJECT_ID, "unverified", [], 0, -1]), CheckClosed)

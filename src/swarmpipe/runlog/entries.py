@@ -77,6 +77,12 @@ class CheckOpened(Record, frozen=True, tag=0):
     task: bytes  # What a new supervisor needs to assign the check; the ledger does not read it.
     # Unless it has a CheckProgress, a restore or the end of the run drops it, and its node keeps the escrow.
     is_routine: bool = False
+    sampled_sequence: int = -1  # The admission of this update drew the check, so the update is paid only after a pass.
+
+    @property
+    def concerned_sequence(self) -> int:
+        """The update that is unverified if the check ends without a result, or -1."""
+        return max(self.sequence, self.sampled_sequence)
 
 
 class CheckProgress(Record, frozen=True, tag=1):

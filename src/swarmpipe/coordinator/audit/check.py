@@ -101,6 +101,8 @@ class Check:
         statement = origin.task.statement
         is_routine = origin.incarnation is not None
         opened = CheckOpened(statement.compute_id(), statement.signer_id, step, sequence, encode(origin), is_routine)
+        if origin.is_sampled:
+            opened = replace(opened, sampled_sequence=origin.update_sequence)
         return cls(opened, origin, is_durable=not is_routine)
 
     @classmethod

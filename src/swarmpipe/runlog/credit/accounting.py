@@ -114,15 +114,16 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
 
     def apply_overturn(self, step: int, entry_count: int, entry: FlagOverturned) -> None:
         balance = self._open_balance(node_id := entry.node_id)
-        if balance.is_flag_uncertain and entry.unix_time:
+        if is_uncertain := balance.is_flag_uncertain and entry.unix_time:
             balance.uncertain_credit += balance.sum_void_credit(["flagged"])
-            self._forfeit_credit(step, node_id, "restored")
         balance.is_flagged, balance.is_flag_uncertain, balance.overturn_entry_count = False, False, entry_count
         for lot in balance.void_lots.pop("flagged", []):
             balance.add_lot(lot)
         unverified_credit = self.get_unverified_credit(node_id)
         self._void_dismissed_updates(step, balance)
         balance.needs_review |= self.get_unverified_credit(node_id) > unverified_credit
+        if is_uncertain:
+            self._forfeit_credit(step, node_id, "restored")
         balance.add_notice(step, "overturned", balance.stake)
         if self.is_settled:
             self._settle_balance(step, node_id)
@@ -205,13 +206,20 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
 
     def _drop_routine_checks(self, step: int) -> None:
         for check in list(self.iterate_open_checks()):
-            if check.opened.is_routine and not check.state:
-                self._apply_check_event(step, 0, CheckClosed(check.opened.check_id, check.opened.node_id, "cancelled"))
+            if (opened := check.opened).is_routine and not check.state:
+                closed = CheckClosed(
+                    opened.check_id,
+                    opened.node_id,
+                    "cancelled",
+                    needs_review=False,
+                    void_sequence=opened.sampled_sequence,
+                )
+                self._apply_check_event(step, 0, closed)
 
     def _dismiss_checks(self, step: int, node_id: int) -> None:
         """Close the node's checks without a result. Its escrow stays, except for the updates that they concern."""
         balance = self._open_balance(node_id)
-        balance.dismissed_sequences += [check.opened.sequence for check in balance.open_checks.values()]
+        balance.dismissed_sequences += [check.opened.concerned_sequence for check in balance.open_checks.values()]
         balance.close_checks(step)
         self.audited_ids.discard(node_id)
         if not balance.is_flagged:
@@ -262,7 +270,8 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
                 unverified_credit = self.get_unverified_credit(closed.node_id)
                 balance.dismissed_sequences.append(closed.void_sequence)
                 self._void_dismissed_updates(step, balance)
-                balance.needs_review |= self.get_unverified_credit(closed.node_id) > unverified_credit
+                if closed.needs_review:
+                    balance.needs_review |= self.get_unverified_credit(closed.node_id) > unverified_credit
             case "expired" | "unverified" as reason:
                 balance.needs_review |= closed.needs_review and reason == "unverified"
                 if reason == "expired":

@@ -44,11 +44,12 @@ def check_lab_failures(directories: Iterable[Path], log: LogRules, findings: Fin
                     f"{event.stage_index}",
                 )
     for node_id in sorted(disputes.keys() - log.flagged_ids) if log.is_finished else ():
-        findings.add_violation(
-            Rule.LAB_FAILURES_COST_NO_PAY,
-            f"the run paid node {node_id}, although no referee judged the replay that failed at node "
-            f"{next(iter(disputes[node_id].values())).verifier_id}",
-        )
+        if events := [event for event in disputes[node_id].values() if event.check_id not in log.escalated_check_ids]:
+            findings.add_violation(
+                Rule.LAB_FAILURES_COST_NO_PAY,
+                f"the run paid node {node_id}, although no referee judged the replay that failed at node "
+                f"{events[0].verifier_id}",
+            )
 
 
 def _follow_verdict(disputes: defaultdict[int, dict[tuple[str, str], Event]], event: Event) -> None:

@@ -37,6 +37,7 @@ class LogRules(LogPosition):
         super().__init__(config, findings)
         self.worker_ids: dict[int, list[int]] = {}  # by stage, of its latest step with work
         self.is_finished = False
+        self.escalated_check_ids: set[str] = set()  # Unless a supervisor closes these, the ledger voids their escrow.
         self._host_ids = host_ids
         self._has_deferred = False
         self._lifecycle = LifecycleRules(config.optimizer.total_steps, findings)
@@ -53,6 +54,12 @@ class LogRules(LogPosition):
         self._lifecycle.check_entry(entry, records)
         self._optimizer.follow_entry(entry)
         self.is_finished |= isinstance(entry, entries.RunFinished)
+        for audits in [entry.audits] if isinstance(entry, entries.AuditsRecorded) else [r.audits for r in records]:
+            for event in audits.checks:
+                if isinstance(event, entries.CheckProgress):
+                    self.escalated_check_ids.add(event.check_id.hex())
+                elif isinstance(event, entries.CheckClosed):
+                    self.escalated_check_ids.discard(event.check_id.hex())
         if isinstance(entry, entries.InviteCreated) and entry.invite.is_trusted:
             self._trusted_invite_ids.add(entry.invite.invite_id)
         elif isinstance(entry, entries.NodesAdmitted):

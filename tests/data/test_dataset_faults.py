@@ -101,6 +101,16 @@ def test_cache_leaves_a_fifth_of_the_space_free(server, tmp_path, monkeypatch):
         source.read_range("6.tokens", DIGEST, 7, 10)
 
 
+def test_evicted_shard_that_another_dataset_holds_open_frees_its_space(server, tmp_path, monkeypatch):
+    monkeypatch.setattr("swarmpipe.data.source.MAX_CACHED_FILES", 1)
+    first, second = (DatasetSource(server.url, tmp_path) for _ in range(2))
+    first.read_range("0.tokens", DIGEST, 7, 10)
+    with (tmp_path / "0.tokens").open("rb") as file:
+        second.read_range("1.tokens", DIGEST, 7, 10)
+        assert os.fstat(file.fileno()).st_size == 0
+    assert first.read_range("0.tokens", DIGEST, 7, 10) == CONTENT[7:17]
+
+
 def test_position_is_kept_between_equal_orders_that_two_threads_created():
     first, second = (SampleOrder([1000] * 3, 8, 0) for _ in range(2))
     assert first.convert_index(17, second) == 17

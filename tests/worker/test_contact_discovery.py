@@ -6,6 +6,8 @@ import pytest
 from swarmpipe.config.defaults import create_config
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.transport.relay_messages import ObservedAddress, ProbeWorkerPort
 from swarmpipe.worker import contact_discovery
 from swarmpipe.worker.session import Session
 
@@ -44,13 +46,20 @@ def test_worker_registers_without_a_relay_and_again_once_one_answers(monkeypatch
     asyncio.run(asyncio.wait_for(run_case(), 30))
 
 
-@pytest.mark.parametrize(("local_host", "expected"), [(OLD_CONTACT.host, True), ("10.0.0.2", False)])
-def test_worker_behind_nat_accepts_no_work_before_a_relay_has_answered(local_host, expected):
+@pytest.mark.parametrize(
+    ("local_host", "is_forwarded", "expected"),
+    [(OLD_CONTACT.host, False, True), ("10.0.0.2", False, False), ("10.0.0.2", True, True)],
+)
+def test_worker_behind_nat_accepts_no_work_before_a_relay_has_answered(local_host, is_forwarded, expected):
     async def run_case():
         endpoint, heartbeats = mock.Mock(), asyncio.Queue()
-        welcome = mock.Mock(contact=OLD_CONTACT, config=create_config({"model": "tiny", "stage_count": 2}))
+        welcome = mock.Mock(
+            coordinators=[], contact=OLD_CONTACT, config=create_config({"model": "tiny", "stage_count": 2})
+        )
 
         async def call_supervisor(contact, message, *_):
+            if isinstance(message, ProbeWorkerPort):
+                return ObservedAddress(OLD_CONTACT.host, 1, is_forwarded and message.listen_port == 7000)
             return RegisterReply(welcome=welcome) if isinstance(message, Register) else heartbeats.put_nowait(message)
 
         endpoint.call, endpoint.get_connection().stream.local_host = call_supervisor, local_host
@@ -59,6 +68,29 @@ def test_worker_behind_nat_accepts_no_work_before_a_relay_has_answered(local_hos
         heartbeat = Heartbeat(step=0, is_accepting=True, service_s=0.0, return_s=0.0)
         task = asyncio.create_task(session.run(get_contact, lambda _: None, lambda: heartbeat))
         assert (await heartbeats.get()).is_accepting == expected
+        task.cancel()
+
+    asyncio.run(asyncio.wait_for(run_case(), 30))
+
+
+def test_session_ends_if_the_lab_stops_during_a_repeated_registration():
+    async def run_case():
+        endpoint, failures, supervisor = mock.Mock(), asyncio.Queue(), Contact(1, "coordinator", 1)
+        config = create_config({"model": "tiny", "stage_count": 2})
+        replies = [RegisterReply(welcome=mock.Mock(coordinators=[supervisor], contact=OLD_CONTACT, config=config))]
+
+        async def call_supervisor(contact, message, *_):
+            if not isinstance(message, Register):
+                return session.register_again()
+            if replies:
+                return replies.pop()
+            endpoint.get_connection.return_value = None
+            failures.put_nowait(session.supervisor)
+            raise UnavailableError("connection refused")
+
+        endpoint.call, session = call_supervisor, Session(endpoint, [supervisor], 1)
+        task = asyncio.create_task(session.run(mock.AsyncMock(return_value=OLD_CONTACT), mock.Mock(), mock.Mock()))
+        assert [await failures.get(), await failures.get()] == [supervisor, None]
         task.cancel()
 
     asyncio.run(asyncio.wait_for(run_case(), 30))

@@ -139,6 +139,6 @@ class DatasetSource:
             raise OSError(f"the disk of its cache {new_path.parent} has under {required_bytes:,.0f} bytes free")
         while len(paths) >= MAX_CACHED_FILES or cached_bytes + byte_count > max_bytes:
             cached_bytes -= statuses[path := paths.pop()].st_size
-            path.unlink(missing_ok=True)
-            if file := self._files.pop(path.relative_to(self._directory).as_posix(), None):
-                file.close()  # an open file keeps its blocks
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                path.unlink()
+                file.truncate()  # An open file of any dataset would keep its blocks. Its reader fetches it again.

@@ -32,7 +32,8 @@ def run_until_signal(
 ) -> signal.Signals | None:
     """Cancel serve() on SIGINT or SIGTERM and return once it has cleaned up. A second signal kills the process.
 
-    If on_shutdown is given, SIGTERM calls it instead, and serve() is expected to return by itself.
+    If on_shutdown is given, SIGTERM calls it instead, and serve() is expected to return by itself. So does SIGHUP,
+    unless it is ignored. It never counts as a second signal, since a shutdown also closes the terminal.
     Return the signal that was received, if any.
     """
     stop_signal = None
@@ -49,6 +50,9 @@ def run_until_signal(
 
         for signal_number in STOP_SIGNALS:
             signal.signal(signal_number, request_stop)
+        if sys.platform != "win32" and on_shutdown and signal.getsignal(signal.SIGHUP) == signal.SIG_DFL:
+            signal.signal(signal.SIGHUP, lambda *_: loop.call_soon_threadsafe(on_shutdown))
+            task.add_done_callback(lambda _: signal.signal(signal.SIGHUP, signal.SIG_DFL))
         await asyncio.wait([task])
         if not (task.cancelled() and stop_signal):  # Any other cancellation is a failure.
             task.result()

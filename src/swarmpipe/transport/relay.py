@@ -1,6 +1,7 @@
 """The relay: introduces nodes behind NAT to their peers, and finds them a circuit when no direct path exists."""
 
 import asyncio
+import functools
 import logging
 import random
 import time
@@ -65,7 +66,7 @@ class Relay:
         self._own_circuit_count = int((rate_mbps or UNCAPPED_RATE_MBPS) / CIRCUIT_MBPS)
         self.endpoint.register(AccessList, self._apply_access_list, ["coordinator"])
         self.endpoint.register(KeepAttached, self._record_offer, NODE_ROLES)
-        self.endpoint.register(ProbeReachability, self._probe_reachability, NODE_ROLES)
+        self.endpoint.register(ProbeReachability, functools.partial(probe_reachability, self.endpoint), NODE_ROLES)
         self.endpoint.register(RequestIntroduction, self._introduce_nodes, NODE_ROLES)
         self.endpoint.register(CircuitFailed, self._record_failure, NODE_ROLES)
 
@@ -91,16 +92,6 @@ class Relay:
 
     def _record_failure(self, connection: Connection, message: CircuitFailed) -> None:
         self.forwarders.record_failure(connection.peer.node_id, message.node_id, message.forwarder, time.monotonic())
-
-    async def _probe_reachability(self, connection: Connection, request: ProbeReachability) -> ObservedAddress:
-        address = (connection.remote_host, request.listen_port)
-        try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S):
-                probe = await self.endpoint.open_connection(address, connection.peer.node_id)
-        except (UnavailableError, TimeoutError):
-            return ObservedAddress(connection.remote_host, connection.stream.remote_port, is_dialable=False)
-        probe.retire()
-        return ObservedAddress(connection.remote_host, connection.stream.remote_port, is_dialable=True)
 
     async def _introduce_nodes(self, requester: Connection, request: RequestIntroduction) -> Introduction:
         """Each node gets the IPv4 address that the relay observes, so no request directs a node at a third party's."""
@@ -155,6 +146,17 @@ class Relay:
                 self.switch.forwarded_bytes.total(),
                 len(self.forwarders),
             )
+
+
+async def probe_reachability(endpoint: Endpoint, connection: Connection, request: ProbeReachability) -> ObservedAddress:
+    address = (connection.remote_host, request.listen_port)
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            probe = await endpoint.open_connection(address, connection.peer.node_id)
+    except (UnavailableError, TimeoutError):
+        return ObservedAddress(connection.remote_host, connection.stream.remote_port, is_dialable=False)
+    probe.retire()
+    return ObservedAddress(connection.remote_host, connection.stream.remote_port, is_dialable=True)
 
 
 async def run_relay(credentials: Credentials, host: str, port: int, rate_mbps: float | None) -> None:

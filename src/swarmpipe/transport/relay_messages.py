@@ -17,6 +17,10 @@ class ProbeReachability(msgspec.Struct, frozen=True):
     listen_port: Port
 
 
+class ProbeWorkerPort(ProbeReachability, frozen=True):
+    """The same probe by a worker's supervisor, while no relay has answered. An excluded node may not ask for it."""
+
+
 class ObservedAddress(msgspec.Struct, frozen=True):
     host: str
     port: Port

@@ -1,5 +1,6 @@
 """What the volunteer sees while the worker runs."""
 
+import contextlib
 import sys
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -90,11 +91,12 @@ class ProgressDisplay:
 
     def close(self, lines: list[str]) -> None:
         self._executor.shutdown()
-        if self._live is None:
-            self._log_lines(lines)
-        else:
-            self._write_lines(lines)
-            self._live.stop()
+        with contextlib.suppress(OSError):  # The terminal may have been closed.
+            if self._live is None:
+                self._log_lines(lines)
+            else:
+                self._write_lines(lines)
+                self._live.stop()
 
     def _log_lines(self, lines: list[str]) -> None:
         self._logged_state, self._log_time = lines[0], time.monotonic()

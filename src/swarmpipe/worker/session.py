@@ -20,8 +20,10 @@ from swarmpipe.runtime.averages import DurationAverage
 from swarmpipe.runtime.clock import get_boot_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.transport.attachment import PROBE_LIFETIME_S
 from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.errors import CallTimeoutError
+from swarmpipe.transport.relay_messages import ObservedAddress, ProbeWorkerPort
 
 T = TypeVar("T")
 
@@ -118,12 +120,23 @@ class Session:
             on_welcome(welcome)
             self._expiry_time = math.inf
             self._changes.notify()
+            probe = asyncio.create_task(self._probe_port(supervisor, welcome.contact.port))
             try:
                 candidate = await self._maintain_session(supervisor, get_contact, create_heartbeat)
             except UnavailableError as error:
                 candidate, self.supervisor, self.last_error = supervisor, None, str(error)
                 if not self.has_expired:
                     self._expiry_time = math.inf  # training continues while the supervisor is replaced
+            finally:
+                probe.cancel()
+
+    async def _probe_port(self, supervisor: Contact, port: int) -> None:
+        """A forwarded port needs no relay."""
+        while not self.is_dialable:
+            with contextlib.suppress(UnavailableError):
+                observed = await self.endpoint.call(supervisor, ProbeWorkerPort(port), ObservedAddress, CALL_TIMEOUT_S)
+                self.is_dialable |= observed.is_dialable
+            await asyncio.sleep(PROBE_LIFETIME_S)
 
     async def _maintain_session(
         self,
@@ -210,6 +223,8 @@ class Session:
         backoff_s = MIN_BACKOFF_S
         try:
             while True:
+                if self.supervisor and not self.endpoint.get_connection(self.supervisor.node_id):
+                    self.supervisor = None  # A repeated registration keeps the session only as long as its connection.
                 message = self._create_registration(await get_contact())
                 self.is_dialable |= bool(message.contact.host or not message.contact.relay)
                 if not candidates:

@@ -50,6 +50,7 @@ class NodeHistory(msgspec.Struct, array_like=True):
     checked_sequences: dict[bytes, int] = {}  # by the id of every check that was opened
     open_steps: dict[bytes, int] = {}  # the step that recorded each open check
     routine_ids: set[bytes] = set()  # of the open checks that a restore or the end of the run drops
+    sampled_sequences: dict[bytes, int] = {}  # by check id, the updates with a sampled pass that has not passed
     # The next three count units of 1 / PRICE_SCALE.
     hop_amount: int = 0
     audit_amount: int = 0
@@ -67,6 +68,9 @@ class NodeHistory(msgspec.Struct, array_like=True):
 
     def list_open_sequences(self) -> list[int]:
         return [self.checked_sequences[key] for key in self.open_steps]
+
+    def dismiss_sampled_passes(self) -> None:
+        self.dismissed_sequences.update(self.sampled_sequences.values())
 
 
 class NodeHistories(dict[int, NodeHistory]):
@@ -117,6 +121,7 @@ class CreditRules:
             for flag in entry.flags:
                 node = self._nodes[flag.node_id]
                 node.dismissed_sequences.update(node.list_open_sequences(), [flag.update_sequence])
+                node.dismiss_sampled_passes()
                 node.flag_step, node.open_steps = self._step, {}
                 if not flag.evidence_id:
                     self._report(f"the flag of node {flag.node_id} names no evidence")
@@ -143,6 +148,7 @@ class CreditRules:
             for node in self._nodes.values():
                 if node.open_steps.keys() - node.routine_ids or is_forfeited:
                     node.expiry_step = self._step + 0.5
+                node.dismiss_sampled_passes()
                 node.open_steps = {}
 
     def check_export(self, hop_rows: Iterable[HopRow], node_rows: Iterable[NodeRow]) -> None:
@@ -254,6 +260,8 @@ class CreditRules:
                 self._close_check(step, node, event)
             elif isinstance(event, entries.CheckOpened) and event.check_id not in node.checked_sequences:
                 node.checked_sequences[event.check_id] = event.sequence
+                if event.sampled_sequence >= 0:
+                    node.sampled_sequences[event.check_id] = event.sampled_sequence
                 if event.is_routine:
                     node.routine_ids.add(event.check_id)
                 if node.flag_step is None or audits.is_migrated:
@@ -264,6 +272,7 @@ class CreditRules:
             node.forfeited_sequence = max(node.forfeited_sequence, closed.last_sequence, *node.list_open_sequences())
             node.expiry_step, node.open_steps = step, {}
         node.open_steps.pop(closed.check_id, None)
+        node.sampled_sequences.pop(closed.check_id, None)
         if closed.outcome == "cancelled" and closed.void_sequence >= 0:
             node.dismissed_sequences.add(closed.void_sequence)
         if closed.outcome == "passed":
@@ -322,7 +331,7 @@ class CreditRules:
             is_dismissed = work.is_migrated or row.sequence in node.dismissed_sequences
             has_cause = is_forfeited or is_dismissed or node.flag_step is not None
             return "" if has_cause else "has no flag or expired audit as its cause"
-        if work.is_sampled and not is_passed:
+        if (work.is_sampled and not is_passed) or row.sequence in node.sampled_sequences.values():
             return "has a sampled audit that has not passed"
         if node.open_steps and work.step >= min(node.open_steps.values()) and self._config.verification.audit_rate:
             return "was released although an audit of its node has been open since it was saved"

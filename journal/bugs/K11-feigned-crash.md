@@ -12,8 +12,8 @@ keeps its update's evidence. [Tiles and contributions](K11-feigned-crash-in-a-ro
 | The subject | Result |
 |---|---|
 | Is connected, and lacks the evidence | Its escrow expires |
-| Stays away for `audit_deadline_s`, or through the settlement, after an auditor has failed the statement | Its escrow is `unverified`, and needs a review |
-| Stays away from a pass that its update's admission sampled | The same, for that update only |
+| Stays away after an auditor has failed the statement | It is [flagged from the auditor's copy](checks-3-false-accusation-voids-escrow.md) |
+| Stays away from a pass that its update's admission sampled | That update is `unverified`, and needs a review |
 | Stays away from another single pass | No credit is void |
 
 On real processes, the case above now left no forged hop final, in two of two runs.
@@ -33,10 +33,10 @@ On real processes, the case above now left no forged hop final, in two of two ru
 - One durable write in each pass, on the compute thread: 3.4 ms for 20 kB and 13 ms for 4 MB on a virtual disk. Six `tiny` workers on four cores saved 71,000 tokens a second instead of 92,000 (one run of 25 s each).
   The effect on `20b`, whose hops take about 10 s, is not measured. An update's file refers to the blobs in the files of its passes, and does not repeat them.
 - A worker with a full disk computes no pass.
-- An honest node that never returns can lose one update, or its escrow if an auditor has falsely failed its statement. The operator can compensate both.
+- An honest node that never returns can lose one update, which the operator can compensate.
 - An older copy of a directory could be asked for the original's last passes. It is therefore refused for up to `max_staleness` + 3 steps, if the supervisor knows of a receipt or a latest update that it lacks.
-  Otherwise it starts, and such a check voids the escrow.
+  Otherwise it starts, and [exits at such a check](checks-4-accepted-older-copy.md).
 
-**Test.** `test_no_restart_excuses_the_evidence_of_a_paid_pass` and the two `test_absence_` tests in `tests/verification/test_routine_checks.py`,
+**Test.** `test_no_restart_excuses_the_evidence_of_a_paid_pass` and `test_absence_voids_only_the_update_whose_sampled_pass_was_never_served` in `tests/verification/test_routine_checks.py`,
 `test_no_crash_excuses_the_evidence_of_an_unsubmitted_pass` in `tests/verification/test_edges.py`, and `tests/testbed/test_pass_evidence_cases.py`.
 `tests/known_bugs/test_unserved_checks.py` shows what remains.

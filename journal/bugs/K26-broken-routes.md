@@ -8,8 +8,10 @@
 
 **Fix.** After an unanswered attempt, the referee alternates between its own route and the supervisor's connection to the subject (`ProxyFetch`). A coordinator that redirects a node with open checks gives its contact to the supervisor (`SubjectSeen`), which continues its checks. Giving the check to more peers was rejected, since a subject could refuse auditors until its partner is chosen.
 
-A worker that reaches no coordinator, or neither its supervisor nor a referee, still looks like one that is offline.
+If the subject reaches no coordinator, the referee dials its last known contact, at intervals that triple.
 
-**Cost.** A subject that ignores the referee can make its supervisor carry its evidence, one check at a time. Not measured. Two messages.
+**What remains.** A worker that reaches neither its supervisor nor a referee sends the lab what an offline one does: nothing. A new supervisor does not know the last contact, because the log holds no addresses.
 
-**Test.** `tests/testbed/test_audit_route_cases.py`.
+**Cost.** A subject that ignores the referee can make its supervisor carry its evidence, one check at a time. Not measured. Two messages. A node that leaves for good with a sampled update or pass costs the referee about ten dials in 72 hours (computed).
+
+**Test.** `tests/testbed/test_audit_route_cases.py`. What remains is in `tests/known_bugs/test_honest_pay.py`.

@@ -42,11 +42,11 @@ def compare_with_calm_run(directory, strategy):
     )
 
 
-@mark_open("K26: a worker without a route to any coordinator counts as offline")
-def test_worker_keeps_its_escrow_while_the_routes_from_the_coordinators_to_it_are_broken(tmp_path):
+@mark_open("K26: a worker without a route to any coordinator or referee counts as offline")
+def test_worker_keeps_its_escrow_while_the_routes_from_the_lab_to_it_are_broken(tmp_path):
     with start_honest_case(tmp_path, CHECKED_RUN) as case:
         machine = wait_for_open_check(case)
-        case.faults.cut_links([machine], case.world.coordinators)
+        case.faults.cut_links([machine], case.world.coordinators + case.world.referees)
         with mock.patch.object(CheckTable, "assign_checks"):  # Until its session ends, verifiers still get its checks.
             case.advance_time(DEADLINE_S)
         case.advance_time(DEADLINE_S)

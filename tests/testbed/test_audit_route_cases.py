@@ -7,12 +7,13 @@ from unittest import mock
 import pytest
 
 from swarmpipe.coordinator.audit.check_table import CheckTable
+from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.runlog.entries import InviteRevoked
 from swarmpipe.testbed.simulation import nodes
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.settings import WorkerSettings
 from tests.testbed.honest_cases import start_honest_case
-from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
+from tests.testbed.test_honest_pay_cases import CHECKED_RUN, DEADLINE_S, wait_for_open_check
 
 
 def list_check_ids(case, machine):
@@ -51,6 +52,16 @@ def test_subject_that_reaches_only_another_coordinator_is_not_absent(tmp_path):
         with mock.patch.object(CheckTable, "assign_checks"):
             case.advance_time(5.0)
         wait_for_results(case, machine)
+    assert case.list_losses() == []
+
+
+def test_worker_keeps_its_escrow_while_the_routes_from_the_coordinators_to_it_are_broken(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        machine = wait_for_open_check(case)
+        case.faults.cut_links([machine], case.world.coordinators)
+        with mock.patch.object(CheckTable, "assign_checks"):  # Until its session ends, verifiers still get its checks.
+            case.advance_time(DEADLINE_S)
+        case.advance_time(DEADLINE_S)
     assert case.list_losses() == []
 
 
@@ -110,3 +121,26 @@ def test_older_directory_is_refused_while_audits_are_open_unless_it_forfeits_the
         world.start_machine(machine)
         wait_for_results(case, machine)
     assert bool(case.list_losses()) == forfeits_audits
+
+
+def test_older_copy_that_was_accepted_exits_when_a_pass_that_it_lacks_is_checked(tmp_path):
+    run = {"audit_rate": 1.0, "screening": False, "max_staleness": 3, "audit_deadline_s": DEADLINE_S}
+    with start_honest_case(tmp_path, run) as case:
+        case.wait_for_steps(2)
+        world, errors = case.world, []
+        machine = max(world.workers, key=lambda item: case.get_credit(item).pending)
+        machine.handle_crash = lambda error: (errors.append(error), world.kill_machine(machine, is_silent=False))
+        machine.worker.replica.submit_update = lambda update: None
+        case.wait_for_steps(1)
+        case.wait_until(lambda: not list_check_ids(case, machine), lambda: "the checks of its updates")
+        world.kill_machine(machine, is_silent=False)
+        shutil.rmtree(machine.directory / "evidence")
+        # The supervisor has not received the consumed receipts yet.
+        with mock.patch.object(AuditScheduler, "_lacks_recent_evidence", return_value=False):
+            world.start_machine(machine)
+            case.wait_until(lambda: errors or (machine.worker and machine.worker.replica), lambda: "a session")
+        assert not errors
+        case.wait_until(lambda: errors or case.list_losses(), lambda: "the check of a pass")
+        case.advance_time(1.2 * DEADLINE_S)
+    assert case.list_losses() == [] and not list_check_ids(case, machine)
+    assert ["older copy" in str(error) for error in errors] == [True]

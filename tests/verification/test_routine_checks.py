@@ -145,13 +145,30 @@ def test_neither_an_unserved_screen_nor_a_refused_copy_costs_a_departed_node_cre
 
 
 @pytest.mark.parametrize("has_training_ended", [False, True])
-@pytest.mark.parametrize("source", ["sample", "screen"])
-def test_absence_after_a_failed_replay_leaves_the_whole_escrow_unverified(source, has_training_ended):
+@pytest.mark.parametrize(("source", "expected"), [("sample", (5, 1)), ("screen", (6, 0))])
+def test_false_accusation_costs_a_departed_node_no_credit(source, expected, has_training_ended):
     add_unsampled_update(harness := open_paid_pass_check(source))
     harness.start_scheduler()
     harness.report("failed")
-    assert outlast_check(harness, has_training_ended) == (0, 6)
-    assert list_review_ids(harness.stage.state) == {SUBJECT_ID}
+    assert outlast_check(harness, has_training_ended) == expected
+
+
+@pytest.mark.parametrize("outcome", ["withheld", "unanswered", "missing_step"])
+def test_accuser_that_serves_no_evidence_costs_the_returned_subject_nothing(outcome):
+    harness = open_paid_pass_check("screen")
+    harness.start_scheduler()
+    accuser_id, first = harness.pop_task()
+    harness.report("failed", (accuser_id, first))
+    member = harness.stage.members.pop(SUBJECT_ID)
+    harness.record_outcomes()
+    harness.start_scheduler()
+    referee_id, fallback = harness.pop_task()
+    assert (fallback.contact.node_id, fallback.task, fallback.seed) == (accuser_id, first.task, first.seed)
+    harness.stage.members[SUBJECT_ID] = member
+    harness.advance(1)
+    harness.report(outcome, (referee_id, fallback))
+    harness.report_all("passed")
+    assert harness.list_outcomes() == ["passed"]
 
 
 @pytest.mark.parametrize("is_reported_first", [False, True])

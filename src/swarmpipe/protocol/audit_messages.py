@@ -170,3 +170,4 @@ class RetainEvidence(Message, frozen=True):
     checked_tiles: dict[bytes, int] = {}  # The contributions to these tile indices may be checked; see get_terms_id.
     admissions: list[Signed] = []  # Each is the Admission of one of the receiver's updates.
     source_ids: list[bytes] = []  # The receiver used these receipts in passes that it never submitted.
+    inherited_ids: list[bytes] = []  # An earlier process stored these checked_ids, and an empty reply voids the escrow.

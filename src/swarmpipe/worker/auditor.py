@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -54,6 +54,13 @@ STEP_WAIT_S = 2.0
 FLUSH_INTERVAL_S = 2.0
 MAX_REPLAYED_VALUES = 1 << 28  # in the contributions to the tiles that one assignment replays at a time
 MAX_REPLAYED_TILE_COUNT = 16
+
+
+class FailedReplay(NamedTuple):
+    """The referee repeats the replay from fetcher's chunks if the subject does not serve them."""
+
+    subject_id: int
+    fetcher: ChunkFetcher
 
 
 class WorkerReplayer:
@@ -159,6 +166,7 @@ class Auditor:
         self._has_new_pins = asyncio.Event()
         self._replay_lock = asyncio.Lock()
         self._accusations: deque[AuditReport] = deque(maxlen=MAX_OPEN_TASKS)
+        self._failed_replays: deque[FailedReplay] = deque(maxlen=MAX_OPEN_TASKS)
         self.handlers: Handlers = {
             AuditAssignment: (self.handle_task, COORDINATORS),
             RetainEvidence: (self.handle_retention, COORDINATORS),
@@ -174,6 +182,8 @@ class Auditor:
         try:
             while True:
                 self._has_new_pins.clear()
+                for replay in [item for item in self._failed_replays if item.subject_id in self.context.flagged_ids]:
+                    self._failed_replays.remove(replay)
                 self._pin_steps()
                 await evidence.sync_bundles()
                 with contextlib.suppress(TimeoutError):
@@ -182,6 +192,10 @@ class Auditor:
         except asyncio.CancelledError:
             evidence.sync_unanswered_bundles()
             raise
+
+    def find_replayed_blob(self, root: bytes, index: int) -> Blob | None:
+        """Return the evidence of another node's false statement, with at least the chunk at index."""
+        return next(filter(None, (item.fetcher.find_partial_blob(root, index) for item in self._failed_replays)), None)
 
     def list_former_stages(self) -> list[int]:
         return [checkpoints.layout.stage_index for checkpoints in self._former_checkpoints]
@@ -259,6 +273,8 @@ class Auditor:
         try:
             while True:
                 verdict = await verify_task(assignment.task, assignment.seed, materials, assignment.timeout_s)
+                if verdict.outcome == "failed" and not is_screen:
+                    self._failed_replays.append(FailedReplay(assignment.task.node_id, materials.fetcher))
                 if not (verdict.has_progress and extension_count):
                     return verdict
                 extension_count -= 1

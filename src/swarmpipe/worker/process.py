@@ -19,6 +19,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process, select_precision
 from swarmpipe.protocol.access import AccessList
+from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.contact import Role
 from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
@@ -76,6 +77,11 @@ class WorkerProgress:
     copy_warning: str = ""  # why the run needs this worker's copy of the latest step, once it is leaving
 
 
+def _forbid_empty_reply(request: FetchChunks) -> FetchChunks:
+    """An empty reply to anything but a probe voids the escrow, although another copy may have the evidence."""
+    return replace(request, is_evidence=not request.root)
+
+
 class Worker:
     replica_class = Replica
     endpoint: Endpoint
@@ -99,6 +105,7 @@ class Worker:
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
         self._core_report = (-1, time.monotonic(), Counter[str]())  # the step, time and core seconds of the latest
         self._start_error = ""
+        self._is_older_copy = False  # The directory lacks the evidence of a check that opened after the registration.
         self._exit_error: UserError | None = None  # It ends this process once the open audits are answered.
 
     async def run(self) -> None:
@@ -220,11 +227,8 @@ class Worker:
             await self.endpoint.close()
 
     async def _serve_evidence(self, connection: Connection, request: FetchChunks) -> Chunks:
-        """Answer until the first replica does. An audit can overtake the Welcome, and a revoked node gets none.
-
-        An empty reply to anything but a probe would void the escrow, although this directory may be an older copy.
-        """
-        blob, request = self._evidence.get(request.root), replace(request, is_evidence=not request.root)
+        """Answer until the first replica does. An audit can overtake the Welcome, and a revoked node gets none."""
+        blob, request = self._evidence.get(request.root), _forbid_empty_reply(request)
         if blob is None and connection.peer.role == "referee":  # It may have missed a step that an audit needs.
             directory = self.settings.directory
             return await asyncio.to_thread(lambda: select_chunks(find_stored_blob(directory, request.root), request))
@@ -328,9 +332,24 @@ class Worker:
             raise UnavailableError(f"coordinator {peer.node_id} is not this node's supervisor")
         if isinstance(message, StageView):
             self._receipts.store_receipt(message.save_receipt)
+        if isinstance(message, RetainEvidence) and message.inherited_ids:
+            self._leave_if_older_copy(message.inherited_ids)
+        if isinstance(message, FetchChunks) and self._is_older_copy:
+            message = _forbid_empty_reply(message)
         if peer.role == "worker" and type(message) in REPLY_PRIORITIES:
             return self.replica.serve_peer(connection, message)
         return self.replica.handlers[type(message)][0](connection, message)
+
+    def _leave_if_older_copy(self, evidence_ids: list[bytes]) -> None:
+        """The supervisor would have rejected this directory, had these checks been open at its registration."""
+        if not self.settings.forfeits_audits and set(evidence_ids).difference(self._evidence.list_evidence_ids()):
+            self._is_older_copy = True
+            self._exit_error = UserError(
+                f"{self.settings.directory} lacks the evidence of an open audit of node {self.node_id}, so it is an "
+                "older copy or damaged; join with the latest copy, or add --forfeit-audits, which voids the "
+                "pending credit"
+            )
+            self.leave(drain=True)
 
     def _handle_close(self, connection: Connection) -> None:
         if self.replica and not self.endpoint.get_connection(connection.peer.node_id):

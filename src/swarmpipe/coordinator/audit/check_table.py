@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from swarmpipe.coordinator.audit.check import Check, Origin, Queued, WithPeer, WithReferee, read_progress
 from swarmpipe.coordinator.audit.edges import EdgeTable
+from swarmpipe.coordinator.audit.fallback_replays import FallbackReplays
 from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers, verify_attestation
 from swarmpipe.coordinator.stage_context import StageContext
@@ -76,6 +77,7 @@ class CheckTable:
         self.excluded_ids: set[int] = set()
         self.party_ids: set[int] = set()  # The subjects and reporters of open disputes get no tasks.
         self.admitted_sequences: dict[int, int] = {}  # By node id, this is the highest of all its sessions.
+        self.fallbacks = FallbackReplays(stage, verifiers)
         self._stage = stage
         self._sampler = sampler
         self._verifiers = verifiers
@@ -161,6 +163,13 @@ class CheckTable:
             self._end_attempt(check, None)
             self._apply_peer_verdict(check, report.verdict, attestation)
 
+    def handle_fallback_report(self, report: AuditReport) -> None:
+        """The referee flags the signer of a false statement by itself, so only a pass changes the check."""
+        check = self.fallbacks.handle_report(report)
+        if report.verdict.outcome == "passed" and self.checks.get(check.check_id) is check:
+            self._pass_check(check, report.verdict)
+            self._update_exclusions()
+
     def add_attestation(self, signed: Signed) -> None:
         """Add the result of a replay that this table did not assign, if its statement has an open check."""
         check = self.checks.get(signed.read(Attestation).statement_id)
@@ -193,6 +202,7 @@ class CheckTable:
                 self._expire_attempt(check)
         for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
             self.assign_checks(node_id)
+        self.fallbacks.tick(self.checks.values())
         self._suspend_returned_nodes()
         self._update_exclusions()
 
@@ -479,8 +489,9 @@ class CheckTable:
     def _close_unserved(self, check: Check, outcome: CheckOutcome, reason: str) -> None:
         """Apply the consequence of evidence that was not served, whatever the statement and whoever asked.
 
-        A node that never returns keeps its credit, unless an update of it was sampled or a replay has failed. A sampled
-        pass costs it only the update that contains the pass. A restart is an excuse only without survives_restart.
+        A node that never returns keeps its credit, unless an update of it was sampled. A sampled pass costs it only the
+        update that contains the pass. No attestation changes that, since it proves nothing without the evidence.
+        A restart is an excuse only without survives_restart.
         """
         stage, node_id, member = self._stage, check.node_id, self._stage.get_subject(check.node_id)
         if check.origin.is_last_update and not check.is_durable and "withheld" not in check.referee_outcomes:
@@ -488,10 +499,8 @@ class CheckTable:
         origin = check.origin
         has_evidence = member is not None and (member.incarnation == origin.incarnation or origin.survives_restart)
         if origin.incarnation is not None and not has_evidence:
-            if not (origin.survives_restart and check.has_failed_replay):
-                void_sequence = origin.update_sequence if origin.is_sampled else -1
-                return self._cancel_check(check, is_lost=outcome == "expired", void_sequence=void_sequence)
-            outcome = "unverified"
+            void_sequence = origin.update_sequence if origin.is_sampled else -1
+            return self._cancel_check(check, is_lost=outcome == "expired", void_sequence=void_sequence)
         if outcome == "expired":
             stage.offenses.suspend_node("serving_evidence", node_id, reason)
         stage.emit("audit_forfeited" if outcome == "expired" else "audit_unverified", subject_id=node_id, reason=reason)
@@ -531,6 +540,7 @@ class CheckTable:
     def _add_check(self, check: Check) -> Check:
         self.checks[check.check_id] = check
         self._checks_by_node[check.node_id].append(check)
+        self.fallbacks.record_contact(check.node_id)
         self.changed_ids.add(check.node_id)
         return check
 

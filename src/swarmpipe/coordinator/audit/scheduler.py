@@ -120,6 +120,8 @@ class AuditScheduler:
                 self._notify_subjects([screen.task.node_id])
             case AuditReport() if self._replays and self._replays.has_task(message.task_id):
                 self._replays.handle_report(sender_id, message)
+            case AuditReport() if sender_id == REFEREE_ID and self._checks.fallbacks.has_task(message.task_id):
+                self._checks.handle_fallback_report(message)
             case AuditReport() if check := self._checks.checks.get(message.task_id):
                 if isinstance(check.task, TileTask) and message.verdict.outcome == "passed":
                     self._validate_contributions(check.task, message.verdict.contributions)
@@ -315,6 +317,13 @@ class AuditScheduler:
             statements.append(process.unchecked_header)
         return any(signed.compute_id() not in evidence_ids and self._is_authentic(signed) for signed in statements)
 
+    def _is_inherited(self, check: Check) -> bool:
+        """Return whether this is an open check of a pass or an update that an earlier process of a member stored."""
+        origin, member = check.origin, self._stage.members.get(check.node_id)
+        is_stored = origin.survives_restart and isinstance(check.task, ReceiptTask | UpdateTask)
+        is_earlier = member is not None and origin.incarnation not in (None, member.incarnation)
+        return is_stored and is_earlier and check.check_id in self._checks.checks
+
     def _adopt_last_update(self, node_id: int, signed: Signed) -> None:
         """Restore Process.unchecked_header after a failover or a restart of the node."""
         stage, process = self._stage, self._processes.get(node_id)
@@ -471,6 +480,7 @@ class AuditScheduler:
             tiles,
             list(admissions),
             self._edges.list_requested_ids(node_id),
+            [check.evidence_id for check in checks if self._is_inherited(check)],
         )
         if node_id in self._stage.members:
             self._stage.send(node_id, message)

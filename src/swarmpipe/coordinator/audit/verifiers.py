@@ -18,7 +18,7 @@ from swarmpipe.protocol.audit_messages import (
     UpdateTask,
     Verdict,
 )
-from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, REFEREE_ID
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Receipt, UpdateHeader
@@ -105,20 +105,22 @@ class Verifiers:
         max_step: int | None = None,
         update_sequence: int = -1,
         is_proxied: bool = False,
+        source: Contact | None = None,
     ) -> float:
-        """Send the assignment, and return the time at which its report is overdue."""
+        """Send the assignment, and return when its report is overdue. source replaces the subject's contact."""
         stage, nodes, is_referee = self._stage, self._stage.state.nodes, verifier_id == REFEREE_ID
         first_s = self._get_timeout_s(task)
         timeout_s = min(first_s * (1 << min(failure_count, MAX_TIMEOUT_DOUBLINGS)), max(2 * first_s, MAX_DOUBLED_S))
         signer_ids = () if is_referee else _list_signer_ids(task)
         subject = stage.get_subject(task.node_id)
-        assert subject is not None
+        contact = source or (subject.contact if subject else None)
+        assert contact is not None
         assignment = AuditAssignment(
             task_id=task_id,
             stage_index=stage.stage_index,
             task=task,
-            seed=stage.secret.derive("seed", task_id),
-            contact=subject.contact,
+            seed=stage.secret.derive("seed", task.statement.compute_id() if source else task_id),
+            contact=contact,
             public_keys={key: nodes[key].public_key for key in signer_ids if key in nodes},
             timeout_s=timeout_s,
             is_urgent=is_urgent,

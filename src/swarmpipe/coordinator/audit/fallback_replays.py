@@ -1,0 +1,107 @@
+"""Replays by the referee that need no session of the subject, and that run beside the ordinary attempts of a check.
+
+The evidence comes from an auditor that has failed the statement, or from an absent subject's last known contact. Every
+chunk is verified against the statement, so the source cannot change a verdict. A replay without one has no effect.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from swarmpipe.coordinator.audit.check import Check
+from swarmpipe.coordinator.audit.verifiers import Verifiers
+from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.protocol.audit_messages import AuditReport, Verdict
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.contact import REFEREE_ID, Contact
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.work import get_checked_steps
+
+FIRST_RETRY_DELAY_S = 2.0
+RETRY_DELAY_FACTOR = 3  # A node that has left for good gets about ten attempts in 72 hours.
+
+
+@dataclass
+class Source:
+    """One node that may serve the checks of one subject, one at a time."""
+
+    check: Check | None = None  # The referee is replaying it.
+    due_s: float = 0.0  # of that report, or else of the next attempt
+    failure_count: int = 0
+
+
+class FallbackReplays:
+    def __init__(self, stage: StageContext, verifiers: Verifiers) -> None:
+        self._stage = stage
+        self._verifiers = verifiers
+        self._sources: dict[tuple[int, int], Source] = {}  # by the subject's id and the source's
+        self._running: dict[bytes, Source] = {}  # by task id
+        self._contacts: dict[int, Contact] = {}  # the latest of each subject
+
+    def has_task(self, task_id: bytes) -> bool:
+        return task_id in self._running
+
+    def record_contact(self, node_id: int) -> None:
+        if subject := self._stage.get_subject(node_id):
+            self._contacts[node_id] = subject.contact
+
+    def tick(self, checks: Iterable[Check]) -> None:
+        """checks are all open checks, oldest first."""
+        stage, sources, subject_ids = self._stage, dict[tuple[int, int], Source](), set[int]()
+        for task_id in [key for key, source in self._running.items() if source.due_s <= stage.now]:
+            self._end_attempt(task_id, Verdict("deferred"))
+        for check in checks:
+            subject_ids.add(check.node_id)
+            self.record_contact(check.node_id)
+            for contact in self._iterate_contacts(check):
+                key = check.node_id, contact.node_id
+                delay_s = FIRST_RETRY_DELAY_S if contact.node_id == check.node_id else 0.0  # It may be reconnecting.
+                source = sources.setdefault(key, self._sources.get(key) or Source(due_s=stage.now + delay_s))
+                if stage.is_referee_available and source.check is None and source.due_s <= stage.now:
+                    self._start_attempt(check, contact, source)
+        self._sources = sources
+        self._contacts = {key: contact for key, contact in self._contacts.items() if key in subject_ids}
+
+    def handle_report(self, report: AuditReport) -> Check:
+        """End the attempt that the referee has reported, and return its check."""
+        return self._end_attempt(report.task_id, report.verdict)
+
+    def _iterate_contacts(self, check: Check) -> Iterator[Contact]:
+        stage, is_absent = self._stage, self._stage.get_subject(check.node_id) is None
+        if "failed" in check.referee_outcomes:  # Its flag is on the way to the log.
+            return
+        if is_absent or check.referee_outcomes:
+            accusers = (stage.get_subject(key) for key, witness in check.read_witnesses().items() if not witness)
+            yield from (accuser.contact for accuser in accusers if accuser)
+        can_void_credit = check.origin.incarnation is None or check.origin.is_sampled
+        if is_absent and can_void_credit and check.node_id in self._contacts:
+            yield self._contacts[check.node_id]
+
+    def _start_attempt(self, check: Check, contact: Contact, source: Source) -> None:
+        if check.check_id not in self._stage.state.ledger.get_balance(check.node_id).open_checks:
+            return
+        if (task_id := hash_bytes(encode((check.check_id, contact.node_id)))) in self._running:
+            return
+        self._running[task_id], source.check = source, check
+        source.due_s = self._verifiers.start_attempt(
+            REFEREE_ID,
+            task_id,
+            check.task,
+            is_urgent=contact.node_id != check.node_id and not source.failure_count,
+            attestations=check.attestations,
+            max_step=get_checked_steps(self._stage.config, check.opened.step)[-1],
+            update_sequence=check.origin.update_sequence,
+            source=contact,
+        )
+
+    def _end_attempt(self, task_id: bytes, verdict: Verdict) -> Check:
+        source = self._running.pop(task_id)
+        check, source.check = source.check, None
+        assert check is not None
+        self._verifiers.end_attempt(
+            REFEREE_ID, check.task, verdict if verdict.outcome in ("passed", "failed") else None
+        )
+        source.due_s = self._stage.now
+        if verdict.outcome != "passed" and not verdict.has_progress:
+            source.due_s += FIRST_RETRY_DELAY_S * RETRY_DELAY_FACTOR**source.failure_count
+            source.failure_count += 1
+        return check

@@ -129,7 +129,8 @@ def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
         run.check_logs(invite)
 
 
-def test_volunteer_over_its_traffic_cap_still_answers_its_open_audits(tmp_path, dataset):
+@pytest.mark.parametrize("cap", ["--monthly-traffic-gb", "--max-disk-gb"])
+def test_volunteer_over_a_cap_still_answers_its_open_audits(tmp_path, dataset, cap):
     with Deployment(tmp_path, dataset, settings=f"{SETTINGS}audit_rate = 1.0\n") as run:
         run.start_lab("coordinator-0", "referee", "relay-0")
         run.start_worker("ada", invite := run.create_invite("ada"))
@@ -145,8 +146,23 @@ def test_volunteer_over_its_traffic_cap_still_answers_its_open_audits(tmp_path, 
         run.wait_for_progress("ada", "working")
         run.wait_until(freeze_during_audit)
         run.stop_process("ada", signal.SIGKILL)
-        run.start_worker("ada", invite, "--monthly-traffic-gb=0.000001")
+        run.start_worker("ada", invite, f"{cap}=0.000001")
         row = run.wait_until(lambda: (row := get_ledger_row(run, "ada"))["pending"] == 0 and row)
         assert row["final"] > 0 and row["void"] == 0
         run.wait_for_progress("ada", "suspended")
         assert "no unverified credit" in get_error("admin", "compensate", run.lab, "--all", "--reason=outage")
+        if cap == "--max-disk-gb":
+            assert run.wait_for_exit("ada") == 1 and "raise --max-disk-gb" in run.read_log("ada")
+
+
+def test_suspended_volunteer_exits_at_the_end_of_the_run(tmp_path, dataset):
+    with Deployment(tmp_path, dataset, settings=SETTINGS) as run:
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        os.utime(run.path, (0, datetime(2027, 1, 30, 23).timestamp()))
+        run.start_worker("ada", run.create_invite("ada"), "--hours=22-7", prepare=partial(install_clock, run.path))
+        run.start_lab_workers()
+        run.wait_for_progress("ada", "working")
+        os.utime(run.path, (0, datetime(2027, 1, 31, 12).timestamp()))
+        run.wait_for_progress("ada", "suspended")
+        run_command("admin", "finish", run.lab, "--yes")
+        assert run.wait_for_exit("ada") == 0 and "the run has finished" in run.read_log("ada")

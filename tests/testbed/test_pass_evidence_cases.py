@@ -2,6 +2,8 @@
 
 from unittest import mock
 
+import pytest
+
 from swarmpipe.testbed.node.injection import drop_unsynced_writes
 from tests.testbed.honest_cases import start_honest_case
 
@@ -39,3 +41,20 @@ def test_backward_pass_whose_sync_has_failed_is_traced(tmp_path):
         case.wait_for_steps(2)
     expected = case.get_node(machine).node_id, sync_pass.call_args.args[1].batch_id
     assert expected in [(event["node_id"], event["batch_id"]) for event in case.list_events("backward")]
+
+
+@pytest.mark.parametrize(("snapshot_steps", "max_staleness", "step_interval_s"), [(2, 7, 2.0), (1, 3, 0.5)])
+def test_worker_keeps_the_step_of_each_pass_that_can_be_checked(
+    tmp_path, snapshot_steps, max_staleness, step_interval_s
+):
+    run = {"snapshot_steps": snapshot_steps, "max_staleness": max_staleness, "step_interval_s": step_interval_s}
+    with start_honest_case(tmp_path, run) as case:
+        case.wait_for_steps(1)
+        machine, pass_steps = case.world.workers[0], set()
+        replica = machine.worker.replica
+        replica.submit_update = lambda update: None
+        for _ in range(case.state.config.revertible_step_count):
+            case.wait_for_steps(1)
+            pass_steps |= {hop.backward.receipt.weights_step for hop in replica.trainer.hops} - {0}
+        held_steps = {step for segment in replica.saver.checkpoints.list_segments() for step in segment}
+    assert pass_steps and pass_steps <= held_steps

@@ -61,6 +61,11 @@ def test_uninstall_works_without_systemctl(tmp_path):
     assert not [*tmp_path.rglob("*.service"), *tmp_path.rglob("autostart.json")]
 
 
+def test_audits_cannot_be_forfeited_at_every_login(calls_path):
+    assert "swarmpipe join" in get_error("volunteer", "install", INVITE, "--forfeit-audits")
+    assert not calls_path.exists()
+
+
 def test_invalid_option_installs_nothing(calls_path):
     assert "22:00-07:30" in get_error("volunteer", "install", INVITE, "--hours=9pm")
     assert not calls_path.exists()

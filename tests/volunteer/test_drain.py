@@ -34,7 +34,7 @@ def run_drain(directory, monkeypatch, suspensions, progress):
         volunteer.request_drain()
         return suspensions
 
-    (records := directory / "evidence" / "records").mkdir(parents=True)
+    (records := directory / "evidence" / "records").mkdir(parents=True, exist_ok=True)
     (records / "stored.blob").touch()
     monkeypatch.setattr(runner, "Worker", create_worker)
     monkeypatch.setattr(runner.Credentials, "is_stored", lambda _: True)
@@ -73,3 +73,11 @@ def test_suspended_volunteer_starts_a_worker_for_its_open_audits(tmp_path, monke
 def test_drain_says_what_it_could_not_finish(tmp_path, monkeypatch, fields, expected):
     drains, status = run_drain(tmp_path, monkeypatch, [], WorkerProgress(condition="connecting", **fields))
     assert drains == [True] and expected in status
+
+
+@pytest.mark.parametrize("may_have_audits", [False, True])
+def test_evidence_that_a_complete_drain_has_left_is_no_open_audit(tmp_path, monkeypatch, may_have_audits):
+    progress = WorkerProgress(condition="draining", may_have_audits=may_have_audits)
+    run_drain(tmp_path, monkeypatch, [], progress)
+    drains, _ = run_drain(tmp_path, monkeypatch, [Suspension("stop", "low memory", serves_audits=False)], progress)
+    assert drains == [True] * may_have_audits

@@ -120,6 +120,10 @@ def run_install(arguments: argparse.Namespace) -> None:
     from swarmpipe.volunteer.state_files import VolunteerFiles
     from swarmpipe.worker.identity import check_worker_directory
 
+    if arguments.forfeit_audits:
+        raise UserError(
+            "--forfeit-audits would apply at every login; give it once to `swarmpipe join`, and then install"
+        )
     check_worker_directory(arguments.directory)
     invite, files = format_invite(join.read_invite(arguments.invite)), VolunteerFiles(arguments.directory)
     join.read_limits(arguments)  # refuses invalid caps while there is a terminal

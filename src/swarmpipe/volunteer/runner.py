@@ -29,6 +29,8 @@ from swarmpipe.worker.settings import WorkerSettings
 POLL_INTERVAL_S = 0.5
 ACCOUNTING_INTERVAL_S = 5.0
 OFFER_RETRY_DELAY_S = 3.0
+MAX_END_POLL_INTERVAL_S = 900.0
+END_POLL_BYTES = 10_000  # an upper bound of the traffic of one request_offer
 
 
 class VolunteerRunner:
@@ -47,6 +49,10 @@ class VolunteerRunner:
         self._join_bytes = 0  # the part of those until it held a step; 0 while no worker is meant to work
         self._is_shutting_down = False
         self._disk_bytes = 0
+        self._usage_error: UserError | None = None  # It ends this process once the open audits are answered.
+        self._end_poll_time = 0.0
+        self._end_poll_interval_s = OFFER_RETRY_DELAY_S
+        self._is_offer_withdrawn = False  # Training has ended, or the invite is revoked. A session tells which.
         self._guard = OwnerGuard()
         self._is_run_finished = False
         self._is_drained = False  # A worker has run until the requested drain ended.
@@ -62,9 +68,13 @@ class VolunteerRunner:
                     if self._may_have_audits and self._is_audit_only():
                         await self._run_worker(is_audit_only=True)
                         gc.collect()
+                    elif self._usage_error:
+                        raise self._usage_error
                     elif suspension := self._find_suspension():
                         notice = "; open audits wait until then" if self._has_unanswered_audits() else ""
                         self._publish_progress(f"suspended: {suspension.reason}{notice}")
+                        if suspension.departure != "stop" and self._is_audit_only():
+                            await self._poll_for_end()
                         await asyncio.sleep(POLL_INTERVAL_S)
                     elif await self._check_admission():
                         with keep.running(on_fail="pass"):  # A server has no idle sleep to prevent.
@@ -87,8 +97,31 @@ class VolunteerRunner:
     def _has_unanswered_audits(self) -> bool:
         """Return whether the directory may have open audits, while no worker runs."""
         if self.progress is None:
-            return has_stored_bundles(self.settings.evidence_directory)
+            return has_stored_bundles(self.settings.evidence_directory) and not self.files.audits_closed.exists()
         return self.progress.may_have_audits
+
+    async def _poll_for_end(self) -> None:
+        """A suspension can last a month, and has no session that would report the end of the run."""
+        if time.monotonic() < self._end_poll_time or not Credentials.is_stored(self.settings.directory):
+            return
+        self._end_poll_interval_s = min(MAX_END_POLL_INTERVAL_S, 1.25 * self._end_poll_interval_s)
+        self._end_poll_time = time.monotonic() + self._end_poll_interval_s
+        self._traffic.add_bytes(self._get_local_time(), END_POLL_BYTES)
+        self._traffic.save()
+        try:
+            with contextlib.suppress(UnavailableError):
+                await request_offer(self.settings.invite)
+        except UserError:
+            self._is_offer_withdrawn = self._may_have_audits = True
+
+    def _check_usage(self, is_audit_only: bool) -> None:
+        """Answering audits adds no files, so only the memory cap applies to it."""
+        try:
+            self.limits.check_usage(measure_private_memory(), 0 if is_audit_only else self._disk_bytes)
+        except UserError as error:
+            if is_audit_only:
+                raise
+            self._usage_error = error
 
     async def _check_admission(self) -> bool:
         """Return whether the worker may start. An unsuitable machine is refused before its admission."""
@@ -109,6 +142,7 @@ class VolunteerRunner:
     async def _run_worker(self, is_audit_only: bool = False) -> None:
         worker = Worker(dataclasses.replace(self.settings, is_audit_only=is_audit_only))
         self._counted_bytes = 0
+        self.files.audits_closed.unlink(missing_ok=True)
         worker.set_paused(is_paused := self.files.pause_request.exists())
         worker_task = asyncio.create_task(worker.run())
         accounting_task = asyncio.create_task(self._account_periodically(worker))
@@ -116,7 +150,7 @@ class VolunteerRunner:
         try:
             while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
                 self._count_traffic(worker)
-                self.limits.check_usage(measure_private_memory(), self._disk_bytes)
+                self._check_usage(is_audit_only)
                 if is_paused != self.files.pause_request.exists():
                     worker.set_paused(is_paused := not is_paused)
                 self.progress = worker.get_progress()
@@ -134,6 +168,9 @@ class VolunteerRunner:
                 if is_audit_only:
                     # The ledger may have checks of which this process has not been told yet.
                     self._may_have_audits |= self.credit is None or self.credit.open_audit_count > 0
+                    if worker.replica and worker.replica.context.view.phase == "training":
+                        self._is_offer_withdrawn = False
+                    self._may_have_audits |= self._is_offer_withdrawn
                     if self._is_drain_requested():
                         departure = "drain"
                         worker.leave(drain=True)
@@ -163,6 +200,9 @@ class VolunteerRunner:
                 # A sample may have arrived since the last poll, or may still be on its way.
                 self._may_have_audits |= worker.replica is not None and not is_audit_only
                 self.credit = worker.final_credit or self.credit
+                if not self.progress.may_have_audits:
+                    with contextlib.suppress(OSError):  # a full disk
+                        self.files.audits_closed.touch()
                 self._count_traffic(worker)
                 self._traffic.save()
 
@@ -189,7 +229,8 @@ class VolunteerRunner:
         owner_suspension = (
             None if self.limits.is_dedicated else self._guard.find_suspension(MachineSample.read(), time.monotonic())
         )
-        return list(filter(None, (owner_suspension, cap_suspension)))
+        usage_suspension = Suspension("stop", str(self._usage_error)) if self._usage_error else None
+        return list(filter(None, (usage_suspension, owner_suspension, cap_suspension)))
 
     def _count_traffic(self, worker: Worker) -> None:
         if worker.node_id:

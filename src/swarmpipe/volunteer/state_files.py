@@ -23,6 +23,7 @@ class VolunteerFiles:
         self.directory = worker_directory / "volunteer"  # locked while `join` runs
         self.pause_request = self.directory / "pause"
         self.drain_request = self.directory / "drain"
+        self.audits_closed = self.directory / "audits_closed"  # exists if the latest worker ended without open audits
         self.progress = self.directory / "progress.txt"
         self.traffic = self.directory / "traffic.json"
         self.settings = self.directory / "settings.json"  # the options of the latest `join`, without its invite

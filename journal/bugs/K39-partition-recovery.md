@@ -4,17 +4,14 @@
 
 **How it showed.** Of 24 simulated partitions, two had no steady training for 231 s and for over 400 s.
 
-**Cause.** Each stage chooses its side alone, and the first stage tries the other one after 24 step intervals. The failed rounds of the partition inflated that interval.
+**Cause.** Nobody knew the sides. Each stage chose one alone from its missing tiles, the first stage tried the other after 24 step intervals, and placement moved replicas of either side.
 
-**Fix.** Partly fixed. The wait counts the interval of the last step with work in every stage. Two of the 24 cases recovered sooner (231 to 116 s, and 135 to 116 s), and none later.
-Seed 18 still does not recover in 400 s: its first stage keeps the larger side, on which the second stage has two hosts. A choice of sides by the leader was not built.
+**Fix.** While training stalls, workers probe their peers, and all supervisors derive [one side](../../docs/design/faults.md#partitions) from the results. Wiring, rounds and placement omit the other replicas.
+The slowest of the 24 cases now recovers in 50 s. So do 12 of 12 with a stage that has three hosts on neither side, within 68 s. A download also begins with the source that has answered, since unreachable ones occupied all its slots for 60 s.
 
-A stage with three hosts on neither side saved nothing, since its roster looked complete. Now a stage that prepares no work for 8 intervals after a failed round counts as one host short,
-and gets a replica of another stage; that repeats until it saves. In 12 simulated partitions of that kind, 9 trained steadily again after 69 to 251 s, against none before. Three did not within 400 s.
-The leader does not know the sides, so a mover can be on the wrong one. With rebalancing on, the 24 cases above had the same recovery times with and without this rule.
+**Failed.** Shorter timers alone left two of the 24 cases without recovery in 400 s, and moves without knowledge of the sides left three of 12. Both rules remain, for faults that a probe does not show.
 
-**Failed.** A wait of 24 intervals left the test's stage without a save for over 100 s.
+**Cost.** 32 probes by each worker in each survey. A side of three among 13 to 23 replicas needs several surveys and a download from the referee: saves paused for up to 71 s. Larger stages were not measured.
+A complete side is preferred to a much larger one that lacks a stage.
 
-**Cost.** A stage whose rounds fail for another reason also gets replicas, and each loses its unsaved hops.
-
-**Test.** `tests/coordinator/test_partition_timeout.py` and `tests/testbed/test_split_stage.py`. The open part is in `tests/known_bugs/test_stalls.py`.
+**Test.** `tests/coordinator/test_sides.py`, `tests/testbed/test_partition_sides.py` and `tests/testbed/test_split_stage.py`.

@@ -9,6 +9,9 @@
 **Fix.** A root needs the votes of a quarter of the stage's ready replicas, whichever of them are in the round. Replicas that report a failed write are not counted. Fewer contributors than that never get all
 tiles, and after three failed rounds the step is prepared without them.
 
-**Cost.** A partition into sides that all have less than a quarter of a stage's replicas pauses that stage's training. Stages of up to 12 replicas are not affected, and three colluders still suffice there.
+That rule alone stopped a real partition's side with under a quarter of a stage, against promise 5. Replicas that a [link survey](K39-partition-recovery.md) isolates are therefore not counted either.
+Colluders cannot isolate the others, which report that they reach each other and form the larger side.
 
-**Test.** The three tests with `COLLUDER_IDS` in `tests/coordinator/test_round_phases.py`.
+**Cost.** Three colluders still suffice in a stage of up to 12 replicas, and if theirs is the only side with three hosts in every stage.
+
+**Test.** The three tests with `COLLUDER_IDS` in `tests/coordinator/test_round_phases.py`, those with colluders in `tests/coordinator/test_sides.py`, and `tests/testbed/test_partition_sides.py`.

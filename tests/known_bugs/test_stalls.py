@@ -9,7 +9,6 @@ from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.entries import FinishRequested
 from tests.coordinator.test_unreadable_datasets import create_phase, train_steps
 from tests.testbed.copy_cases import start_copy_case
-from tests.testbed.test_split_stage import assert_split_stage_saves
 
 AUDIT_DEADLINE_S = 100.0
 
@@ -28,11 +27,6 @@ def test_finish_ends_although_all_workers_have_vanished(tmp_path):
         case.operate_run(FinishRequested())
         case.advance_time(3 * AUDIT_DEADLINE_S)
     assert case.state.phase == "finished"
-
-
-@mark_open_bug("K39: a stage that a partition has split gets another replica only after a long wait")
-def test_larger_side_of_a_partition_refills_a_split_stage_within_ten_steps(tmp_path):
-    assert_split_stage_saves(tmp_path, 10.0)
 
 
 @mark_open_bug("user-6: the unsaved batch ids of an unreadable dataset accumulate, and slow every lease")

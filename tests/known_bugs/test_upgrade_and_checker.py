@@ -8,10 +8,9 @@ from swarmpipe.operations.runs import locate_run
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker.real_run import examine_log
 from swarmpipe.testbed.simulation import boundary
-from swarmpipe.testbed.simulation.search import create_pool, try_simulation
+from swarmpipe.testbed.simulation.search import try_simulation
 from swarmpipe.testbed.simulation.settings import sample_settings
 from tests.testbed.synthetic_run import SyntheticRun
-from tests.testbed.test_simulation import LONG_STEP_SEEDS
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="K52: only a supervisor's events show the lab's outage")
@@ -33,13 +32,6 @@ def assert_useful_rate(outcome):
     if isinstance(outcome, str) and "a useful rate of honest work" not in outcome:
         pytest.fail(outcome)
     assert not isinstance(outcome, str)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K58: queueing lengthens steps at max_staleness=1")
-@pytest.mark.parametrize("seed", LONG_STEP_SEEDS)
-def test_step_takes_at_most_three_round_trips(seed):
-    with create_pool(1) as pool:
-        assert_useful_rate(pool.apply(try_simulation, [sample_settings(seed)]))
 
 
 @pytest.mark.known_bug

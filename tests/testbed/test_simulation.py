@@ -15,7 +15,6 @@ from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSetti
 
 SEED_COUNT = 200
 SEEDS_PER_TEST = 20
-LONG_STEP_SEEDS = [148]  # tests/known_bugs/test_upgrade_and_checker.py runs them, and expects that one failure
 
 
 def create_settings(seed, duration_s=10.0, cheaters=(), **options):
@@ -35,7 +34,7 @@ def pool():
 
 @pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
 def test_promises_and_rules_hold_and_training_recovers(pool, first_seed):
-    seeds = [seed for seed in range(first_seed, first_seed + SEEDS_PER_TEST) if seed not in LONG_STEP_SEEDS]
+    seeds = range(first_seed, first_seed + SEEDS_PER_TEST)
     outcomes = pool.map(try_simulation, map(sample_settings, seeds), chunksize=1)
     assert [outcome for outcome in outcomes if isinstance(outcome, str)] == []
     assert all(outcome.counts["checked"]["saved hops"] for outcome in outcomes)

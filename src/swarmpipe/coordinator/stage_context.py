@@ -52,6 +52,7 @@ class Member:
     is_leaving: bool = False  # It has asked for a handover, so its copy is not counted on.
     is_confirmed: bool = False  # it has sent a heartbeat since it registered
     is_cut_off: bool = False  # It exchanged no tiles in one round, and has stored no round's result since.
+    is_isolated: bool = False  # A link survey has found it outside the side that trains: no traffic and no round.
     is_silent: bool = False  # its heartbeat is overdue: no traffic and no new round, but the session continues
     has_lost_evidence: bool = False  # It was suspended for a check that its previous session left unserved.
     service_s: float = 0.0
@@ -68,6 +69,10 @@ class Member:
     @property
     def node_id(self) -> int:
         return self.contact.node_id
+
+    @property
+    def is_reachable(self) -> bool:
+        return not (self.is_silent or self.is_isolated)
 
     @property
     def host_key(self) -> HostKey:

@@ -18,6 +18,7 @@ RunPhase = Literal["training", "finishing", "settling", "finished"]
 MAX_REPORTED_NEIGHBOURS = 32
 MAX_REPORTED_FAILURES = 256
 MAX_FORMER_STAGES = 64
+MAX_PROBED_PEERS = 32
 ROOT_PREFIX_SIZE = 8  # bytes; a collision would only keep an obsolete file for one more step
 
 Label = Annotated[str, msgspec.Meta(max_length=128)]
@@ -160,6 +161,19 @@ class FlowControl(Message, frozen=True):
 
     window_size: float  # microbatches in flight
     rate: float  # The replica starts at most this many microbatches a second.
+
+
+class ProbePeers(Message, frozen=True):
+    """Asks a replica to send GetLoad to each of contacts, and then PeersReached to its supervisor."""
+
+    survey_id: int
+    contacts: list[Contact]
+    timeout_s: float
+
+
+class PeersReached(Message, frozen=True):
+    survey_id: Count
+    node_ids: Annotated[list[Count], msgspec.Meta(max_length=MAX_PROBED_PEERS)]
 
 
 class GetSources(Message, frozen=True):

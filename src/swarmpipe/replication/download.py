@@ -105,7 +105,8 @@ class Download:
             with contextlib.suppress(UnavailableError):
                 digests = (await self._endpoint.call(source.contact, message, Chunks, DIGESTS_TIMEOUT_S)).digests
                 if hash_bytes(digests) == self._root and len(digests) == DIGEST_SIZE * len(self._chunk_sizes):
-                    self.digests = digests
+                    # Unreachable sources could otherwise occupy every slot of fetch_chunks until their timeouts.
+                    self.digests, self._sources = digests, list(dict.fromkeys([source, *self._sources]))
 
         remaining, tasks = iter(self._sources), set[asyncio.Task[None]]()
         try:

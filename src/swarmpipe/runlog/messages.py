@@ -86,7 +86,7 @@ class ReplicaStatus(Message, frozen=True):
     capacity: float  # hops a second
     condition: str  # "working", "syncing", "idle" or "suspended"
     holder_account: str = ""  # empty if the operator vouches for the host
-    may_hold: bool = True  # False while a penalty bars it from being a holder
+    may_hold: bool = True  # False while a penalty or a partition bars it from being a holder
     is_confirmed: bool = True  # False until it shows that the supervisor's replies reach it
     is_drained: bool = False
     former_stage_indices: list[int] = []  # It was moved from these stages, and says that it still has their files.
@@ -104,6 +104,13 @@ class StageTraffic(Message, frozen=True):
     core_shares: dict[str, float] = {}  # the mean of Heartbeat.core_shares
 
 
+class ReplicaGroup(Message, frozen=True):
+    """Replicas of one stage that reach each other."""
+
+    member_ids: list[int]
+    reached_ids: list[int]  # the other workers, of any stage, that have answered a probe of a member
+
+
 class StageStatus(Message, frozen=True):
     """Sent periodically by a supervisor to every coordinator and supervisor host."""
 
@@ -119,6 +126,8 @@ class StageStatus(Message, frozen=True):
     suspect_ids: list[int] = []  # These nodes have a dispute or an unresolved screen, so their consumers wait.
     blocking_ids: list[int] = []  # With empty_step: the suspects that hold back the stage's work until it is stale.
     dataset_errors: dict[int, str] = {}  # first stage only: why it could not read a dataset lately, by index
+    groups: list[ReplicaGroup] | None = None  # the result of a current link survey
+    isolated_count: int = 0  # of the replicas that are "suspended" because they are outside the side that trains
 
 
 class StagePrepared(Message, frozen=True):

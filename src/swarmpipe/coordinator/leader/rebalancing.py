@@ -75,6 +75,8 @@ class Rebalancer:
             self._outage_time = now
             return self._advance_drains(moves)
         delay_s = max(MIN_OUTAGE_S, 2 * state.step_interval_s) * 2 ** min(self._move_count, MAX_OUTAGE_DOUBLINGS)
+        if not self._move_count and any(status.isolated_count for status in self._statuses.values()):
+            self._outage_time = min(self._outage_time, self._commit_time)  # A link survey reports an outage late.
         is_due = now - self._outage_time >= delay_s
         return entries.NodesMoved(moves) if moves and is_due else None
 

@@ -66,6 +66,7 @@ class HolderTally:
 
     Unless weights_root is known in advance, a majority of voter_ids chooses it. That majority must also be
     MIN_SIDE_FRACTION of the stage's ready replicas, since colluders can make the others leave the round or the vote.
+    Isolated replicas are not ready: their own reports show a partition, which colluders cannot feign.
     """
 
     def __init__(
@@ -74,7 +75,7 @@ class HolderTally:
         self.revision = revision
         self.weights_root = weights_root
         self.voter_ids = set(replicas)
-        self._ready_ids = {key for key, item in stage.members.items() if stage.is_synced(item) and not item.is_silent}
+        self._ready_ids = {key for key, item in stage.members.items() if stage.is_synced(item) and item.is_reachable}
         self._stage = stage
         self._round_id = round_id
         self._replicas = replicas  # the round removes those that leave

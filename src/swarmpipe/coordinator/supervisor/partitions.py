@@ -7,6 +7,7 @@ from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.holders import MIN_SIDE_FRACTION, count_hosts
 from swarmpipe.runlog.entries import StageRecord
 
+SURVEY_STEP_COUNT = 3  # step intervals without work in every stage, after which the workers probe their links
 STALLED_STEP_COUNT = 24  # step intervals in which the other stages try to join the side of the first
 
 
@@ -25,8 +26,17 @@ class PartitionTracker:
 
     @property
     def is_stalled(self) -> bool:
+        return self._count_idle_intervals() > STALLED_STEP_COUNT
+
+    @property
+    def needs_survey(self) -> bool:
+        """The first step with work is slow without any partition, since all connections open in it."""
+        step = self._stage.state.step
+        return step >= 0 and self._count_idle_intervals() > (SURVEY_STEP_COUNT if step else STALLED_STEP_COUNT)
+
+    def _count_idle_intervals(self) -> float:
         interval_s = self._training_interval_s or self._stage.state.step_interval_s
-        return self._stage.now > self._training_time + STALLED_STEP_COUNT * interval_s
+        return (self._stage.now - self._training_time) / interval_s
 
     def select_replicas(self, replicas: list[Member]) -> list[Member]:
         connected = [member for member in replicas if member.step >= self._left_out_steps.get(member, -1)]

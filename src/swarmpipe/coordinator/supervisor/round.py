@@ -177,13 +177,14 @@ class Round:
             self._schedule_review()
 
     def remove_replica(self, node_id: int) -> None:
-        if self.replicas.pop(node_id, None) is None:
+        if (member := self.replicas.pop(node_id, None)) is None:
             return
         self._lost_ids.append(node_id)
         stage, phase = self.stage, self.phase
         if isinstance(phase, Aggregating) and node_id in phase.awaited_counts:
             del phase.awaited_counts[node_id]
-            if stage.state.nodes[node_id].stage_index == stage.stage_index:  # or the leader has moved it
+            is_moved = stage.state.nodes[node_id].stage_index != stage.stage_index
+            if not (is_moved or member.is_isolated):
                 stage.offenses.suspend_node("aggregating", node_id, "it left during its duty")
         elif isinstance(phase, Prepared) and not phase.tally.is_proven:
             self.phase = Storing(phase.tally, stage.now + self._timeout_s)

@@ -12,6 +12,7 @@ from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.holders import count_hosts
+from swarmpipe.coordinator.supervisor.link_survey import LinkSurvey
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.coordinator.supervisor.partitions import PartitionTracker, is_small_side
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
@@ -59,6 +60,7 @@ ROUND_MESSAGE_TYPES = (
 MEMBER_MESSAGE_TYPES = (
     messages.Heartbeat,
     messages.StatesHeld,
+    messages.PeersReached,
     messages.Leave,
     messages.SubmitUpdate,
     messages.Claim,
@@ -98,6 +100,7 @@ class Supervisor:
         self._failed_contributors: list[set[int]] = []  # by failed round since the latest saved step
         self._stop_reason = stage.state.stop_reason
         self.partitions = PartitionTracker(stage)
+        self._survey = LinkSurvey(stage, statuses)
         self._custody = TileCustody(stage)
         self._training_loss = TrainingLoss()
         # After a failover, an empty roster must not unwire the stage or produce an empty step.
@@ -130,11 +133,14 @@ class Supervisor:
         self.stage.detached_subjects.pop(node_id, None)
         if self.stage.members.pop(node_id, None):
             self.stage.emit("member_lost", member_id=node_id, reason=reason)
-            self._is_roster_changed = True
-            if self.round:
-                self.round.remove_replica(node_id)
-            if self._record and any(holder.node_id == node_id for holder in self._record.holders):
-                self._withdraw_record()
+            self._remove_replica(node_id)
+
+    def _remove_replica(self, node_id: int) -> None:
+        self._is_roster_changed = True
+        if self.round:
+            self.round.remove_replica(node_id)
+        if self._record and any(holder.node_id == node_id for holder in self._record.holders):
+            self._withdraw_record()
 
     def handle(self, node_id: int, message: Any) -> messages.ClaimReply | None:
         """Handle one of MEMBER_MESSAGE_TYPES."""
@@ -151,6 +157,8 @@ class Supervisor:
         elif isinstance(message, messages.StatesHeld):
             member.state_roots = set(message.roots)
             member.state_sizes = dict(zip(message.roots, message.sizes, strict=False))
+        elif isinstance(message, messages.PeersReached):
+            self._survey.handle_report(member, message)
         elif isinstance(message, messages.Leave):
             self.audits.record_leave(node_id)
             self.remove_member(node_id, "left")
@@ -230,10 +238,12 @@ class Supervisor:
             self._settle_time = stage.now
         if stage.now >= self._liveness_time + MIN_STATUS_INTERVAL_S:
             self._check_liveness()
+            self._is_roster_changed |= self._survey.advance_survey(self.partitions.needs_survey)
         # In a large stage the roster always changes, and every coordinator must decode each status.
         interval_s = max(MIN_STATUS_INTERVAL_S, STATUS_INTERVAL_PER_MEMBER_S * len(stage.members))
         interval_s = interval_s if self._is_roster_changed else max(STATUS_INTERVAL_S, 2 * interval_s)
         if stage.now >= self._status_time + interval_s:
+            self._isolate_replicas(self._survey.list_isolated_ids())
             self._wiring.invalidate_if_outdated(self.audits.excluded_ids)
             self._status_time, self._is_roster_changed = stage.now, False
             status = self._create_status()
@@ -273,6 +283,14 @@ class Supervisor:
                 self.remove_member(member.node_id, "silent")
             elif stage.now > member.heard_time + SILENCE_FRACTION * timeout_s and not member.is_silent:
                 member.is_silent = self._is_roster_changed = True
+
+    def _isolate_replicas(self, node_ids: Collection[int]) -> None:
+        for node_id, member in self.stage.members.items():
+            if member.is_isolated != (node_id in node_ids):
+                member.is_isolated = node_id in node_ids
+                self.stage.emit("isolation_changed", member_id=node_id, is_isolated=member.is_isolated)
+                if member.is_isolated:
+                    self._remove_replica(node_id)
 
     def _handle_heartbeat(self, member: Member, message: messages.Heartbeat) -> None:
         was_working = self._is_working(member)
@@ -316,8 +334,11 @@ class Supervisor:
 
     def _list_replicas(self) -> list[Member]:
         stage = self.stage
-        members = (member for member in stage.members.values() if not member.is_silent)
+        members = (member for member in stage.members.values() if member.is_reachable)
         return [member for member in members if stage.state.rollback or stage.is_synced(member)]
+
+    def _count_isolated(self) -> int:
+        return sum(member.is_isolated for member in self.stage.members.values())
 
     def _is_record_empty(self) -> bool:
         state = self.stage.state
@@ -330,7 +351,7 @@ class Supervisor:
         return self._get_condition(member) == "working"
 
     def _get_condition(self, member: Member) -> str:
-        if member.node_id in self.audits.excluded_ids:
+        if member.is_isolated or member.node_id in self.audits.excluded_ids:
             return "suspended"
         if member.is_silent or member.node_id in self.stage.state.drain_end_steps:
             return "idle"
@@ -366,6 +387,11 @@ class Supervisor:
         is_held = any(member.step == state.step or not is_overdue for member in replicas)
         if state.stop_reason and not state.rollback:
             return state.stop_reason
+        if (host_count < MIN_HOLDER_COUNT or not is_held) and (isolated_count := self._count_isolated()):
+            return (
+                f"a partition separates {isolated_count} of its replicas from the workers that train, among which it "
+                f"needs step {state.step} on {MIN_HOLDER_COUNT} hosts"
+            )
         if state.step >= 0 and not is_held and not state.rollback:
             stage = self.stage
             holders = [stage.members.get(holder.node_id) for holder in state.stages[stage.stage_index].holders]
@@ -474,4 +500,6 @@ class Supervisor:
             prepared_step=self._record.step if self._record else -1,
             traffic=describe_traffic([member for member in members if self._is_working(member)]),
             hop_failures=self._wiring.list_failures(),
+            groups=self._survey.groups,
+            isolated_count=self._count_isolated(),
         )

@@ -104,6 +104,7 @@ class StageWiring:
             node_id: [receivers[r].contact for r in successors] for node_id, successors in wiring.items()
         }
         barred_ids = list_unwired_ids(stage, [n for n, member in stage.members.items() if member.is_accepting])
+        barred_ids.update(node_id for node_id, member in stage.members.items() if member.is_isolated)
         self._successors |= {node_id: [] for node_id in (excluded_ids | barred_ids) & self._successors.keys()}
         if stage.layout.is_first:  # it has no predecessors to unwire it
             self._successors |= {node_id: [] for node_id in stage.state.drain_end_steps if node_id in stage.members}

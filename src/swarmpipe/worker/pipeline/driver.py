@@ -22,12 +22,13 @@ from swarmpipe.protocol.peer_messages import (
     Message,
     Repair,
 )
-from swarmpipe.protocol.session_messages import FlowControl, Wiring
+from swarmpipe.protocol.session_messages import FlowControl, ProbePeers, Wiring
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.endpoint import Connection, Priority
 from swarmpipe.worker.compute import Job, JobTimes, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
+from swarmpipe.worker.link_probe import handle_probe_request
 from swarmpipe.worker.pipeline.effects import Call, Connect, Effect, Emit, JobResult, ReleasePass, Reply, RunJob, Send
 from swarmpipe.worker.pipeline.machine import PipelineMachine
 from swarmpipe.worker.pipeline.open_hop import OpenHop
@@ -49,6 +50,7 @@ class Pipeline:
             **dict.fromkeys((Backward, Abort, CheckHop), (self.handle_message, WORKERS)),
             **dict.fromkeys((ForwardSegment, BackwardSegment), (self.handle_message, WORKERS)),
             **dict.fromkeys((Wiring, FlowControl), (self.handle_message, COORDINATORS)),
+            ProbePeers: (partial(handle_probe_request, context), COORDINATORS),
         }
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf

@@ -15,7 +15,7 @@ from swarmpipe.worker.settings import WorkerSettings
 CAP_BYTES, POLL_BYTES = 31e6, 10_000
 
 
-@pytest.mark.parametrize("condition", ["paused", "working"])
+@pytest.mark.parametrize("condition", ["paused", "working", "connecting"])
 def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, condition):
     worker = mock.Mock(
         node_id=100, is_run_finished=False, final_credit=None, get_credit=mock.AsyncMock(return_value=None)
@@ -24,9 +24,9 @@ def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, cond
 
     def get_progress():
         worker.endpoint.wire_counter.byte_count += POLL_BYTES
-        return WorkerProgress(
-            condition="downloading" if worker.endpoint.wire_counter.byte_count < 30_000 else condition
-        )
+        if worker.endpoint.wire_counter.byte_count < 30_000:
+            return WorkerProgress(condition="downloading")
+        return WorkerProgress(condition=condition, step=3)
 
     async def run_worker():
         has_left = asyncio.Event()

@@ -154,7 +154,7 @@ class VolunteerRunner:
                 if is_paused != self.files.pause_request.exists():
                     worker.set_paused(is_paused := not is_paused)
                 self.progress = worker.get_progress()
-                is_joining &= self.progress.condition not in ("working", "paused")
+                is_joining &= self.progress.step < 0
                 if is_paused or is_joining:  # A paused session earns nothing that would repay its download.
                     self._join_bytes = 0 if is_paused else self._counted_bytes
                 suspension = self._find_suspension()

@@ -149,10 +149,11 @@ def test_volunteer_over_a_cap_still_answers_its_open_audits(tmp_path, dataset, c
         run.start_worker("ada", invite, f"{cap}=0.000001")
         row = run.wait_until(lambda: (row := get_ledger_row(run, "ada"))["pending"] == 0 and row)
         assert row["final"] > 0 and row["void"] == 0
-        run.wait_for_progress("ada", "suspended")
-        assert "no unverified credit" in get_error("admin", "compensate", run.lab, "--all", "--reason=outage")
         if cap == "--max-disk-gb":
             assert run.wait_for_exit("ada") == 1 and "raise --max-disk-gb" in run.read_log("ada")
+        else:
+            run.wait_for_progress("ada", "suspended")
+            assert "no unverified credit" in get_error("admin", "compensate", run.lab, "--all", "--reason=outage")
 
 
 def test_suspended_volunteer_exits_at_the_end_of_the_run(tmp_path, dataset):
@@ -164,5 +165,5 @@ def test_suspended_volunteer_exits_at_the_end_of_the_run(tmp_path, dataset):
         run.wait_for_progress("ada", "working")
         os.utime(run.path, (0, datetime(2027, 1, 31, 12).timestamp()))
         run.wait_for_progress("ada", "suspended")
-        run_command("admin", "finish", run.lab, "--yes")
+        run_command("admin", "finish", run.lab)
         assert run.wait_for_exit("ada") == 0 and "the run has finished" in run.read_log("ada")

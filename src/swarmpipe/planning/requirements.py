@@ -6,11 +6,13 @@ from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout, get_published_size, get_quantized_size
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 from swarmpipe.worker.memory import estimate_memory_bytes
 
 RECOMPUTED_PASS_COUNT = 4
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
+HOP_BYTES_PER_S = 40e6 / 8  # A home uplink bounds the rate of hops, whose inputs are as large as their outputs.
 
 
 @dataclass(frozen=True)
@@ -76,8 +78,13 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     update_bytes = get_quantized_size(layout, config.optimizer.update_bits) + get_quantized_size(
         layout, config.optimizer.offset_bits
     )
+    pass_bytes = min(
+        config.max_unsaved_updates * MAX_UPDATE_HOPS * 2 * get_activation_size(config),
+        (config.pipeline.max_staleness + 2) * config.optimizer.step_interval_s * HOP_BYTES_PER_S,
+    )
+    evidence_bytes = config.max_unsaved_updates * update_bytes + pass_bytes
     return Requirements(
         memory_bytes=estimate_memory_bytes(layout, precision),
-        disk_bytes=checkpoint_bytes + snapshot_bytes + config.max_unsaved_updates * update_bytes + 2 * MAX_FILE_BYTES,
+        disk_bytes=checkpoint_bytes + snapshot_bytes + evidence_bytes + 2 * MAX_FILE_BYTES,
         download_bytes=estimate_download_bytes(layout),
     )

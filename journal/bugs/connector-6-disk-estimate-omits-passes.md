@@ -1,0 +1,13 @@
+# The disk estimate omitted the evidence of passes
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** With steps of 45 s and large microbatches, a worker exceeded a `--max-disk-gb` that `doctor` had accepted, and exited with audits open.
+
+**Cause.** The estimate predates the rule that each pass is synced.
+
+**Fix.** It includes the inputs of the hops that a 40 Mbps uplink allows in `max_staleness` + 2 steps. The protocol's own bound would add 31 GB at `20b`, and refuse machines that never need that. A faster worker can still exceed its cap. It then answers its audits before it exits.
+
+**Cost.** A `20b` replica needs 22.6 GB of disk instead of 19.4.
+
+**Test.** `tests/planning/test_requirements.py`.

@@ -139,7 +139,7 @@ def _validate_text(value: object, options: InputOptions) -> str | None:
     if not _is_valid_unicode(value):
         raise _RecordError(f"field {options.text_field!r} contains an unpaired surrogate")
     _check_length(value)
-    return value
+    return value.lstrip("\ufeff")  # A converter may have kept the byte order mark of a source file.
 
 
 def _check_field(field_names: Collection[str], options: InputOptions) -> None:

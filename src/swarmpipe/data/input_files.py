@@ -64,7 +64,8 @@ def list_input_files(
     for file in files:
         if file.byte_count == 0 and file.path.suffix.lower() in DECOMPRESSORS:
             raise UserError(f"{file.path} has 0 bytes, which is not a valid archive; replace or delete it")
-    return files, skipped_paths
+    # Overlapping arguments would put the same documents into an epoch twice.
+    return list({(file.path.parent.resolve(), file.path.name): file for file in files}.values()), skipped_paths
 
 
 def _is_dataset(directory: Path, output_directory: Path | None) -> bool:

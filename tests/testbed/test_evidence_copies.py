@@ -43,6 +43,16 @@ def test_evidence_survives_the_loss_of_one_disk_at_the_commit_of_its_flag(tmp_pa
         assert replay_evidence(get_path(referee, flag)).is_confirmed
 
 
+def test_second_copy_of_evidence_is_replaced_after_its_loss(tmp_path):
+    with start_copy_case(tmp_path, 4, 1, CHEATERS, audit_rate=1.0) as case:
+        case.wait_for_flag()
+        (flag,), coordinators = case.state.flags.values(), case.world.coordinators
+        get_path(coordinators[0], flag).unlink()
+        case.wait_until(
+            lambda: any(has_evidence(item.directory, flag) for item in coordinators), lambda: "a copy", 30.0
+        )
+
+
 def test_damaged_evidence_is_neither_copied_nor_kept(tmp_path):
     with start_copy_case(tmp_path, 4, 2, CHEATERS, audit_rate=1.0) as case:
         first, second = case.world.referees

@@ -218,7 +218,7 @@ def restore_run(
         )
     report_progress(
         f"Invites, admissions, flags and revocations that {archive.path} lacks are lost. Repeat any after step "
-        f"{state.step}; a worker that first joined after it needs an empty directory."
+        f"{state.step}; a worker that first joined after it rejoins as a new node."
     )
     report_progress("Start the next payout period directly after the last step that you paid, even if it is skipped.")
 

@@ -26,12 +26,11 @@ from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.verification.evidence_directory import prune_evidence
-from swarmpipe.verification.evidence_service import EvidenceService
+from swarmpipe.verification.evidence_service import EVIDENCE_RETRY_INTERVAL_S, EvidenceService
 from swarmpipe.verification.materials import MissingWeightsError
 
 RETRY_DELAY_S = 0.25
 REPAIR_INTERVAL_S = 2.0
-EVIDENCE_RETRY_INTERVAL_S = 600.0
 
 
 class StageStorage:

@@ -5,7 +5,7 @@ import contextlib
 import shutil
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from swarmpipe.protocol.contact import Contact
@@ -17,14 +17,18 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.verification.evidence_directory import (
+    DOWNLOAD_TIMEOUT_S,
     fetch_evidence,
     find_evidence_path,
     has_evidence,
     list_evidence_ids,
+    locate_evidence,
     prune_evidence,
 )
 
+EVIDENCE_RETRY_INTERVAL_S = 600.0
 EVIDENCE_PART_BYTES = 4 << 20
+REPAIR_INTERVAL_S = 10.0
 MIN_COPY_RATE = 5e6  # bytes a second between two lab nodes
 COORDINATOR_DISK_SHARE = 0.1  # of its free space; evidence must never fill the disk of the log
 
@@ -45,9 +49,12 @@ class EvidenceService:
         self._endpoint = endpoint
         self._tasks = tasks
         self._copies: dict[bytes, asyncio.Task[bool]] = {}  # by evidence id, until the outcome is reported
+        self._retry_times: dict[bytes, float] = {}  # of _add_copy, by evidence id
         self._locks = weakref.WeakValueDictionary[bytes, asyncio.Lock]()  # by evidence id
         endpoint.register(CopyEvidence, self._handle_copy, ["referee"])
-        endpoint.register(ListEvidence, lambda *_: asyncio.to_thread(list_evidence_ids, directory), ["admin"])
+        endpoint.register(
+            ListEvidence, lambda *_: asyncio.to_thread(list_evidence_ids, directory), ["admin", "coordinator"]
+        )
         endpoint.register(
             FetchEvidence,
             lambda _, request: asyncio.to_thread(self._read_part, request),
@@ -63,6 +70,33 @@ class EvidenceService:
                 return True
         return False
 
+    async def repair_copies(
+        self, list_flags: Callable[[], list[Flag]], list_holders: Callable[[], Sequence[Contact]]
+    ) -> None:
+        """On a coordinator: copy the evidence that only one of the other lab nodes has, as after a lost disk."""
+        while True:
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+            flags = list_flags()
+            locations = await locate_evidence(self._endpoint, list_holders()) if flags else {}
+            for flag in flags:
+                if len(holders := locations.get(flag.evidence_id, [])) == 1:
+                    with contextlib.suppress(UnavailableError, OSError):
+                        await self._add_copy(flag, holders[0])
+
+    async def _add_copy(self, flag: Flag, holder: Contact) -> None:
+        """Unlike _store_copy, this deletes no other evidence, which would be copied again."""
+        if has_evidence(self._directory, flag) or time.monotonic() < self._retry_times.get(flag.evidence_id, 0.0):
+            return
+        self._retry_times[flag.evidence_id] = time.monotonic() + EVIDENCE_RETRY_INTERVAL_S
+        request = FetchEvidence(flag.node_id, 0, flag.evidence_id)
+        byte_count = (await self._endpoint.call(holder, request, EvidencePart, DOWNLOAD_TIMEOUT_S)).file_size
+        paths = find_evidence_path(self._directory, flag.node_id, flag).parent.glob("*.evidence")
+        if byte_count + sum(path.stat().st_size for path in paths) <= self._get_max_bytes():
+            await self.fetch_copy(flag, [holder])
+
+    def _get_max_bytes(self) -> int:
+        return int(COORDINATOR_DISK_SHARE * shutil.disk_usage(self._directory).free)
+
     async def _handle_copy(self, connection: Connection, request: CopyEvidence) -> StoreStatus:
         if (evidence_id := request.flag.evidence_id) not in self._copies:
             self._copies[evidence_id] = self._tasks.spawn(self._store_copy(request))
@@ -75,7 +109,7 @@ class EvidenceService:
     async def _store_copy(self, request: CopyEvidence) -> bool:
         if self._endpoint.credentials.peer.role == "coordinator":
             try:
-                max_bytes = int(COORDINATOR_DISK_SHARE * shutil.disk_usage(self._directory).free) - request.byte_count
+                max_bytes = self._get_max_bytes() - request.byte_count
                 if max_bytes < 0:
                     return False
                 await asyncio.to_thread(prune_evidence, self._directory, [request.flag], max_bytes)

@@ -225,7 +225,8 @@ class Auditor:
             decode(blob.chunks[0], Signed) for blob in filter(None, map(context.evidence.get, message.source_ids))
         ]:
             context.session.send(ReceiptsConsumed(context.stage_index, sources))
-        if header := context.evidence.retain_last_update(context.layout, message):
+        header = context.evidence.retain_last_update(context.layout, message)
+        if header and header.signer_id == context.node_id:  # A restore that lacks its admission gives a node a new id.
             context.session.send(LastUpdateHeld(header))
         context.evidence.apply_retention(message)
         if message.admissions:

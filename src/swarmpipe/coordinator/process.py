@@ -30,6 +30,7 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture, create_mix
 from swarmpipe.model.pretrained import check_vocabulary
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, Contact
+from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list, update_relay
 from swarmpipe.runlog.archive_server import read_log_page, serve_archive
@@ -240,7 +241,10 @@ class Coordinator:
         self.endpoint.register(AnnouncePresence, self._handle_presence, COORDINATORS)
         tasks = TaskSet()
         supervisors.on_receipt = ReceiptCheck(self.log, self.lab.load_secret(), tasks).start_check
-        EvidenceService(self.settings.directory, self.endpoint, tasks)
+        evidence = EvidenceService(self.settings.directory, self.endpoint, tasks)
+        tasks.spawn_service(
+            evidence.repair_copies(lambda: list_contestable_flags(state), lambda: self._sources.contacts)
+        )
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
         tasks.spawn_service(supervisors.referees.monitor.run())

@@ -27,6 +27,7 @@ from swarmpipe.ledger.step_times import estimate_step_s
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, get_supervisor_host_index
 from swarmpipe.runlog.messages import StageStatus, StageTraffic
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.step_numbers import compute_step_number
 
 BALANCED_FRACTION = 0.85  # of the median stage's capacity
 MAX_TABLE_ROWS = 20
@@ -76,7 +77,7 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         step=state.step,
         phase=state.phase,
         unix_time=observations.unix_time,
-        total_steps=total_steps or None,
+        total_steps=compute_step_number(total_steps, state.skipped_ranges) or None,
         progress=min(1.0, saved_count / total_steps) if total_steps else None,
         estimated_end_unix_time=end_time,
         seconds_since_save=since_save_s,

@@ -11,6 +11,7 @@ from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.session_messages import JoinRequest, RunPhase
 from swarmpipe.protocol.work import Digest
 from swarmpipe.runlog.entries import Flag, InviteRecord, KeysRetired
+from swarmpipe.runlog.step_numbers import SkippedRange
 
 ROSTER_INVITE_COUNT = 5000
 
@@ -59,6 +60,8 @@ class RunSettings(Message, frozen=True):
     learning_rate: float
     datasets: list[DatasetRecord]
     referees: list[Contact]
+    file_steps: dict[str, int] = {}  # as in RunState, like skipped_ranges
+    skipped_ranges: list[SkippedRange] = []
 
 
 class CheckDataset(Message, frozen=True):

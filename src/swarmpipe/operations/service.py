@@ -112,6 +112,8 @@ class OperatorService:
             state.base_learning_rate,
             state.data_phases[-1].datasets,
             list_referees(self._coordinator.lab.description, state),
+            state.file_steps,
+            state.skipped_ranges,
         )
 
     def _check_dataset(self, request: CheckDataset) -> DatasetCheck:

@@ -329,6 +329,7 @@ class SettingsChanged(BaseEntry, frozen=True):
 
     values: dict[str, Any]
     datasets: list[DatasetRecord] = []  # none keeps the mix
+    file_steps: dict[str, int] = {}  # The STEP_KEYS of values as step numbers, which the run file has.
 
 
 class KeysRetired(BaseEntry, frozen=True):

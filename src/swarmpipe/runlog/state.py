@@ -27,6 +27,7 @@ from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
 from swarmpipe.runlog.period_ends import PeriodEnds
 from swarmpipe.runlog.progress import LossPoint, Progress, StepPoint, append_point
+from swarmpipe.runlog.step_numbers import STEP_KEYS, SkippedRange
 from swarmpipe.runlog.tables import Table
 
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
@@ -81,7 +82,8 @@ class RunState(msgspec.Struct):
     rollbacks: dict[int, int] = {}  # saved step -> the step whose weights it has
     min_version: int = 0
     restored_step: int = 0  # the first step number of the latest restore
-    skipped_step_count: int = 0  # by all restores
+    skipped_ranges: list[SkippedRange] = []  # one for each restore
+    file_steps: dict[str, int] = {}  # the STEP_KEYS as the run file had them at their latest change
     key_generations: dict[int, int] = {}  # by the id of a lab node: the lowest that is accepted
     kept_keys: dict[int, bytes] = {}  # by the id of a lab node: the public key that is accepted below that generation
     data_phases: list[DataPhase] = []
@@ -125,6 +127,10 @@ class RunState(msgspec.Struct):
     @property
     def next_step(self) -> int:
         return max(self.step + 1, self.restored_step)
+
+    @property
+    def skipped_step_count(self) -> int:
+        return sum(stop - start for start, stop in self.skipped_ranges)
 
     @property
     def settings_step(self) -> int:
@@ -474,6 +480,7 @@ class RunState(msgspec.Struct):
 
     def _apply_settings(self, entry: entries.SettingsChanged) -> None:
         values = dict(entry.values)
+        self.file_steps |= {key: values[key] for key in STEP_KEYS if key in values} | entry.file_steps
         if "learning_rate" in values:
             self.file_learning_rate = values.pop("learning_rate")
             self._set_base_rate(self.file_learning_rate)
@@ -503,7 +510,7 @@ class RunState(msgspec.Struct):
 
     def _skip_steps(self, step_count: int, extends_holding: bool) -> None:
         """If extends_holding, each escrow, penalty, suspension and recent flag keeps the steps that it had left."""
-        self.skipped_step_count += step_count
+        self.skipped_ranges.append((self.next_step, self.next_step + step_count))
         if not extends_holding:
             return
         self.penalties.extend_penalties(self.step, step_count)

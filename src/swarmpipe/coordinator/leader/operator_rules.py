@@ -7,6 +7,7 @@ from swarmpipe.protocol.versions import WIRE_VERSION
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import find_answer_rejection
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.step_numbers import compute_step_number
 from swarmpipe.runtime.errors import UserError
 
 MAX_RATE_INCREASE = 2.0
@@ -101,7 +102,8 @@ def _find_settings_rejection(state: RunState, entry: entries.SettingsChanged, is
 def _find_schedule_doubt(state: RunState, config: RunConfig) -> str:
     step = state.next_step + 1 - state.skipped_step_count  # the first whose rate is not in the log yet
     if config.optimizer.total_steps != state.config.optimizer.total_steps and 0 < config.optimizer.total_steps < step:
-        return f"total_steps={config.optimizer.total_steps} ends the run now, at step {step - 2}; that needs --yes"
+        total_steps = compute_step_number(config.optimizer.total_steps, state.skipped_ranges)
+        return f"{total_steps=} ends the run now, at step {state.next_step - 1}; that needs --yes"
     ratio = get_rate_factor(config, step, state.training_s) / get_rate_factor(state.config, step, state.training_s)
     if 1 / MAX_RATE_INCREASE <= ratio <= MAX_RATE_INCREASE:
         return ""

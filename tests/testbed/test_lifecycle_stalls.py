@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from swarmpipe.coordinator.process import Coordinator
+from swarmpipe.protocol.contact import REFEREE_IDS
 from swarmpipe.runlog import follower
 from swarmpipe.runlog.entries import FinishRequested, FlagOverturned, RollbackRequested
 from swarmpipe.testbed.scenario import CheaterGroup
@@ -77,3 +78,24 @@ def test_referee_that_cannot_follow_the_log_delays_no_save_after_an_overturn(tmp
         case.advance_time(3.0)
         step = case.state.step
         case.wait_until(lambda: case.state.step > step + 1, lambda: "steps after the overturn", 20.0)
+
+
+def test_finish_ends_after_a_failover_although_one_referee_cannot_follow_the_log(tmp_path, monkeypatch, get_reasons):
+    with start_copy_case(tmp_path, referee_count=2, audit_deadline_s=AUDIT_DEADLINE_S) as case:
+        fetch_page = follower.fetch_page
+
+        async def fail_on_second_referee(endpoint, *arguments):
+            if endpoint.credentials.peer.node_id == REFEREE_IDS[1]:
+                raise OSError("no space")
+            return await fetch_page(endpoint, *arguments)
+
+        case.wait_for_steps(1)
+        case.remove_machines(case.world.coordinators)
+        case.restart_machines(case.world.coordinators)
+        case.wait_for_steps(2)
+        monkeypatch.setattr(follower, "fetch_page", fail_on_second_referee)
+        case.operate_run(FinishRequested())
+        case.advance_time(0.9 * AUDIT_DEADLINE_S)
+        assert get_reasons().count("may store a flag that the log lacks") == 1
+        case.advance_time(0.6 * AUDIT_DEADLINE_S)
+    assert case.state.phase == "finished"

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from swarmpipe.coordinator.referee_routes import RefereeRoutes
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.referee_messages import StoreCandidate, StoreStatus
+from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeStatus, StoreCandidate, StoreStatus
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.runlog.entries import Entry, RunFinished, StageRecord, StepSaved
 from swarmpipe.runlog.lab_directories import RunDescription
@@ -84,6 +84,8 @@ class RefereeCopies:
         self._waited_s: defaultdict[tuple[int, int], float] = defaultdict(float)  # in vain, by step and stage index
         # By the id of each referee that must send ConfirmVerdicts: when the run's end stops waiting for it.
         self._verdict_deadlines: dict[int, float] = {}
+        self._unavailable_ids: set[int] = set()  # of those referees, by the latest poll
+        self._status_poll: asyncio.Task[None] | None = None
         self._confirmation: asyncio.Task[None] | None = None
         self._confirmation_time = -math.inf
         self._unconfirmed_index = -1  # of the stage whose last step is being verified
@@ -137,13 +139,26 @@ class RefereeCopies:
         self._verdict_deadlines.pop(referee_id, None)
 
     def _advance_verdict_deadlines(self) -> bool:
-        """Return whether each awaited referee has been disconnected for audit_deadline_s while the end was due."""
+        """Return whether each awaited referee has not followed the log for audit_deadline_s while the end was due."""
         now, timeout_s = time.monotonic(), self._state.config.verification.audit_deadline_s
+        if self._verdict_deadlines and (self._status_poll is None or self._status_poll.done()):
+            self._status_poll = self.tasks.spawn(self._poll_awaited_referees())
         self._verdict_deadlines = {
-            node_id: math.inf if self._endpoint.get_connection(node_id) else min(deadline, now + timeout_s)
+            node_id: math.inf if node_id not in self._unavailable_ids else min(deadline, now + timeout_s)
             for node_id, deadline in self._verdict_deadlines.items()
         }
         return all(now > deadline for deadline in self._verdict_deadlines.values())
+
+    async def _poll_awaited_referees(self) -> None:
+        """A referee that cannot follow the log, as with a full disk, stays connected but refuses GetRefereeStatus."""
+        for contact in list_referees(self._description, self._state):
+            if contact.node_id in self._verdict_deadlines:
+                try:
+                    await self._endpoint.call(contact, GetRefereeStatus(), RefereeStatus, SILENCE_TIMEOUT_S)
+                    self._unavailable_ids.discard(contact.node_id)
+                except UnavailableError:
+                    self._unavailable_ids.add(contact.node_id)
+        await asyncio.sleep(POLL_INTERVAL_S)
 
     def permits_entry(self, entry: Entry, pending_flag_ids: Collection[int]) -> bool:
         """A step waits for the flags whose evidence is being stored. The run's end also waits for the last step."""
@@ -174,8 +189,8 @@ class RefereeCopies:
             if self._delay_times[node_id][0] < min_time
         ]
         reasons += [
-            f"the referee at {contact.host}:{contact.port} may store a flag that the log lacks; start it, or the run "
-            f"finishes without it after audit_deadline_s={state.config.verification.audit_deadline_s:g}"
+            f"the referee at {contact.host}:{contact.port} may store a flag that the log lacks; start or repair it, or "
+            f"the run finishes without it after audit_deadline_s={state.config.verification.audit_deadline_s:g}"
             for contact in list_referees(self._description, state)
             if state.awaits_referees and self._verdict_deadlines.get(contact.node_id, math.inf) < math.inf
         ]

@@ -2,12 +2,17 @@
 
 import shutil
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from swarmpipe.coordinator.leader.rebalancing import Rebalancer
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 from swarmpipe.runlog.replica import create_rollback, read_summaries
 from tests.cli.commands import get_error, run_command
 from tests.ledger.paying_lab import PayingLab
@@ -125,3 +130,29 @@ def test_backup_of_one_referee_has_the_stages_of_the_others(lab):
     shutil.rmtree(lab.directory)
     lab.restore_backup(lab.root / "backup")
     lab.assert_restored_step(5)
+
+
+def test_restored_run_that_finished_without_a_step_is_backed_up_and_exported(lab):
+    backup = lab.write_backup()
+    lab.save_step()
+    lab.restore_backup(backup)
+    lab.finish_run()
+    assert "step 5" in run_command("export", lab.write_backup(), "--output-directory", lab.root / "model")
+
+
+def test_restored_lab_moves_a_spare_replica_that_lacks_the_last_step(lab):
+    lab.restore_backup(lab.write_backup())
+    replicas = [ReplicaStatus(Contact(100 + index, "", 0), f"host-{index}", -1, 0.0, "syncing") for index in range(6)]
+    statuses = {
+        index: StageStatus(index, items, "", 0.0, 0.0) for index, items in enumerate([replicas[:4], replicas[4:]])
+    }
+    assert list(Rebalancer(lab.state, statuses, 0.0).propose_entry(1e6).stage_indices.values()) == [1]
+
+
+def test_skipped_steps_do_not_make_an_appeal_late(lab):
+    lab.flag_node(100)
+    lab.restore_backup(lab.write_backup())
+    lab.save_step()
+    lab.state.appeals[100], lab.state.open_appeal_ids = SimpleNamespace(step=lab.state.step), {100}
+    lab.state.recent_flag_steps.clear()  # as after flag_lifetime_steps
+    assert [flag.node_id for flag in list_contestable_flags(lab.state)] == [100]

@@ -140,13 +140,14 @@ def run_learning_rate(arguments: argparse.Namespace) -> None:
 def run_update(arguments: argparse.Namespace) -> None:
     from swarmpipe.config.run import RunConfig
     from swarmpipe.operations.run_file import load_run_file
-    from swarmpipe.operations.update import update_run
+    from swarmpipe.operations.update import fetch_config, update_run
     from swarmpipe.planning.report import estimate_worker_requirements
 
     def estimate_memory(config: RunConfig) -> float:
         return estimate_worker_requirements(config).memory_bytes
 
-    live, run_file = get_run_location(arguments).require_live(), load_run_file(arguments.path)
+    live = get_run_location(arguments).require_live()
+    run_file = load_run_file(arguments.path, live.execute(fetch_config), is_update=True)
     live.execute(
         lambda client: update_run(client, live.admin.description, run_file, arguments.yes, estimate_memory, print)
     )

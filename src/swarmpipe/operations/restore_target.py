@@ -9,7 +9,7 @@ from swarmpipe.storage.archive import Archive
 
 def get_backup_step(state: RunState) -> int:
     """Return the latest step, unless a restored lab has not saved yet: that has only the target of its rollback."""
-    return state.rollback.step if state.rollback and state.next_step > state.step + 1 else state.step
+    return state.requested_step if state.requested_step >= 0 and state.next_step > state.step + 1 else state.step
 
 
 def find_restore_step(archive: Archive, backup_state: RunState) -> int:

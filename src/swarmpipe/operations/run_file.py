@@ -106,6 +106,8 @@ def parse_run_file(
     for key, value in document.run.items():
         if isinstance(value, float) and not math.isfinite(value) and (is_update or not stored_config):
             raise UserError(f"{key}={value} must be finite" + "; 0 sets no limit" * (key == "total_seconds"))
+        if isinstance(value, int) and value.bit_length() > 63:
+            raise UserError(f"{key}={value} must fit into a signed 64-bit integer")
     if stored_config:
         ignored_keys = ("initial_weights", *(() if is_update else CHANGEABLE_KEYS))
         file_values = {key: value for key, value in document.run.items() if key not in ignored_keys}

@@ -38,6 +38,15 @@ def find_changes(run_file: RunFile, config: RunConfig, source: str = "run") -> d
     return changes
 
 
+async def fetch_config(client: AdminClient) -> RunConfig:
+    """Return the values that the keys which a run file omits keep."""
+    settings = await client.query(GetSettings(), RunSettings)
+    values = settings.config.get_values()
+    return apply_changes(
+        settings.config, {key: compute_step_number(values[key], settings.skipped_ranges) for key in STEP_KEYS}
+    )
+
+
 async def update_run(
     client: AdminClient,
     lab: RunDescription,

@@ -79,6 +79,7 @@ class RunState(msgspec.Struct):
     divergence: str = ""  # why the run paused itself
     rate_changes: list[tuple[int, float]] = []  # (latest saved step, the base_learning_rate that was replaced)
     rollback: entries.RollbackRequested | None = None  # until its step is saved
+    requested_step: int = -1  # of the latest RollbackRequested since the latest step, even if training has ended
     rollbacks: dict[int, int] = {}  # saved step -> the step whose weights it has
     min_version: int = 0
     restored_step: int = 0  # the first step number of the latest restore
@@ -412,7 +413,7 @@ class RunState(msgspec.Struct):
                 self.divergence = self.divergence or entry.pause_reason
             case entries.RollbackRequested():
                 self._cancel_rollback()
-                self.rollback, rate = entry, self.base_learning_rate
+                self.rollback, self.requested_step, rate = entry, entry.step, self.base_learning_rate
                 step = self.get_trained_step(entry.step) if entry.is_revertible else entry.step
                 self._set_base_rate(min(rate, self.get_base_rate(step)))
                 self.revertible_rate = rate if entry.is_revertible else None
@@ -526,7 +527,7 @@ class RunState(msgspec.Struct):
     def _cancel_rollback(self) -> None:
         if self.rollback and self.revertible_rate is not None:
             self._set_base_rate(self.revertible_rate)
-        self.rollback = None
+        self.rollback, self.requested_step = None, -1
 
     def _set_base_rate(self, learning_rate: float) -> None:
         self.revertible_rate = None
@@ -561,7 +562,7 @@ class RunState(msgspec.Struct):
         if self.last_saved:
             elapsed_s = entry.unix_time - self.last_saved.unix_time
             self.training_s += min(max(0.0, elapsed_s), MAX_COUNTED_INTERVALS * entry.step_interval_s)
-        self.last_saved = entry
+        self.last_saved, self.requested_step = entry, -1
         point = StepPoint(
             entry.step, entry.unix_time, self.token_count, entry.worker_count, entry.round_trip_s, entry.training_loss
         )

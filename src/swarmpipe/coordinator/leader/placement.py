@@ -94,6 +94,12 @@ def exclude_unready_hosts(status: StageStatus, saved_step: int) -> StageStatus:
     return replace(status, replicas=replicas)
 
 
+def include_syncing_replicas(status: StageStatus) -> StageStatus:
+    """A rollback needs no earlier step, and after a restore nobody may have the latest one."""
+    replicas = [replace(r, condition="working") if r.condition == "syncing" else r for r in status.replicas]
+    return replace(status, replicas=replicas)
+
+
 def measure_stages(
     stage_count: int, statuses: Mapping[int, StageStatus], arrivals: Mapping[int, int], draining_ids: Collection[int]
 ) -> list[StageLoad]:

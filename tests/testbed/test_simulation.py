@@ -43,6 +43,18 @@ def test_promises_and_rules_hold_and_training_recovers(pool, first_seed):
     assert any(outcome.counts["mutations"] for outcome in outcomes)
 
 
+@pytest.mark.parametrize("seed", [9200002, 9300352, 9300519, 9300535, 9300581])
+def test_queueing_at_max_staleness_1_leaves_a_useful_rate(pool, seed):
+    assert not isinstance(outcome := pool.apply(try_simulation, [sample_settings(seed)]), str), outcome
+
+
+@pytest.mark.parametrize("seed", [29, 34])
+def test_step_takes_at_most_three_round_trips_without_queueing(pool, seed):
+    settings = sample_settings(seed)
+    settings.constants["swarmpipe.testbed.simulation.boundary", "MAX_QUEUEING_FACTOR"] = 1
+    assert not isinstance(outcome := pool.apply(try_simulation, [settings]), str), outcome
+
+
 def test_steps_regain_their_length_within_two_minutes_after_faults(pool):
     assert not isinstance(outcome := pool.apply(try_simulation, [sample_settings(9100210)]), str), outcome
 

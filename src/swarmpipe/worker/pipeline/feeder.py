@@ -25,6 +25,9 @@ RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.98  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md
 RETURN_SAMPLE_COUNT, RETURN_SAMPLE_STEPS = 64, 4  # Older samples are dropped at whichever limit comes first.
 MAX_RETURN_MEDIAN_RATIO = 3.0  # This limits the quantile, so that the samples of one outage do not outlast it.
+# Of the longest observed return after a commit. It limits the quantile, which also counts the microbatches that no
+# cutoff waits for. Those are the slowest, since expiring ones overtake them.
+MAX_REMAINING_RATIO = 1.25
 STALE_DELAY_FACTOR = 1.5  # A stale microbatch ends at a cutoff, and would have needed about this much longer.
 MAX_RELEASE_INTERVAL_STEPS = 3  # one slow pass can make a replica's share tiny, and only new passes correct that
 # Until it has its share of the window, a replica feeds this share of what it and a successor sustain. Unpaced,
@@ -37,6 +40,7 @@ class ReturnDelay(NamedTuple):
     step: int
     delay_s: float
     is_lost: bool
+    remaining_s: float  # the part of delay_s after the commit that superseded its version, or 0
 
 
 class Feeder:
@@ -62,7 +66,9 @@ class Feeder:
             return max((self._state.now - item.start_time for item in self._state.open_hops.values()), default=0.0)
         median_s = statistics.median_high(item.delay_s for item in self._return_delays)
         delays = sorted(item.delay_s for item in self._return_delays if not item.is_lost) or [median_s]
-        return max(median_s, min(delays[int(RETURN_QUANTILE * len(delays))], MAX_RETURN_MEDIAN_RATIO * median_s))
+        remaining_s = max(item.remaining_s for item in self._return_delays) or math.inf
+        limit_s = min(MAX_RETURN_MEDIAN_RATIO * median_s, MAX_REMAINING_RATIO * remaining_s)
+        return max(median_s, min(delays[int(RETURN_QUANTILE * len(delays))], limit_s))
 
     def handle_flow_control(self, message: FlowControl) -> None:
         self.window_size, self._rate = message.window_size, message.rate
@@ -74,7 +80,8 @@ class Feeder:
             superseded_time = state.replica.commit_times.get(version + 1, state.now)
             delays, step = self._return_delays, state.replica.saved_step
             factor = 1.0 if state.replica.will_be_fresh(version) else STALE_DELAY_FACTOR
-            delays.append(ReturnDelay(step, factor * (state.now - min(open_hop.start_time, superseded_time)), is_lost))
+            delay_s = factor * (state.now - min(open_hop.start_time, superseded_time))
+            delays.append(ReturnDelay(step, delay_s, is_lost, factor * (state.now - superseded_time)))
             while delays[0].step < step - RETURN_SAMPLE_STEPS:
                 delays.popleft()
         if open_hop.hop.backward:

@@ -1,9 +1,11 @@
 """A restarted worker answers the checks of the passes that its previous process sent and never submitted."""
 
+import asyncio
 from unittest import mock
 
 import pytest
 
+from swarmpipe.protocol.peer_messages import Forward
 from swarmpipe.testbed.node.injection import drop_unsynced_writes
 from tests.testbed.honest_cases import start_honest_case
 
@@ -58,3 +60,27 @@ def test_worker_keeps_the_step_of_each_pass_that_can_be_checked(
             pass_steps |= {hop.backward.receipt.weights_step for hop in replica.trainer.hops} - {0}
         held_steps = {step for segment in replica.saver.checkpoints.list_segments() for step in segment}
     assert pass_steps and pass_steps <= held_steps
+
+
+def test_passes_continue_during_a_sync_and_no_output_leaves_before_it_ends(tmp_path):
+    with start_honest_case(tmp_path, {"max_window_size": 3}) as case:
+        case.wait_for_steps(2)
+        worker = next(item for item in case.world.workers if case.get_node(item).stage_index == 0).worker
+        pipeline, held_ids, is_held = worker.replica.pipeline, set(), True
+        sync_pass = pipeline._sync_pass
+
+        async def sync_slowly(effect):
+            held_ids.update([effect.hop.batch_id] * is_held)
+            while is_held:
+                await asyncio.sleep(0.01)
+            await sync_pass(effect)
+
+        def list_sent_ids():
+            return {item.args[1].ticket.batch_id for item in call.call_args_list if isinstance(item.args[1], Forward)}
+
+        pipeline._sync_pass = sync_slowly
+        with mock.patch.object(worker.endpoint, "call", wraps=worker.endpoint.call) as call:
+            case.wait_until(lambda: len(held_ids) >= 3, lambda: "three concurrent syncs")
+            assert held_ids.isdisjoint(list_sent_ids())
+            is_held = False
+            case.wait_until(lambda: held_ids <= list_sent_ids(), lambda: "their activations")

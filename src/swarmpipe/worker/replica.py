@@ -161,7 +161,7 @@ class Replica:
         machine.state.statistics.sample_other_share(now, self.compute.other_job_s, self.context.view.step_interval_s)
         report = replace(
             machine.create_report(now),
-            link_s=self._estimate_link_s(),
+            link_s=self._estimate_link_s() + 2 * machine.state.statistics.sync_time.value,  # Both tensors wait for one.
             step_upload_s=self._measure_step_upload_s(),
             submit_margin_s=self._get_submit_margin_s(),
         )

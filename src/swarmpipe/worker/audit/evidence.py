@@ -54,7 +54,7 @@ class EvidenceStore:
         self._bundles = {bundle.key.evidence_id: bundle for bundle in self._files.load_bundles(self._register_stored)}
         self._released: list[Bundle] = []  # These may have files, which the next flush deletes.
         self._failed_pass_id = b""  # the evidence id of the latest pass that sync_pass could not store
-        self._syncing_pass: Bundle | None = None  # sync_pass is writing it, so it is not released
+        self._syncing_passes: set[Bundle] = set()  # sync_pass is writing these, so they are not released
         self._last_header = self._find_last_header()  # of the latest update, unless its admission has sampled it
         self._offered_id = b""  # of the update that the latest call of retain_last_update returned
 
@@ -126,7 +126,7 @@ class EvidenceStore:
             bundle = self._bundles[self.retain_pass(config, hop, result).key.evidence_id]
             if bundle.is_synced:
                 return
-            self._syncing_pass = bundle
+            self._syncing_passes.add(bundle)
         if is_exact and result.output not in (hop.input, hop.gradient) and not bundle.path:
             bundle.unstored_blob = result.output
         try:
@@ -135,7 +135,7 @@ class EvidenceStore:
             bundle.needs_sync, self._failed_pass_id = True, bundle.key.evidence_id
             raise
         finally:
-            self._syncing_pass = None
+            self._syncing_passes.discard(bundle)
 
     def retain_aggregate(self, round_step: int, blobs: list[Blob]) -> bytes:
         """Keep the evidence of a tile until round_step is saved, and return its id for is_synced.
@@ -216,7 +216,7 @@ class EvidenceStore:
                 elif (
                     evidence_id not in listed_ids
                     and message.step > bundle.last_step
-                    and bundle is not self._syncing_pass
+                    and bundle not in self._syncing_passes
                 ):
                     self._release_bundle(bundle)
 

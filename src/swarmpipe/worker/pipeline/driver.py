@@ -6,6 +6,7 @@ import math
 import random
 import time
 from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
@@ -29,14 +30,27 @@ from swarmpipe.transport.endpoint import Connection, Priority
 from swarmpipe.worker.compute import Job, JobTimes, Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.link_probe import handle_probe_request
-from swarmpipe.worker.pipeline.effects import Call, Connect, Effect, Emit, JobResult, ReleasePass, Reply, RunJob, Send
+from swarmpipe.worker.pipeline.effects import (
+    Call,
+    Connect,
+    Effect,
+    Emit,
+    JobResult,
+    ReleasePass,
+    Reply,
+    RunJob,
+    Send,
+    SyncPass,
+)
 from swarmpipe.worker.pipeline.machine import PipelineMachine
 from swarmpipe.worker.pipeline.open_hop import OpenHop
 from swarmpipe.worker.pipeline.trainer import Trainer
-from swarmpipe.worker.work_items import Hop, JobOutput
+from swarmpipe.worker.work_items import JobOutput, Pass
 
 TENSOR_MESSAGE_TYPES = (Forward, ForwardSegment, Backward, BackwardSegment, Repair)
 MIN_TICK_DELAY_S = 0.001  # the event loop rounds its timers to this
+# A file system commits concurrent fsyncs as one group. Long passes use one thread, so that their files share weights.
+SYNC_THREAD_COUNT = 32
 
 
 class Pipeline:
@@ -56,6 +70,8 @@ class Pipeline:
         self._timer_time = math.inf
         self._is_stopped = False
         self._other_job_lock = asyncio.Lock()
+        thread_count = 1 if context.config.pipeline.has_long_passes else SYNC_THREAD_COUNT
+        self._sync_executor = ThreadPoolExecutor(thread_count, "evidence")
         context.announce_other_job = self.announce_other_job
 
     def handle_message(self, connection: Connection, message: Message, request: object = None) -> None:
@@ -121,6 +137,8 @@ class Pipeline:
                 context.tasks.spawn_service(self._send_call(effect))
             case RunJob():
                 self._submit_job(effect)
+            case SyncPass():
+                context.tasks.spawn_service(self._sync_pass(effect))
             case Reply(request=asyncio.Future() as future) if not future.done():
                 future.set_result(effect.result)
             case Send():
@@ -152,20 +170,26 @@ class Pipeline:
 
     def _submit_job(self, job: RunJob) -> None:
         hop = job.open_hop.hop if job.open_hop else None
-        run = partial(self._run_job, job, hop)
+        run = partial(self.trainer.run_job, job.kind, hop, job.segment_index, job.chunks)
         kind = "backward" if job.kind in ("recompute", "accumulate") else job.kind
         on_result = partial(self.context.tasks.call_service, self._complete_job, job)
         should_repeat = self._has_partial_gradient if job.kind == "accumulate" else bool
         urgency = Urgency.SCREEN if hop and self.state.is_expiring(hop.version) else Urgency.PASS
         self.context.compute.submit(Job(urgency, kind, run, on_result, lambda: self._is_stopped, should_repeat))
 
-    def _run_job(self, job: RunJob, hop: Hop | None) -> JobOutput:
-        """Runs on the compute thread. No crash excuses a receipt, so a pass ends once its evidence is synced."""
-        output = self.trainer.run_job(job.kind, hop, job.segment_index, job.chunks)
-        if hop and (result := {"forward": hop.forward, "backward": hop.backward}.get(job.kind)) and result.output:
-            is_exact = self.trainer.executor.arithmetic != "inexact"
-            self.context.evidence.sync_pass(self.context.config, hop, result, is_exact)
-        return output
+    async def _sync_pass(self, effect: SyncPass) -> None:
+        context, is_exact = self.context, self.trainer.executor.arithmetic != "inexact"
+
+        def sync_evidence() -> float | OSError:
+            start_time = time.monotonic()
+            try:
+                context.evidence.sync_pass(context.config, effect.hop, effect.result, is_exact)
+            except OSError as error:
+                return error.with_traceback(None)
+            return time.monotonic() - start_time
+
+        outcome = await asyncio.get_running_loop().run_in_executor(self._sync_executor, sync_evidence)
+        self.apply_effects(self.machine.complete(effect, outcome, time.monotonic()))
 
     def _has_partial_gradient(self) -> bool:
         """The scheduler needs a result only when a hop's last slice has freed its buffer."""
@@ -173,22 +197,23 @@ class Pipeline:
 
     def _complete_job(self, job: RunJob, output: JobOutput | Exception, times: JobTimes) -> None:
         result: JobResult | Exception
+        is_pass = job.kind in ("forward", "backward")
+        completed = self._record_pass(job.kind, job.open_hop) if job.open_hop and is_pass else None
+        unsynced_pass = completed if completed and completed.output else None
         if isinstance(output, UnavailableError | ProtocolError | FloatingPointError | OSError):
             result = output.with_traceback(None)
         elif isinstance(output, Exception):
             raise output
         else:
-            result = JobResult(*times, self.trainer.deferred_job_count, output)
-        if job.open_hop and job.kind in ("forward", "backward"):  # A pass whose sync has failed can enter an update.
-            self._record_pass(job.kind, job.open_hop)
+            result = JobResult(*times, self.trainer.deferred_job_count, output, unsynced_pass)
         self.state.max_open_count = self._count_free_hops()
         self.apply_effects(self.machine.complete(job, result, time.monotonic()))
 
     def _count_free_hops(self) -> int:
         return MAX_UPDATE_HOPS - len(self.trainer.hops) - len(self.trainer.salvaged_hops)
 
-    def _record_pass(self, event: str, open_hop: OpenHop) -> None:
-        """A pass has a result after its last segment."""
+    def _record_pass(self, event: str, open_hop: OpenHop) -> Pass | None:
+        """Return the pass after its last segment. It can enter an update even if its sync fails."""
         hop = open_hop.hop
         result = hop.forward if event == "forward" else hop.backward
         if result:
@@ -204,6 +229,7 @@ class Pipeline:
                 lease_step=open_hop.ticket.lease_step,
                 path=receipt.path,
             )
+        return result
 
     def _get_priority(self, message: Message) -> Priority:
         return self.context.tensor_priority if isinstance(message, TENSOR_MESSAGE_TYPES) else Priority.CONTROL

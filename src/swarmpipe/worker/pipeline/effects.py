@@ -7,7 +7,7 @@ from typing import Any, Literal, NamedTuple
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck, Message
 from swarmpipe.worker.pipeline.open_hop import OpenHop
-from swarmpipe.worker.work_items import Hop, JobOutput
+from swarmpipe.worker.work_items import Hop, JobOutput, Pass
 
 # A lost reply wastes the leased batches, or every hop of the claimed path. A new supervisor ends the call earlier.
 SUPERVISOR_TIMEOUT_S = 60.0
@@ -51,6 +51,7 @@ class JobResult(NamedTuple):
     cpu_s: float  # less than run_s when other processes share the core
     deferred_job_count: int  # of the weight gradients that remain
     output: JobOutput
+    unsynced_pass: Pass | None = None  # The job has completed it, and its output must wait for a SyncPass.
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,6 +63,15 @@ class RunJob:
     segment_index: int  # in the order of positions
     chunks: list[bytes] | None  # the input segment, unless the hop has the whole tensor
     on_result: Callable[[JobResult | Exception], None]
+
+
+@dataclass(frozen=True, slots=True)
+class SyncPass:
+    """Makes the evidence of a pass durable. on_result gets the duration in seconds, or an OSError."""
+
+    hop: Hop
+    result: Pass
+    on_result: Callable[[float | OSError], None]
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,4 +88,4 @@ class Emit:
     is_verbose: bool = False
 
 
-Effect = Call | Send | Connect | Reply | RunJob | ReleasePass | Emit
+Effect = Call | Send | Connect | Reply | RunJob | SyncPass | ReleasePass | Emit

@@ -18,7 +18,7 @@ from swarmpipe.protocol.peer_messages import (
 from swarmpipe.protocol.session_messages import FlowControl, PipelineReport, Wiring
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.worker.pipeline import hop_inputs
-from swarmpipe.worker.pipeline.effects import Call, Effect, Reply, RunJob
+from swarmpipe.worker.pipeline.effects import Call, Effect, Reply, RunJob, SyncPass
 from swarmpipe.worker.pipeline.exchange import Exchange
 from swarmpipe.worker.pipeline.feeder import Feeder
 from swarmpipe.worker.pipeline.hops import HopLifeCycle
@@ -65,7 +65,7 @@ class PipelineMachine:
         self.exchange.resend_gradients(node_id)
         return self._advance()
 
-    def complete(self, effect: Call | RunJob, result: object, now: float) -> list[Effect]:
+    def complete(self, effect: Call | RunJob | SyncPass, result: object, now: float) -> list[Effect]:
         self.state.now = now
         effect.on_result(result)  # type: ignore[arg-type]
         return self._advance()

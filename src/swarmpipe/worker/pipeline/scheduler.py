@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from swarmpipe.worker.pipeline.effects import JobKind, JobResult, ReleasePass, RunJob
+from swarmpipe.worker.pipeline.effects import JobKind, JobResult, ReleasePass, RunJob, SyncPass
 from swarmpipe.worker.pipeline.open_hop import OpenHop, PassProgress, Phase
 from swarmpipe.worker.pipeline.state import PipelineState
 
@@ -155,10 +155,24 @@ class Scheduler:
     def _finish_pass_job(
         self, kind: JobKind, open_hop: OpenHop, generation: int, result: JobResult | Exception
     ) -> None:
-        open_hop.has_job = False
+        """No crash excuses a receipt, so a hop waits for its evidence. Other hops use the compute thread meanwhile."""
+
+        def finish_sync(outcome: float | OSError) -> None:
+            if not isinstance(outcome, OSError):
+                self._state.statistics.sync_time.add(outcome)
+            self._deliver_result(kind, open_hop, generation, outcome if isinstance(outcome, OSError) else result)
+
         self._job_count -= 1
         if isinstance(result, JobResult):
             self._deferred_job_count = result.deferred_job_count
+        if isinstance(result, JobResult) and result.unsynced_pass:
+            self._state.queued_hops.discard(open_hop)
+            self._state.effects.append(SyncPass(open_hop.hop, result.unsynced_pass, finish_sync))
+        else:
+            self._deliver_result(kind, open_hop, generation, result)
+
+    def _deliver_result(self, kind: JobKind, open_hop: OpenHop, generation: int, result: JobResult | Exception) -> None:
+        open_hop.has_job = False
         if open_hop.phase is Phase.CLOSED or generation != open_hop.generation:
             self._state.effects.append(ReleasePass(open_hop.hop))
         else:

@@ -16,6 +16,7 @@ class HopStatistics:
         self.accumulate_time = DurationAverage(0.0, 0.02)  # of a deferred weight gradient
         self.queue_time = MovingAverage(0.0, 0.15)
         self.link_time = DurationAverage(0.0, 0.05)  # This runs from the end of a gradient's upload to its reply.
+        self.sync_time = DurationAverage(0.0, 0.05)  # of the evidence of one pass
         self.cpu_time = DurationAverage(0.0, 0.05)
         self.activation_size = MovingAverage(0 if layout.is_last else get_nominal_size(config, is_gradient=False))
         self.gradient_size = MovingAverage(0 if layout.is_first else get_nominal_size(config, is_gradient=True))

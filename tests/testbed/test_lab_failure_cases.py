@@ -158,6 +158,7 @@ def test_operator_can_end_a_settlement_whose_last_step_no_referee_can_copy(tmp_p
         case.wait_for_steps(2)
         case.operate_run(FinishRequested())
         wait_for_entry(case, "TrainingEnded")
+        case.wait_until(lambda: case.state.nodes.keys() - list_audited_ids(case), lambda: "a passed last update")
         for machine in case.world.workers:
             case.world.kill_machine(machine, is_silent=False)
         assert "that step only on the workers" in case.state.describe_stop()

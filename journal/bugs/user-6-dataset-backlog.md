@@ -6,13 +6,14 @@
 
 **Cause.** The failed dataset's batch ids are still leased, and wait in the log. The leader mapped each of them to its dataset for every lease, and reissued all of them before any new batch.
 
-**Fix, in part.** The leader caches that mapping. If the unsaved batches would leave a dataset under half of its share of a lease, they alternate with new ones.
+**Fix.** The leader caches that mapping. If the unsaved batches would leave a dataset under half of its share of a lease, they alternate with new ones.
 On real processes, the CPU then stayed at or below 20%, and the other dataset had 98 of 4,043 hops. A dataset whose share of a lease is under two batches has no such protection.
 
-**What remains.** The backlog still grows until the repair or until the dataset gets weight 0, and the CPU time of a step rose from 0.28 to 0.46 s in 240 s. A logged phase without the dataset would bound it,
-but needs a probe for the repair, since no batch would read the dataset. That was not attempted.
+The backlog still grew. Once it has 16 leases' worth of batches, the next lease therefore starts a data phase without that dataset, whose share comes from its backlog.
+Those reads detect the repair, and the dataset returns when half of the backlog is trained.
 
-**Cost.** A backlog takes twice as long to train.
+**Cost.** A backlog takes twice as long to train. A long outage's share is not made up. A dataset with one unreadable shard stops once that shard's batches fill the backlog.
+A stored entry and a data phase each have a new field with a default.
 
 **Test.** `test_backlog_of_a_repaired_dataset_starves_no_other_and_is_trained_once` in `tests/coordinator/test_unreadable_datasets.py`. It tests a new class, so the evidence against the earlier code is
-the original script. The growth is in `tests/known_bugs/test_stalls.py`.
+the original script. The two tests after it cover the bound.

@@ -2,18 +2,24 @@
 
 import asyncio
 import threading
+from unittest import mock
 
 import pytest
 
+from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.leader.batch_selection import BatchSelector
 from swarmpipe.coordinator.supervisor import batch_reader
 from swarmpipe.coordinator.supervisor.batch_reader import BatchReader
 from swarmpipe.coordinator.supervisor.leases import MAX_DEFERRED_RATIO, MIN_POOL_SIZE, LeasePool
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
-from swarmpipe.data.mixture import get_dataset_index
+from swarmpipe.data.mixture import Mixture, get_dataset_index
+from swarmpipe.runlog import entries
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.messages import BatchLease
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
+
+CONFIG = create_config({"model": "tiny", "stage_count": 2, "sequence_length": 32, "microbatch_size": 2})
 
 
 def fail_read():
@@ -86,10 +92,13 @@ def test_batches_of_a_failed_or_stopped_dataset_are_not_reissued_until_it_return
 def train_steps(table, phases, step_count, failed_indices=(), used_count=MIN_POOL_SIZE):
     """Return the batch ids that each step saves: the readable ones among the first used_count of its lease."""
     selector, steps = BatchSelector(table, phases), []
+    state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 10**6, b""))
+    state.batches, state.data_phases = table, phases
     for _ in range(step_count):
         next_batch_id = table.next_batch_id
-        batch_ids, deferred_count = selector.select_batches(MIN_POOL_SIZE, failed_indices)
-        table.open_lease(0, batch_ids)
+        omitted_indices = selector.select_omitted_indices(MIN_POOL_SIZE, failed_indices)
+        batch_ids, deferred_count = selector.select_batches(MIN_POOL_SIZE, failed_indices, omitted_indices)
+        state.apply_entry(entries.BatchesLeased(batch_ids, b"", {}, deferred_count, omitted_indices))
         assert table.next_batch_id == next_batch_id or deferred_count == len(table.reissue_ids)
         steps.append([key for key in batch_ids[:used_count] if get_dataset_index(phases, key) not in failed_indices])
         table.mark_saved(0, steps[-1])
@@ -107,3 +116,24 @@ def test_backlog_of_a_repaired_dataset_starves_no_other_and_is_trained_once(weig
     assert len(table.reissue_ids) <= MIN_POOL_SIZE
     saved_ids = [key for batch_ids in steps for key in batch_ids]
     assert sorted(saved_ids + table.reissue_ids) == list(range(table.next_batch_id))
+
+
+def test_backlog_of_an_unreadable_dataset_is_bounded():
+    table, phases = BatchTable(), [create_phase(0, 1.0, 1.0)]
+    train_steps(table, phases, 100, [1])
+    backlog_count = len(table.reissue_ids)
+    train_steps(table, phases, 100, [1])
+    assert len(table.reissue_ids) <= backlog_count
+
+
+def test_omitted_dataset_continues_without_a_gap_or_a_repetition():
+    table, phases = BatchTable(), [create_phase(0, 1.0, 3.0)]
+    assert all(train_steps(table, phases, 100, [1]) + train_steps(table, phases, 100))
+    assert [phase.omitted_indices for phase in phases] == [[], [1], []]
+    datasets = [mock.Mock(convert_position=lambda position, *configs: position) for _ in range(2)]
+    mixture = Mixture(datasets[0], CONFIG, phases)
+    mixture.open_dataset, mixture._get_config = datasets.__getitem__, lambda phase: CONFIG
+    for batch_id in range(table.next_batch_id):
+        mixture.read_batch(batch_id)
+    for read_batch in (dataset.read_batch for dataset in datasets):
+        assert [call.args[1] for call in read_batch.call_args_list] == list(range(read_batch.call_count))

@@ -16,3 +16,9 @@ class DataPhase(msgspec.Struct, frozen=True):
     sequence_length: int
     microbatch_size: int
     datasets: list[DatasetRecord]  # those of the previous phase come first, in the same order
+    omitted_indices: list[int] = []  # These datasets get no new batch ids, since too many of theirs could not be read.
+
+    @property
+    def weights(self) -> tuple[float, ...]:
+        """The weight of each dataset among the phase's batch ids."""
+        return tuple(0.0 if index in self.omitted_indices else item.weight for index, item in enumerate(self.datasets))

@@ -72,7 +72,7 @@ def _create_cycle(weights: tuple[float, ...]) -> list[list[int]]:
 
 def _count_batches(phase: DataPhase, stop_batch_id: int) -> list[int]:
     """Return how many of the phase's batches before stop_batch_id each dataset supplies."""
-    cycle = _create_cycle(tuple(record.weight for record in phase.datasets))
+    cycle = _create_cycle(phase.weights)
     cycle_count, position = divmod(stop_batch_id - phase.first_batch_id, sum(map(len, cycle)))
     return [cycle_count * len(positions) + bisect.bisect_left(positions, position) for positions in cycle]
 
@@ -122,7 +122,7 @@ class Mixture:
             for phase, following in zip(
                 self._phases[: phase_index + 1], [*self._phases[1 : phase_index + 1], None], strict=True
             ):
-                if index >= len(phase.datasets) or not phase.datasets[index].weight:
+                if index >= len(phase.datasets) or not phase.weights[index]:
                     continue
                 if used_phase:
                     configs = self._get_config(used_phase), self._get_config(phase)

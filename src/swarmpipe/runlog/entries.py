@@ -245,6 +245,7 @@ class BatchesLeased(BaseEntry, frozen=True):
     # For `check`: the highest id that the supervisor has issued since its last lease, by the length of its log then.
     max_issued_ids: dict[int, int] = {}
     deferred_count: int = 0  # for `check`: the unsaved batches that wait, because their dataset fails or has weight 0
+    omitted_indices: list[int] = []  # If they differ from the last DataPhase's, a phase begins at the first new id.
 
 
 class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}):

@@ -362,6 +362,8 @@ class RunState(msgspec.Struct):
                     self.drain_end_steps.pop(node_id, None)
                     self.nodes[node_id] = msgspec.structs.replace(self.nodes[node_id], stage_index=stage_index)
             case entries.BatchesLeased():
+                if entry.omitted_indices != (phase := self.data_phases[-1]).omitted_indices:
+                    self._add_data_phase(self.batches.next_batch_id, phase.datasets, entry.omitted_indices)
                 self.batches.open_lease(self.step, entry.batch_ids)
             case entries.StepSaved():
                 self._apply_step(entry, records)
@@ -503,11 +505,11 @@ class RunState(msgspec.Struct):
             self.batches.skip_unsaved()
             self._add_data_phase(self.batches.next_batch_id, self.data_phases[-1].datasets)
 
-    def _add_data_phase(self, first_batch_id: int, datasets: list[DatasetRecord]) -> None:
-        config = self.config
-        self.data_phases.append(
-            DataPhase(first_batch_id, config.model.sequence_length, config.pipeline.microbatch_size, datasets)
-        )
+    def _add_data_phase(
+        self, first_batch_id: int, datasets: list[DatasetRecord], omitted_indices: Sequence[int] = ()
+    ) -> None:
+        shape = self.config.model.sequence_length, self.config.pipeline.microbatch_size
+        self.data_phases.append(DataPhase(first_batch_id, *shape, datasets, list(omitted_indices)))
 
     def _skip_steps(self, step_count: int, extends_holding: bool) -> None:
         """If extends_holding, each escrow, penalty, suspension and recent flag keeps the steps that it had left."""

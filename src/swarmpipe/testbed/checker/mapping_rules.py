@@ -11,12 +11,17 @@ class MappingRules:
         self._findings = findings
         self._entry_count = 1
         self._next_batch_id = 0
+        self._omitted_indices: list[int] = []
         self._changes: list[tuple[int, int]] = []  # the entry's index, and the first batch id that it maps
 
     def check_entry(self, entry: entries.Entry, changes_shape: bool) -> None:
         if changes_shape or (isinstance(entry, entries.SettingsChanged) and entry.datasets):
             self._changes.append((self._entry_count, self._next_batch_id))
+            self._omitted_indices = []
         elif isinstance(entry, entries.BatchesLeased):
+            if entry.omitted_indices != self._omitted_indices:
+                self._changes.append((self._entry_count, self._next_batch_id))
+                self._omitted_indices = entry.omitted_indices
             self._next_batch_id = max(self._next_batch_id, max(entry.batch_ids, default=-1) + 1)
             for known_count, batch_id in entry.max_issued_ids.items():
                 for index, first_batch_id in self._changes:

@@ -4,16 +4,14 @@
 
 **How it showed.** 20 of a worker's 142 hops were neither saved nor refused, and `drain` printed only `stopped`.
 
-**Cause.** A step needs the worker's own contribution, a paused run saves no step, and the drain's timeout was silent.
+**Cause.** A pause left the hops since the latest cutoff unsaved. A step needs the worker's own contribution, and the drain's timeout was silent.
 
-**Fix.** The timeout of `volunteer drain` does not run while a connected worker has unsaved hops and the run is paused. The command says so, and ends after the step that saves them.
-On real processes, it waited through a pause of 80 s and lost no hop.
+**Fix.** At a pause, each supervisor moves the cutoff of the step in progress behind the microbatches in flight, and repeats its round if that has begun. That one step saves all completed hops, so SIGTERM, a cap or a later finish loses none.
+If hops are unsaved nevertheless, the timeout of `volunteer drain` does not run while the run is paused, and the command says so. On real processes, it waited through a pause of 80 s and lost no hop.
 
-**What remains.** SIGTERM, `--hours` and the other caps cannot wait without a bound. Those drains still time out, and say how many hops are unpaid. A finish during the pause loses the hops too.
-So does a drain that has no session for its whole timeout. It would otherwise wait without end for a lab that has stopped or upgraded.
-Saving them before the pause takes up to `max_staleness + 1` further steps, whereas `admin pause` promises to stop after the step in progress. That was not built.
+**What remains.** Hops stay unsaved in a pause for divergence, which allows no further step, and if a failover, a finish or an open dispute prevents that step from saving them.
+SIGTERM and the caps cannot wait without a bound, so those drains then time out, and say how many hops are unpaid.
 
-**Cost.** `volunteer drain` and `uninstall` last as long as the pause.
+**Cost.** The last step before a pause is saved one to two intervals later, plus a repeated round. Leases stop at once, as before.
 
-**Test.** `test_drain_command_during_a_pause_loses_no_hop`, `test_drain_during_a_pause_counts_the_hops_that_no_step_has_saved` and `test_drain_says_what_it_could_not_finish`.
-The remaining loss is in `tests/known_bugs/test_honest_pay.py`.
+**Test.** `test_step_in_progress_at_a_pause_saves_every_hop` and `test_drain_command_during_a_pause_loses_no_hop` in `tests/testbed/test_drain_cases.py`. What remains is in `tests/known_bugs/test_honest_pay.py`.

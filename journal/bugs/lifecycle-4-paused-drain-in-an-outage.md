@@ -1,11 +1,13 @@
-# A drain during a pause loses its hops if the lab is down
+# A drain during a pause lost its hops if the lab was down
 
 **Found by** an independent test of [the fix of leads-10](leads-10-drain-during-a-pause.md).
 
-**How it shows.** The lab stopped for 65 s while two drains waited for the run to resume. They ended with 12 and 10 unpaid hops, and said so.
+**How it showed.** The lab stopped for 65 s while two drains waited for the run to resume. They ended with 12 and 10 unpaid hops, and said so.
 
-**Cause.** The drain's timeout stops only while the worker has a session.
+**Cause.** The drain's timeout stopped only while the worker had a session.
 
-**Not fixed.** Waiting without a session was not built. The worker cannot tell maintenance from a lab that has stopped for good, so `drain` and `uninstall` could then never end.
+**Fix.** A pause now saves those hops. If it could not, `volunteer drain` also waits without a session, for up to `audit_deadline_s`, and says why.
 
-**Test.** `tests/known_bugs/test_paused_drain.py`.
+**Cost.** If the lab never returns from such a pause, `drain` and `uninstall` last that long, unless the volunteer interrupts the worker.
+
+**Test.** `test_drain_command_during_a_pause_outlasts_an_outage_of_the_lab` in `tests/testbed/test_drain_cases.py`.

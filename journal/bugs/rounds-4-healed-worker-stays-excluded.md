@@ -1,4 +1,4 @@
-# Without a referee, a worker gets no work after its partition has healed (open)
+# Without a referee, a worker got no work after its partition had healed
 
 **Found by** an independent test of the fixes for rounds.
 
@@ -6,7 +6,12 @@
 
 **Cause.** A node that two auditors could not reach gets no work until that check passes. Only the referee repeats it, and after `max_staleness` + 3 steps no replica has its weights.
 
-**Failed attempt.** The exclusion applied only while a referee was available. The test below then passed, but a node that answers no auditor got 30 of 30 updates saved instead of none (one supervisor, without screens).
-Promise 4 ranks higher, and the waiting worker loses no earned credit. A probation, in which each new update must pass before it is saved, might serve both, and was not built.
+**Fix.** Without a referee, such a node then works on probation. Each of its updates is checked, and it is excluded again until that passes. A new check that it leaves open ends the probation, so a node that answers no auditor submits one more update, which is not saved.
 
-**Test.** `test_worker_gets_work_after_its_partition_has_healed_during_a_referee_outage` in `tests/known_bugs/test_unserved_checks.py`, an expected failure.
+**Failed attempt.** The exclusion applied only while a referee was available. A node that answers no auditor then got 30 of 30 updates saved.
+
+**What remains.** A node whose screen was unserved too stays a suspect until a referee returns. A probation would give a silent forger's gross values a second way into the weights, and the waiting worker loses no earned credit.
+
+**Cost.** A node on probation idles during each check.
+
+**Test.** `tests/verification/test_referee_outage.py`. What remains is in `tests/known_bugs/test_unserved_checks.py`.

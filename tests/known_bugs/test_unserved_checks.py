@@ -16,18 +16,14 @@ def test_node_that_never_serves_an_unsubmitted_pass_loses_credit():
     assert void_credit
 
 
-@mark_open("rounds-4: without a referee, a worker that a partition kept from two auditors gets no work again")
-def test_worker_gets_work_after_its_partition_has_healed_during_a_referee_outage():
-    harness = Harness(audit_rate=1.0)
+@mark_open("rounds-4: without a referee, a worker whose screen a partition has prevented stays a suspect")
+def test_worker_with_an_unserved_screen_gets_work_during_a_referee_outage():
+    harness = Harness(screening=True, screen_interval_hops=1)
     harness.stage.is_referee_available = False
     harness.submit()
-    for _ in range(2):
-        harness.report("unanswered")
+    while harness.count_tasks():
+        if (assignment := harness.pop_task())[0] != REFEREE_ID:
+            harness.report("unanswered", assignment)
     harness.save_step(harness.stage.config.revertible_step_count + 1)
-    for _ in range(10):  # The partition has healed, so every peer would pass the check.
-        harness.advance(60)
-        while harness.count_tasks():
-            if (assignment := harness.pop_task())[0] != REFEREE_ID:
-                harness.report("passed", assignment)
-        harness.save_step()
+    harness.advance(60)
     assert SUBJECT_ID not in harness.audits.excluded_ids

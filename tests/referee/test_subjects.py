@@ -8,11 +8,14 @@ from msgspec.structs import replace
 
 from swarmpipe.protocol.audit_messages import Verdict
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import Sources
 from swarmpipe.protocol.work import get_checked_steps, get_step_span
+from swarmpipe.referee import subjects as subjects_module
 from swarmpipe.referee.subjects import SubjectClient
 from swarmpipe.referee.verdicts import TaskReplayer
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.verification import verifier
 from swarmpipe.verification.materials import UnsavedStepError
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
@@ -51,3 +54,31 @@ def test_each_step_that_a_statement_may_name_is_pinned_or_refused():
     assert asyncio.run(replayer.open_step(steps[-1]))
     with pytest.raises(UnsavedStepError):
         asyncio.run(replayer.open_step(steps.stop))
+
+
+@pytest.mark.parametrize(
+    ("upload_rates", "expected"), [([10_000] * 6, True), ([10_000], False), ([10_000, 1_000_000], False)]
+)
+def test_subjects_that_share_a_slow_downlink_make_progress(tmp_path, monkeypatch, upload_rates, expected):
+    config, assignment = create_assignment()
+    monkeypatch.setattr(subjects_module, "time", clock := mock.Mock(monotonic=lambda: 0.0))
+    replies = [Chunks([bytes(rate)]) for rate in upload_rates]
+    subjects = SubjectClient(mock.Mock(endpoint=mock.Mock(call=mock.AsyncMock(side_effect=replies))), 3, tmp_path)
+    subjects._probe_routes = mock.AsyncMock(return_value=True)
+    others = [replace(assignment, task=mock.Mock(node_id=index)) for index in range(1, len(upload_rates))]
+    fetchers = [subjects.take_fetcher(item, config) for item in (assignment, *others)]
+
+    async def download_for_one_second():
+        for fetcher in fetchers:
+            await fetcher._request_chunks(FetchChunks(b"root", 0, 1, False))
+        clock.monotonic = lambda: 1.0
+        return Verdict("unanswered")
+
+    verdict = asyncio.run(subjects.observe_attempt(assignment, fetchers[0], download_for_one_second()))
+    assert verdict.has_progress == expected
+
+
+def test_slow_replay_after_an_earlier_slow_download_is_not_attributed_to_the_subject(monkeypatch):
+    monkeypatch.setattr(verifier, "_dispatch_task", lambda *_: asyncio.Event().wait())
+    materials = mock.Mock(fetcher=mock.Mock(byte_count=1, measure_wait_s=lambda: 15.0))
+    assert asyncio.run(verifier.verify_task(create_assignment()[1].task, b"", materials, 0.01)).outcome == "deferred"

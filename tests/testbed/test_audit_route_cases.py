@@ -130,17 +130,20 @@ def test_older_copy_that_was_accepted_exits_when_a_pass_that_it_lacks_is_checked
         world, errors = case.world, []
         machine = max(world.workers, key=lambda item: case.get_credit(item).pending)
         machine.handle_crash = lambda error: (errors.append(error), world.kill_machine(machine, is_silent=False))
-        machine.worker.replica.submit_update = lambda update: None
-        case.wait_for_steps(1)
-        case.wait_until(lambda: not list_check_ids(case, machine), lambda: "the checks of its updates")
+        machine.worker.replica.submit_update = submit_update = mock.Mock()
+        evidence = machine.worker.replica.evidence
+        copied_ids = evidence.list_evidence_ids()
+        case.wait_until(lambda: submit_update.call_count >= 3, lambda: "three updates that are not submitted")
         world.kill_machine(machine, is_silent=False)
-        shutil.rmtree(machine.directory / "evidence")
+        for bundle in evidence._list_bundles():  # The copy lacks only the passes and updates that were not submitted.
+            if bundle.path and bundle.key.stage_index is not None and bundle.key.evidence_id not in copied_ids:
+                bundle.path.unlink()
         # The supervisor has not received the consumed receipts yet.
         with mock.patch.object(AuditScheduler, "_lacks_recent_evidence", return_value=False):
             world.start_machine(machine)
             case.wait_until(lambda: errors or (machine.worker and machine.worker.replica), lambda: "a session")
         assert not errors
-        case.wait_until(lambda: errors or case.list_losses(), lambda: "the check of a pass")
+        case.wait_until(lambda: errors or case.list_losses(), lambda: "the check of a pass", 30.0)
         case.advance_time(1.2 * DEADLINE_S)
     assert case.list_losses() == [] and not list_check_ids(case, machine)
     assert ["older copy" in str(error) for error in errors] == [True]

@@ -2,7 +2,10 @@
 
 from unittest import mock
 
+import pytest
+
 from swarmpipe.coordinator.audit.check_table import CheckTable
+from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.runlog.entries import PauseChanged, SettingsChanged
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.worker import process
@@ -29,10 +32,11 @@ def count_resolved_hops(case, machine):
 
 
 def pause_with_unsaved_hops(case):
-    """Return a worker that has submitted hops that no step has saved."""
+    """Return a worker that has submitted hops that no step has saved, as after a failover or a divergence."""
     case.wait_for_steps(3)
-    case.operate_run(PauseChanged(True))
-    case.advance_time(5.0)
+    with mock.patch.object(Supervisor, "_extend_step_for_pause"):
+        case.operate_run(PauseChanged(True))
+        case.advance_time(5.0)
     return next(machine for machine in case.world.workers if machine.worker.replica.trainer.updates)
 
 
@@ -105,3 +109,32 @@ def test_each_submitted_hop_is_saved_or_refused_after_a_finish_during_a_pause(tm
         case.finish_run()
     updates = [event for event in case.list_events("update_lodged") if event["node_id"] == node_id]
     assert sum(count_resolved_hops(case, machine)) == sum(len(event["batch_ids"]) for event in updates)
+
+
+def test_drain_command_during_a_pause_outlasts_an_outage_of_the_lab(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        machine = pause_with_unsaved_hops(case)
+        machine.worker.may_await_resumption = True
+        worker = start_drain(case, machine)
+        restore_links = case.faults.cut_links(case.world.workers, case.world.coordinators)
+        case.advance_time(1.5 * process.MIN_DRAIN_TIMEOUT_S)
+        restore_links()
+        case.operate_run(PauseChanged(False))
+        wait_for_exit(case, machine)
+        hop_count = worker.get_progress().hop_count
+    assert count_resolved_hops(case, machine)[0] == hop_count
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 0.7, 1.4, 1.8])
+def test_step_in_progress_at_a_pause_saves_every_hop(tmp_path, delay_s):
+    with start_honest_case(tmp_path) as case:
+        case.wait_for_steps(3)
+        case.advance_time(delay_s)
+        case.operate_run(PauseChanged(True))
+        step = case.oracle.step
+        case.advance_time(10.0)
+        assert case.oracle.step == step + 1
+        assert {machine.worker.get_progress().unsaved_hop_count for machine in case.world.workers} == {0}
+        worker = start_drain(case, machine := case.world.workers[0])
+        wait_for_exit(case, machine)
+    assert count_resolved_hops(case, machine)[0] == worker.get_progress().hop_count

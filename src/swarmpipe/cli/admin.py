@@ -119,7 +119,7 @@ def run_pause(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.entries import PauseChanged
 
     get_run_location(arguments).require_live().execute(lambda client: client.commit_entry(PauseChanged(True)))
-    print("The run is paused.")
+    print("The run is paused. The step in progress is still saved, which takes up to about three step intervals.")
 
 
 def run_resume(arguments: argparse.Namespace) -> None:

@@ -25,6 +25,7 @@ from swarmpipe.verification.verifier import MAX_REASON_LENGTH
 REQUEST_TIMEOUT_S = 180.0  # for a few megabytes; a silent subject occupies a slot no longer
 PROBE_TIMEOUT_S = 2.5  # It is below the supervisor's REPORT_DELAY_S, and is also the interval between probes.
 MIN_UPLOAD_BYTES_PER_S = 20_000  # A slower subject counts as silent, or it could prolong a settlement for days.
+MIN_DOWNLINK_SHARE = 0.25  # of the mean upload. It suffices if all uploads, which share the downlink, reach that rate.
 MAX_FETCHER_COUNT = 32  # of undecided checks, between their attempts
 
 
@@ -42,6 +43,7 @@ class SubjectClient:
         self._spill_directory = spill_directory
         self._fetchers: dict[tuple[bytes, Contact, int], ChunkFetcher] = {}  # by task id and route, oldest first
         self._uploads = weakref.WeakValueDictionary[int, Upload]()
+        self._total_byte_count = 0  # of all uploads
 
     def take_fetcher(self, assignment: AuditAssignment, config: RunConfig) -> ChunkFetcher:
         """Return the fetcher of the previous attempt, or a new one."""
@@ -50,7 +52,8 @@ class SubjectClient:
 
         async def request_chunks(request: FetchChunks) -> Chunks:
             reply = await (self._fetch_by_proxy(assignment, request) if assignment.proxy_id else requester(request))
-            upload.byte_count += sum(map(len, reply.chunks))
+            upload.byte_count += (byte_count := sum(map(len, reply.chunks)))
+            self._total_byte_count += byte_count
             return reply
 
         fetcher = self._fetchers.pop((assignment.task_id, assignment.contact, assignment.proxy_id), None)
@@ -62,13 +65,16 @@ class SubjectClient:
         """Return the verdict of attempt. It stays "unanswered" only if this referee's routes worked throughout."""
         upload = self._uploads[assignment.task.node_id]
         start_time, initial_byte_count = time.monotonic(), upload.byte_count
+        initial_total_count = self._total_byte_count
         outage = asyncio.create_task(self._wait_for_outage(assignment))
         try:
             if (verdict := await attempt).outcome == "missing_step":
                 verdict = await self._confirm_missing_step(assignment.contact, verdict)
             if verdict.outcome == "unanswered":
-                min_byte_count = initial_byte_count + MIN_UPLOAD_BYTES_PER_S * (time.monotonic() - start_time)
-                verdict = replace(verdict, has_progress=upload.byte_count > min_byte_count)
+                min_byte_count = MIN_UPLOAD_BYTES_PER_S * (time.monotonic() - start_time)
+                if (total_count := self._total_byte_count - initial_total_count) > min_byte_count:
+                    min_byte_count = min(min_byte_count, MIN_DOWNLINK_SHARE * total_count / len(self._uploads))
+                verdict = replace(verdict, has_progress=upload.byte_count - initial_byte_count > min_byte_count)
                 if not verdict.has_progress and (outage.done() or not await self._probe_routes(assignment)):
                     verdict = Verdict("deferred", NO_ROUTE_REASON)
         finally:

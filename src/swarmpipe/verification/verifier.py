@@ -36,6 +36,7 @@ async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: 
     context = TaskContext(materials, task.node_id, seed)
     outcome: Outcome
     fetcher, initial_byte_count, keeps_downloads = materials.fetcher, materials.fetcher.byte_count, False
+    initial_wait_s = fetcher.measure_wait_s()
     try:
         async with asyncio.timeout(timeout_s):
             await _dispatch_task(context, task)
@@ -49,7 +50,7 @@ async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: 
     except UnansweredError as error:
         outcome, reason = "unanswered", str(error)
     except TimeoutError:
-        is_subject_slow = fetcher.measure_wait_s() >= SLOW_SUBJECT_SHARE * (timeout_s or 0.0)
+        is_subject_slow = fetcher.measure_wait_s() - initial_wait_s >= SLOW_SUBJECT_SHARE * (timeout_s or 0.0)
         outcome, reason = "unanswered" if is_subject_slow else "deferred", f"the task exceeded {timeout_s=:.3g}"
         keeps_downloads = is_subject_slow and fetcher.byte_count > initial_byte_count
     except MissingWeightsError as error:

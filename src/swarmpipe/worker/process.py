@@ -155,10 +155,12 @@ class Worker:
                 may_have_audits=has_stored_bundles(self.settings.evidence_directory),
             )
         detail = replica.saver.error
-        if self.session.supervisor is None:
+        if self._is_draining and self._awaits_resumption(replica):
+            condition, detail = "awaiting_resumption", detail if self.session.supervisor else "the lab is unreachable"
+        elif self.session.supervisor is None:
             condition, detail = "connecting", self.session.last_error
         elif self._is_draining:
-            condition = "awaiting_resumption" if self._awaits_resumption(replica) else "draining"
+            condition = "draining"
         elif not self.session.is_dialable:
             condition, detail = "connecting", "peers cannot reach this machine until a relay answers"
         elif replica.base_step < 0:
@@ -418,9 +420,9 @@ class Worker:
                 self._handover.warning = UNCONFIRMED_WARNING
 
     def _awaits_resumption(self, replica: Replica) -> bool:
-        """Only a step with this node's contribution can save its hops."""
+        """Only a step with this node's contribution can save its hops. The lab may be stopped during a pause."""
         view, has_hops = replica.context.view, bool(replica.trainer.hops or replica.trainer.updates)
-        is_run_paused = view.is_paused and view.phase == "training" and self.session.supervisor is not None
+        is_run_paused = view.is_paused and view.phase == "training"
         return self.may_await_resumption and is_run_paused and has_hops
 
     async def _drain_replica(self, replica: Replica, restart_timeout: Callable[[], None]) -> None:
@@ -428,6 +430,7 @@ class Worker:
         context, handover_step = replica.context, -1
         last_step = context.saved_step + HANDOVER_STEP_COUNT
         handover_deadline = time.monotonic() + DRAIN_STEP_COUNT * context.view.step_interval_s
+        session_time = time.monotonic()
         while self._is_draining:
             if (current := replica.averager.round) and current.machine.own_indices:
                 handover_step = min(last_step, current.plan.step + 1)
@@ -435,7 +438,9 @@ class Worker:
             is_busy = is_aggregator or replica.has_unsaved_work or self._evidence.may_be_checked
             if replica is not self.replica or not is_busy:
                 return
-            if self._awaits_resumption(replica):
+            session_time = time.monotonic() if self.session.supervisor else session_time
+            is_lab_lost = time.monotonic() > session_time + context.config.verification.audit_deadline_s
+            if self._awaits_resumption(replica) and not is_lab_lost:
                 restart_timeout()
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 

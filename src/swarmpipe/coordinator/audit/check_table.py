@@ -316,6 +316,14 @@ class CheckTable:
         failures = (failure for check in self._checks_by_node[node_id] for failure in check.failures)
         return {verifier_id for verifier_id, outcome in failures if outcome in UNSERVED_OUTCOMES}
 
+    def _can_work_on_probation(self, node_id: int) -> bool:
+        """Return whether no replica has the weights for an open check of the node, and no probation has left one."""
+        steps, step_count = (
+            [c.opened.step for c in self._checks_by_node[node_id]],
+            self._stage.config.revertible_step_count,
+        )
+        return max(steps) - min(steps) <= step_count < self._stage.state.step - max(steps)
+
     def _end_attempt(self, check: Check, verdict: Verdict | None) -> int:
         """Queue check again, and return the id of its verifier."""
         verifier_id = check.phase.auditor_id if isinstance(check.phase, WithPeer) else REFEREE_ID
@@ -453,9 +461,11 @@ class CheckTable:
             probation_ids.update(backlog_ids[: int(MAX_EXCLUDED_SHARE * len(stage.members))])
         # Otherwise a node could serve only the referee, and keep working behind the backlog that this causes.
         subject_ids = {check.node_id for check in checks if check.failures}
-        probation_ids |= limit_ids(
-            {key for key in subject_ids if len(self._list_unserved_ids(key)) >= PEER_ATTEMPT_COUNT}
-        )
+        unserved_ids = {key for key in subject_ids if len(self._list_unserved_ids(key)) >= PEER_ATTEMPT_COUNT}
+        # Without a referee, no pass can end that exclusion. Each new update is then checked, and excludes it again.
+        self._sampler.probation_ids = set() if stage.is_referee_available else unserved_ids
+        working_ids = {key for key in self._sampler.probation_ids if self._can_work_on_probation(key)}
+        probation_ids |= limit_ids(unserved_ids - working_ids)
         expired_ids = {closed.node_id for closed in closures if closed.outcome == "expired"}
         self.excluded_ids = self.suspect_ids | overdue_ids | probation_ids | expired_ids
 

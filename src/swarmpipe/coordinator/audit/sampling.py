@@ -21,6 +21,7 @@ CERTAIN_CHECK_LOSS_RISE = 0.25  # In nats. This is half of the rise at which a r
 
 class Sampler:
     def __init__(self, stage: StageContext) -> None:
+        self.probation_ids: set[int] = set()  # Every update of these nodes is checked. CheckTable sets it.
         self._stage = stage
         self._alarm_steps: dict[int, int] = {}  # By node id, this is the last step at which ALARM_RATE applies.
         self._receipt_gaps: dict[int, float] = {}  # By node id, this many mean gaps remain until its next sample.
@@ -51,6 +52,8 @@ class Sampler:
         return self._draw_number(attestation) < self._get_deterrent_rate(attestation.signer_id, 2 * paid_hop_count, 0.0)
 
     def sample_work(self, statement: Signed, hop_count: int) -> bool:
+        if statement.signer_id in self.probation_ids:
+            return True
         return self._draw_number(statement) < self.get_rate(statement.signer_id, hop_count)
 
     def sample_receipt(self, header: Signed, records: Sequence[HopRecord]) -> Signed | None:

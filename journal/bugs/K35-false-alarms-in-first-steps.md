@@ -1,4 +1,4 @@
-# Screens raised many false alarms in the first steps (partly fixed)
+# Screens raised many false alarms in the first steps
 
 **Found by** a benchmark of a calm swarm.
 
@@ -9,9 +9,11 @@ before an alarm, but the referee has none. In seeds 2 to 5, 10.4% of the referee
 
 **Fix.** Screens have three slots of their own. The same seeds raise 38 alarms, and 10% of the hops are stale.
 
-**Open.** The other alarms come from honest local weights that differ from both the saved ones and the screener's. A screen with the subject's own offset would be exact, but was not built: it downloads
-most of what a check does, so every true alarm would be that much later. A cutoff that waits 1 s for the verdict did not help in seed 3: 750 stale hops against 740. Ignoring early alarms would save early forgeries. [`warmup_steps = 20`](../screens.md#false-alarms-in-the-first-steps) removed them for seed 13.
+The other alarms came from honest local weights that differ from both the saved ones and the screener's. In the first 12 steps, a screener therefore repeats a failed screen with the subject's own offset, which it verifies as a check does.
+If that is invalid or takes over one step interval, the alarm stands. In a prototype without the timeout, seeds 13 and 3 raised 1 alarm instead of 15, and had no stale hop instead of 251.
 
-**Cost.** A replica can have three screens beside its three checks.
+**Failed attempts.** A timeout of half an interval left 9 alarms. A cutoff that waits 1 s for the verdict did not help in seed 3: 750 stale hops against 740.
 
-**Test.** `test_open_checks_do_not_displace_a_screen_to_the_referee` in `tests/verification/test_screening.py`. The open part is an expected failure in `tests/known_bugs/test_honest_pay.py`.
+**Cost.** A replica can have three screens beside its three checks. In those 12 steps, a true alarm is up to one interval later, and a true pass on distorted local weights raises none. The effect at `20b`, whose offsets may miss that timeout, is not measured.
+
+**Test.** `test_open_checks_do_not_displace_a_screen_to_the_referee` in `tests/verification/test_screening.py`, and `tests/testbed/test_initial_screens.py`.

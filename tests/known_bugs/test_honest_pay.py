@@ -13,8 +13,7 @@ from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.scenario import CheaterGroup, read_scenario
 from swarmpipe.testbed.simulation.outcomes import MIN_GOODPUT_RATIO
 from swarmpipe.testbed.simulation.search import create_pool
-from swarmpipe.testbed.simulation.settings import SHORT_JOB_S, SimulationSettings
-from tests.testbed.honest_cases import HonestCase, start_honest_case
+from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_drain_cases import count_resolved_hops, pause_with_unsaved_hops, start_drain, wait_for_exit
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, DEADLINE_S, wait_for_open_check
 from tests.verification.audit_harness import Harness
@@ -121,17 +120,3 @@ def test_few_honest_hops_are_unpaid_under_churn(tmp_path):
     profiles = [replace(profile, slowdown=1) for profile in scenario.profiles]
     scenario = replace(scenario, duration_s=90, run=run, cheaters=[], profiles=profiles)
     assert simulate_run(tmp_path, scenario)["honest_unpaid_fraction"] < 0.03
-
-
-@pytest.mark.known_bug
-@mark_open("K35: screens raise many false alarms in the first steps", strict=False)
-@pytest.mark.parametrize("seed", [13, 3])
-def test_screens_raise_few_false_alarms_in_the_first_steps(tmp_path, seed):
-    scenario = replace(read_scenario(SCENARIO_DIRECTORY / "trust_calm.toml"), seed=seed)
-    scenario = replace(scenario, swarm=replace(scenario.swarm, replicas_per_stage=6, coordinator_count=1))
-    case = HonestCase(SimulationSettings(scenario=scenario, job_s=SHORT_JOB_S, has_real_text=True), tmp_path)
-    with case.enter_environment():
-        case.start_swarm()
-        case.wait_for_steps(8)
-    screens = [event for event in case.list_events("audit_verdict") if event["kind"] == "screen"]
-    assert sum(event["outcome"] == "failed" for event in screens) <= 3

@@ -1,9 +1,10 @@
 """Screens: the first 32 tokens of one sequence, replayed against the saved step with loose tolerances.
 
 The model is causal, so the forward pass of a prefix needs nothing else. Its backward pass lacks the attention of later
-tokens, and neither uses the subject's local weights; hence an alarm is never a verdict.
+tokens, and neither uses the subject's local weights after the first steps; hence an alarm is never a verdict.
 """
 
+import asyncio
 import contextlib
 import math
 import random
@@ -25,16 +26,26 @@ from swarmpipe.protocol.audit_messages import ScreenTask
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Receipt
 from swarmpipe.runtime.arrays import Floats, Payload, Tokens
-from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.materials import ReplayWeights, TileReader, gather_in_order
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.verification.materials import (
+    MissingWeightsError,
+    ReplayWeights,
+    TileReader,
+    UnansweredError,
+    gather_in_order,
+)
 from swarmpipe.verification.passes import (
     count_activation_chunks,
+    fetch_manifests,
     fetch_tokens,
+    fetch_weights,
     validate_receipt_shape,
 )
 from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import TOLERANCES, Errors, get_severity, measure_cosine, measure_norm
 
+INITIAL_STEP_COUNT = 12  # Until then, a local offset can dominate the change that a stage makes to its input.
+OFFSET_TIMEOUT_STEPS = 1.0  # The download of that offset delays a true alarm by at most this many step intervals.
 MAX_GRAM_SIZE = 128
 PLAUSIBLE_DIRECTION_ERROR = 0.7
 PLAUSIBLE_SCORE = 4.0
@@ -118,8 +129,21 @@ class Screen:
                 weights, context.materials.precision, lambda executor: measure(executor, read_tile)
             )
             if get_severity(errors) <= 1:
-                break
+                return errors
+        if step < INITIAL_STEP_COUNT and (local_weights := await self._fetch_local_weights(receipt)):
+            return await context.replayer.execute(
+                local_weights, context.materials.precision, lambda executor: measure(executor, local_weights.read_tile)
+            )
         return errors
+
+    async def _fetch_local_weights(self, receipt: Receipt) -> ReplayWeights | None:
+        """Return the weights of the receipt's first segment, or None if they are late or invalid."""
+        context = self._context
+        with contextlib.suppress(OSError, ProtocolError, UnavailableError, UnansweredError, MissingWeightsError):
+            async with asyncio.timeout(OFFSET_TIMEOUT_STEPS * context.config.optimizer.step_interval_s):
+                if receipt.weights_step == self._select_step(receipt):
+                    return await fetch_weights(context, *(await fetch_manifests(context, receipt))[0])
+        return None
 
     async def _check_forward(self) -> None:
         context = self._context

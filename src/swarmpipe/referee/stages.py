@@ -175,13 +175,13 @@ class StageCopy:
         except UnavailableError:
             return self._rebuild_step(step).open_step(step)
 
-    async def download_step(self, step: int, holders: Sequence[Contact]) -> None:
-        """Store what holders have of a step that was saved while this process was down. The log's roots verify it."""
+    async def download_step(self, step: int, sources: Sequence[Source]) -> None:
+        """Store what sources have of a step that was saved while this process was down. The log's roots verify it."""
         async with self._download_lock:
-            await self._download_step(step, holders)
+            await self._download_step(step, sources)
 
-    async def _download_step(self, step: int, holders: Sequence[Contact]) -> None:
-        history, sources = await asyncio.to_thread(self._read_history, step), create_sources(holders)
+    async def _download_step(self, step: int, sources: Sequence[Source]) -> None:
+        history = await asyncio.to_thread(self._read_history, step)
         held_steps, base_step = await asyncio.to_thread(self.checkpoints.list_held_steps, history, "changed"), step
         for summary in reversed(history):
             if (base_step := summary.step) in held_steps:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
@@ -18,7 +19,6 @@ from swarmpipe.protocol.audit_messages import (
     TileTask,
     Verdict,
 )
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.referee.stages import AccountedThread, StageCopy
@@ -88,7 +88,7 @@ class TaskReplayer:
         service: "VerdictService",
         stage: StageCopy,
         cache: ExecutorCache,
-        holders: Sequence[Contact],
+        download_step: Callable[[int], Awaitable[None]],
         max_step: int | None,
         acquire_slot: Callable[[], Awaitable[None]],
     ) -> None:
@@ -97,7 +97,7 @@ class TaskReplayer:
         self._service = service
         self._stage = stage
         self._cache = cache
-        self._holders = holders
+        self._download_step = download_step
         self._max_step = max_step
         self._acquire_slot = acquire_slot
         self._has_slot = False
@@ -115,7 +115,7 @@ class TaskReplayer:
                 try:
                     self.steps[step] = await self.compute(lambda: stage.open_step(step))
                 except MissingWeightsError:
-                    await stage.download_step(step, self._holders)
+                    await self._download_step(step)
                     self.steps[step] = await self.compute(lambda: stage.open_step(step))
         return self.steps[step]
 
@@ -261,8 +261,9 @@ class VerdictService:
         owners = self._monitor.list_owners(stage_index := stage.layout.stage_index)
         if stage.step < 0 and self._client.endpoint.credentials.peer.node_id not in [item.node_id for item in owners]:
             return Verdict("deferred", reason=f"this referee does not hold stage {stage_index}"), []
-        holders = [assignment.contact, *self._monitor.list_holders(stage_index)]
-        replayer = TaskReplayer(self, stage, self._cache, holders, assignment.max_step, acquire_slot)
+        referees = self._monitor.list_holders(stage_index)
+        download_step = functools.partial(self._subjects.download_step, assignment, stage, referees)
+        replayer = TaskReplayer(self, stage, self._cache, download_step, assignment.max_step, acquire_slot)
         fetcher = self._subjects.take_fetcher(assignment, self.state.config)
         materials = Materials(
             stage.layout,

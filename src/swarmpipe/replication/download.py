@@ -17,7 +17,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
-from swarmpipe.transport.endpoint import Endpoint, Priority
+from swarmpipe.transport.endpoint import Endpoint
 
 MAX_REPLY_BYTES = 4 << 20
 REQUEST_BYTES = 1 << 19
@@ -58,6 +58,8 @@ class Source:
     """A peer with at most one open chunk request, whichever blob it is for. Many joiners then form a short queue."""
 
     contact: Contact
+    # If set, it replaces the direct call to contact. It receives the request and timeout_s.
+    request_chunks: Callable[[FetchChunks, float], Awaitable[Chunks]] | None = None
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     duration_s: float = MIN_DURATION_S  # of its latest request
     byte_count: int = REQUEST_BYTES
@@ -103,7 +105,7 @@ class Download:
         async def request_digests(source: Source) -> None:
             message = FetchChunks(self._root, 0, 0, needs_digests=True)
             with contextlib.suppress(UnavailableError):
-                digests = (await self._endpoint.call(source.contact, message, Chunks, DIGESTS_TIMEOUT_S)).digests
+                digests = (await self._call_source(source, message, DIGESTS_TIMEOUT_S)).digests
                 if hash_bytes(digests) == self._root and len(digests) == DIGEST_SIZE * len(self._chunk_sizes):
                     # Unreachable sources could otherwise occupy every slot of fetch_chunks until their timeouts.
                     self.digests, self._sources = digests, list(dict.fromkeys([source, *self._sources]))
@@ -164,6 +166,11 @@ class Download:
         if self._request_times:
             raise UnavailableError(f"no source has {len(self._request_times)} chunks of blob {self._root.hex()[:16]}")
 
+    def _call_source(self, source: Source, request: FetchChunks, timeout_s: float) -> Awaitable[Chunks]:
+        if source.request_chunks:
+            return source.request_chunks(request, timeout_s)
+        return self._endpoint.call(source.contact, request, Chunks, timeout_s)
+
     async def _request_range(self, source: Source) -> list[tuple[int, bytes]]:
         """Return the chunks that source delivers first, or none after a short wait if it has nothing to do."""
         async with source.lock:
@@ -177,7 +184,7 @@ class Download:
                 self._open_bytes += byte_count
                 try:
                     timeout_s = BASE_TIMEOUT_S + byte_count / MIN_SOURCE_RATE
-                    reply = await self._endpoint.call(source.contact, request, Chunks, timeout_s, Priority.CONTROL)
+                    reply = await self._call_source(source, request, timeout_s)
                     chunks = await asyncio.to_thread(self._verify_chunks, source, indices, reply.chunks)
                 finally:
                     self._open_bytes -= byte_count

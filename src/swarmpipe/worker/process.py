@@ -231,7 +231,7 @@ class Worker:
     async def _serve_evidence(self, connection: Connection, request: FetchChunks) -> Chunks:
         """Answer until the first replica does. An audit can overtake the Welcome, and a revoked node gets none."""
         blob, request = self._evidence.get(request.root), _forbid_empty_reply(request)
-        if blob is None and connection.peer.role == "referee":  # It may have missed a step that an audit needs.
+        if blob is None and connection.peer.role != "worker":  # The referee may have missed a step that an audit needs.
             directory = self.settings.directory
             return await asyncio.to_thread(lambda: select_chunks(find_stored_blob(directory, request.root), request))
         return select_chunks(blob, request)

@@ -90,6 +90,7 @@ class FallbackReplays:
             attestations=check.attestations,
             max_step=get_checked_steps(self._stage.config, check.opened.step)[-1],
             update_sequence=check.origin.update_sequence,
+            is_proxied=source.failure_count % 2 == 1 and contact.node_id in self._stage.members,
             source=contact,
         )
 

@@ -114,7 +114,7 @@ class SupervisorService:
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
         endpoint.register(RefereeStarted, lambda c, _: self.referees.handle_loss(c.peer.node_id), ["referee"])
         endpoint.register(SubjectSeen, self._handle_subject, ["coordinator"])
-        register_evidence_proxy(endpoint)
+        register_evidence_proxy(endpoint, state)
         for message_type in MEMBER_MESSAGE_TYPES:
             endpoint.register(message_type, self._handle_member_message, WORKERS)
         for audit_type, roles in audits.MESSAGE_TYPES.items():

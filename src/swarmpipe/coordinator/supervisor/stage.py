@@ -3,6 +3,8 @@
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.leader.decisions import is_step_empty
@@ -113,6 +115,8 @@ class Supervisor:
     def register(self, contact: Contact, host_id: str, incarnation: int) -> messages.StageView:
         stage, node_id = self.stage, contact.node_id
         member = stage.members.get(node_id)
+        if member:  # Another relay leaves the node's address and its direct connections as they are.
+            member.contact = replace(member.contact, relay=contact.relay)
         if member and (member.incarnation, member.contact, member.host_id) != (incarnation, contact, host_id):
             self.remove_member(node_id, "restarted")
         if node_id not in stage.members:

@@ -379,5 +379,8 @@ class Coordinator:
         hosts = [contact for index, contact in sorted(links.list_contacts().items(), reverse=True) if index >= count]
         is_save_overdue = now > self._save_time + STALL_INTERVAL_COUNT * state.step_interval_s
         self.failed_assignments = failures = self._reachability.find_failures(now, is_save_overdue)
-        entry = propose_roles(state, self.index, live_indices, may_rebalance, hosts, failures, links.select_connected)
+        unlinked = links.find_unlinked_assignments()
+        entry = propose_roles(
+            state, self.index, live_indices, may_rebalance, hosts, failures, links.select_connected, unlinked
+        )
         return (entry, []) if entry else None

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 
@@ -19,6 +20,7 @@ from swarmpipe.transport.hedging import call_first_available
 COPY_COUNT = 2
 POLL_INTERVAL_S = 0.5
 SILENCE_TIMEOUT_S = 4.0
+MIN_STABLE_LINK_S = 2 * SILENCE_TIMEOUT_S  # All processes notice a referee's stop or start within this time.
 REPLY_INTERVAL_S = 1.0  # of a node whose copy is pending, so that it does not count as silent
 VERIFICATION_TIMEOUT_S = 600.0  # A step of a stage of `20b` has up to 10 GB of files.
 
@@ -113,7 +115,7 @@ async def is_step_held(endpoint: Endpoint, referees: Sequence[Contact], request:
 
 
 class RefereeMonitor:
-    """Polls the other referees. A single referee is not polled, since nothing could take over from it."""
+    """Polls the other referees. A single referee has no entry in statuses, since nothing could take over from it."""
 
     def __init__(
         self, endpoint: Endpoint, description: RunDescription, state: RunState, on_change: Callable[[int], None]
@@ -125,6 +127,7 @@ class RefereeMonitor:
         self._state = state
         self._on_change = on_change
         self._polled: set[Contact] = set()
+        self._links: dict[Contact, bool | None] = {}  # whether each answers; None after a recent change
 
     @property
     def referees(self) -> list[Contact]:
@@ -145,12 +148,22 @@ class RefereeMonitor:
         status = self.statuses.get(contact.node_id)
         return status.steps.get(stage_index, -1) if status else -1
 
+    def get_stage_links(self) -> dict[int, bool]:
+        """Return AnnouncePresence.referee_links."""
+        stage_links = {}
+        for stage_index in range(self._state.config.model.stage_count):
+            links = {self._links.get(owner) for owner in self.list_owners(stage_index)}
+            if True in links or links == {False}:
+                stage_links[stage_index] = True in links
+        return stage_links
+
     async def run(self) -> None:
         tasks = TaskSet()
 
         async def follow_referees() -> None:
             while True:
-                if len(referees := self.referees) > 1:
+                supervisors = self._state.list_supervisor_contacts(self._description.coordinators)
+                if len(referees := self.referees) > 1 or len(supervisors) > 1:
                     for contact in referees:
                         if contact not in self._polled and contact.node_id != self._endpoint.credentials.peer.node_id:
                             self._polled.add(contact)
@@ -161,14 +174,18 @@ class RefereeMonitor:
         await tasks.run()
 
     async def _poll_referee(self, contact: Contact) -> None:
+        had_reply, change_time = False, time.monotonic()
         while contact in self.referees:  # a restore replaces them
             status = None
             with contextlib.suppress(UnavailableError):
                 status = await self._endpoint.call(contact, GetRefereeStatus(), RefereeStatus, SILENCE_TIMEOUT_S)
+            if had_reply != bool(status):
+                had_reply, change_time = bool(status), time.monotonic()
+            self._links[contact] = had_reply if time.monotonic() > change_time + MIN_STABLE_LINK_S else None
             was_available = self.statuses.pop(contact.node_id, None) is not None
-            if status:
+            if status and len(self.referees) > 1:
                 self.statuses[contact.node_id] = status
-            if was_available != bool(status):
+            if was_available != (contact.node_id in self.statuses):
                 self._on_change(contact.node_id)
             await asyncio.sleep(POLL_INTERVAL_S)
         self._polled.discard(contact)

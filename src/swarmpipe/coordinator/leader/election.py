@@ -38,11 +38,13 @@ def propose_roles(
     hosts: Sequence[Contact] = (),
     failures: Sequence[Assignment] = (),
     select_connected: Callable[[list[int]], list[int]] = list,
+    unlinked_assignments: Collection[Assignment] = (),
 ) -> RolesAssigned | None:
     """The leader replaces dead and unreachable supervisors, and the first live coordinator replaces a dead leader.
 
     The leader and the supervisors exchange messages directly, so they are chosen among the processes that
     select_connected returns. A stage that failed with one tries the others in turn; failures has the oldest first.
+    A stage leaves a process without a link to its referees, as unlinked_assignments lists, for one that has a link.
     With may_rebalance, the leader also moves one stage to a process that has returned; its workers then reconnect.
     """
     leader_index = state.leader_index if state.leader_index in live_indices else min(live_indices)
@@ -67,16 +69,25 @@ def propose_roles(
             loads[coordinator_index] += weight
 
     def find_supervisor(stage_index: int) -> int:
-        return min(loads, key=lambda i: (ranks.get((stage_index, i), 0), i in process_ranks, loads[i]))
+        def rank_process(index: int) -> tuple[int, bool, bool, float]:
+            assignment = stage_index, index
+            return ranks.get(assignment, 0), assignment in unlinked_assignments, index in process_ranks, loads[index]
+
+        return min(loads, key=rank_process)
+
+    def is_usable(assignment: Assignment) -> bool:
+        return assignment not in ranks and assignment not in unlinked_assignments
 
     for stage_index in sorted(range(stage_count), key=lambda stage_index: -weights[stage_index]):
-        if supervisors[stage_index] not in loads or (stage_index, supervisors[stage_index]) in ranks:
-            supervisors[stage_index] = find_supervisor(stage_index)
-            loads[supervisors[stage_index]] += weights[stage_index]
+        current, target_index = (stage_index, supervisors[stage_index]), find_supervisor(stage_index)
+        is_improvement = is_usable((stage_index, target_index)) and not is_usable(current)
+        if supervisors[stage_index] not in loads or current in ranks or is_improvement:
+            supervisors[stage_index] = target_index
+            loads[target_index] += weights[stage_index]
     movable_index = max(range(1, stage_count), key=lambda stage_index: loads[supervisors[stage_index]])
     target_index = find_supervisor(movable_index)
     is_unequal = loads[supervisors[movable_index]] > 1.5 * loads[target_index] + 2
-    if may_rebalance and is_unequal and target_index not in process_ranks:
+    if may_rebalance and is_unequal and target_index not in process_ranks and is_usable((movable_index, target_index)):
         supervisors[movable_index] = target_index
     entry = RolesAssigned(leader_index, supervisors, list(hosts))
     return (

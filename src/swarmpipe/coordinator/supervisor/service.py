@@ -160,7 +160,8 @@ class SupervisorService:
             self._pool_changes.notify()
 
     def announce_presence(self, links: LinkTable) -> AnnouncePresence:
-        presence, self.redirects = links.create_presence(time.time(), self.redirects), {}
+        referee_links = self.referees.monitor.get_stage_links()
+        presence, self.redirects = links.create_presence(time.time(), self.redirects, referee_links), {}
         contacts = self._state.list_supervisor_contacts(self._description.coordinators)
         for contact in (contacts | {other.node_id: other for other in links.list_contacts().values()}).values():
             if contact.node_id != self._node_id:

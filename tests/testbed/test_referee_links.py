@@ -6,7 +6,11 @@ from unittest import mock
 import pytest
 
 from swarmpipe.coordinator.audit.check import read_progress
+from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
+from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
+from swarmpipe.runlog.entries import RollbackRequested
+from swarmpipe.runlog.referees import assign_stages
 from swarmpipe.testbed.scenario import CheaterGroup
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from tests.testbed.copy_cases import start_copy_case
@@ -74,6 +78,36 @@ def test_run_finishes_although_a_link_to_the_referee_fails_at_its_end(tmp_path, 
         case.faults.cut_links([subject], others)  # Only the referee can audit the last update of subject.
         case.finish_run(120.0)
         assert not any(case.state.ledger.get_credit(key).void for key in case.state.nodes)
+
+
+def test_leader_without_a_link_to_the_referee_accepts_a_rollback(tmp_path):
+    with start_copy_case(tmp_path, coordinator_count=3) as case:
+        case.wait_for_steps(3)
+        case.faults.cut_links([case.world.coordinators[case.state.leader_index]], case.world.referees)
+        case.operate_run(RollbackRequested(1))
+        case.wait_until(lambda: case.state.rollbacks, lambda: "the rollback", 60.0)
+
+
+def test_referee_is_available_only_to_the_stages_that_it_holds(tmp_path):
+    with start_copy_case(tmp_path, referee_count=3) as case:
+        case.wait_for_steps(1)
+        assignments = zip(case.world.referees, assign_stages(2, 3), strict=True)
+        case.remove_machines([machine for machine, stage_indices in assignments if 0 in stage_indices])
+        with mock.patch.object(Supervisor, "tick", autospec=True, side_effect=Supervisor.tick) as tick:
+            case.advance_time(1.0)
+        stages = [call.args[0].stage for call in tick.call_args_list]
+        assert {stage.stage_index: stage.is_referee_available for stage in stages} == {0: False, 1: True}
+
+
+def test_every_coordinator_discards_the_save_delay_of_a_flagged_node(tmp_path):
+    cheaters = [CheaterGroup(strategy="random_update", stage=0)]
+    with (
+        mock.patch.object(RefereeCopies, "delay_saves", autospec=True, side_effect=RefereeCopies.delay_saves) as delay,
+        start_copy_case(tmp_path, 4, 1, cheaters, coordinator_count=3, audit_rate=1.0) as case,
+    ):
+        case.wait_for_flag()
+        case.wait_for_steps(1)
+    assert [copies._delay_times for copies in {call.args[0] for call in delay.call_args_list}] == [{}] * 3
 
 
 def test_outage_of_the_referee_moves_no_stage(tmp_path):

@@ -42,10 +42,9 @@ class RefereeRouter:
         self._routes: dict[bytes, Route] = {}  # of the latest attempt of each undecided task, by task id; oldest first
         self._open_counts: Counter[int] = Counter()  # by referee
 
-    @property
-    def is_connected(self) -> bool:
+    def is_connected(self, stage_index: int) -> bool:
         """Each step sends every referee a message, so a running one has a connection."""
-        return any(self._endpoint.get_connection(contact.node_id) for contact in self.monitor.referees)
+        return any(self._endpoint.get_connection(contact.node_id) for contact in self._list_candidates(stage_index))
 
     def send_message(self, message: msgspec.Struct) -> None:
         if isinstance(message, AuditAssignment):
@@ -80,6 +79,9 @@ class RefereeRouter:
                 self._end_attempt(route)
         self._retry_tasks({task_id for task_id, route in self._routes.items() if route.deadline})
 
+    def _list_candidates(self, stage_index: int) -> list[Contact]:
+        return [*self.monitor.list_owners(stage_index), *self.monitor.list_holders(stage_index)]
+
     def _route_task(self, assignment: AuditAssignment) -> Contact:
         """A retry goes to the other owner, since the first may lack a step or a route to the holder."""
         monitor, now, stage_index = self.monitor, time.monotonic(), assignment.task.stage_index
@@ -93,7 +95,7 @@ class RefereeRouter:
             load = self._open_counts[contact.node_id] + (status.task_count if status else 0)
             return lag, contact not in owners, not status, (contact.node_id == previous.referee_id) != is_running, load
 
-        contact = min([*owners, *monitor.list_holders(stage_index)], key=rank_referee)
+        contact = min(self._list_candidates(stage_index), key=rank_referee)
         self._routes[assignment.task_id] = Route(contact.node_id, now + assignment.timeout_s)
         self._open_counts[contact.node_id] += 1
         if len(self._routes) > MAX_ROUTE_COUNT:

@@ -6,8 +6,10 @@ import functools
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
+from typing import Protocol, TypeVar
 
 from swarmpipe.protocol.contact import REFEREE_IDS, Contact
+from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeStatus
 from swarmpipe.runlog.lab_directories import RunDescription, format_address
 from swarmpipe.runlog.messages import ListSteps
@@ -17,12 +19,20 @@ from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.hedging import call_first_available
 
+T = TypeVar("T")
+
 COPY_COUNT = 2
 POLL_INTERVAL_S = 0.5
 SILENCE_TIMEOUT_S = 4.0
 MIN_STABLE_LINK_S = 2 * SILENCE_TIMEOUT_S  # All processes notice a referee's stop or start within this time.
 REPLY_INTERVAL_S = 1.0  # of a node whose copy is pending, so that it does not count as silent
 VERIFICATION_TIMEOUT_S = 600.0  # A step of a stage of `20b` has up to 10 GB of files.
+
+
+class RefereeCaller(Protocol):
+    """An Endpoint, or a coordinator's RefereeRoutes."""
+
+    async def call(self, referee: Contact, request: Message, reply_type: type[T], timeout_s: float, /) -> T: ...
 
 
 def list_referees(description: RunDescription, state: RunState) -> list[Contact]:
@@ -72,7 +82,7 @@ def list_owners(referees: Sequence[Contact], stage_count: int, stage_index: int)
 
 
 async def list_retained_steps(
-    endpoint: Endpoint, referees: Sequence[Contact], stage_count: int, request: ListSteps, timeout_s: float
+    caller: RefereeCaller, referees: Sequence[Contact], stage_count: int, request: ListSteps, timeout_s: float
 ) -> list[int]:
     """Return the steps that the answering referees can rebuild together. Raises UnavailableError for a silent stage."""
     steps: dict[int, set[int]] = {}
@@ -80,7 +90,7 @@ async def list_retained_steps(
 
     async def add_steps(contact: Contact) -> None:
         try:
-            for index, held in (await endpoint.call(contact, request, dict[int, list[int]], timeout_s)).items():
+            for index, held in (await caller.call(contact, request, dict[int, list[int]], timeout_s)).items():
                 steps.setdefault(index, set()).update(held)
         except UnavailableError as error:
             errors.append(str(error))

@@ -116,14 +116,19 @@ class RefereeCopies:
         now = time.monotonic()
         self._delay_times[node_id] = self._delay_times.get(node_id, (now, now))[0], now
 
-    def _list_delaying_ids(self) -> list[int]:
-        """Return the convicted nodes for whose flags the next step waits."""
+    def prune_delays(self) -> None:
+        """Every coordinator calls this, or after a failover an earlier conviction would shorten a new one's delay."""
         now, limit_s = time.monotonic(), get_delay_limit_s(self._state)
         self._delay_times = {
             node_id: (first_time, latest_time)
             for node_id, (first_time, latest_time) in self._delay_times.items()
             if node_id not in self._state.flags and now < latest_time + SAVE_DELAY_MEMORY_RATIO * limit_s
         }
+
+    def _list_delaying_ids(self) -> list[int]:
+        """Return the convicted nodes for whose flags the next step waits."""
+        self.prune_delays()
+        now, limit_s = time.monotonic(), get_delay_limit_s(self._state)
         return [
             node_id
             for node_id, (first_time, latest_time) in sorted(self._delay_times.items())

@@ -16,7 +16,7 @@ from swarmpipe.coordinator.leader.entry_size import find_size_rejection, shorten
 from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection, propose_invite_change
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
-from swarmpipe.coordinator.referee_routes import serve_relays
+from swarmpipe.coordinator.referee_routes import RefereeRoutes, serve_relays
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
 from swarmpipe.protocol.encoding import encode
@@ -126,6 +126,7 @@ class LeaderService:
         if self.leader:
             self.leader.handle_entry(entry, time.monotonic())
         self._refresh_role()
+        self.copies.prune_delays()
         if isinstance(entry, entries.RolesAssigned):
             self.copies.discard_records()
             self._await_referees()
@@ -349,7 +350,8 @@ class LeaderService:
         state = self._state
         try:
             referees, request = list_referees(self._lab.description, state), ListSteps(step, step, None, "changed")
-            if await list_retained_steps(self._endpoint, referees, len(state.stages), request, REFEREE_TIMEOUT_S):
+            routes = RefereeRoutes(self._endpoint, self._lab.description.coordinators)
+            if await list_retained_steps(routes, referees, len(state.stages), request, REFEREE_TIMEOUT_S):
                 return ""
         except UnavailableError as error:
             return f"a rollback needs the referees' copy of step {step}, but {error}"

@@ -130,7 +130,7 @@ class SupervisorService:
                     for member in supervisor.stage.members.values():
                         member.heard_time += stall_s
                 supervisor.stage.now = time.monotonic()
-                supervisor.stage.is_referee_available = self.referees.is_connected
+                supervisor.stage.is_referee_available = self.referees.is_connected(supervisor.stage.stage_index)
                 supervisor.tick()
 
     async def refill_leases(self) -> None:

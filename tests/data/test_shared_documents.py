@@ -53,17 +53,19 @@ def test_documents_that_two_further_datasets_share_are_compared(tmp_path):
         create_mix(Dataset.open(locations[0]), dict.fromkeys(locations, 1.0), config)
 
 
-def test_update_compares_a_dataset_with_each_earlier_one(tmp_path):
+@pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1)])
+def test_update_compares_only_a_new_dataset_with_each_other_one(tmp_path, order):
     locations, config = write_overlapping_further_datasets(tmp_path), create_config({"model": "tiny", "stage_count": 2})
     first = Dataset.open(locations[0])
     service = SimpleNamespace(_coordinator=SimpleNamespace(mixture=SimpleNamespace(first=first)))
 
     async def call_coordinator(contact, request, *arguments):
+        assert request.location == locations[2] or not request.other_locations
         return OperatorService._check_dataset(service, request)
 
     contacts = [SimpleNamespace(host="127.0.0.1", port=1)]
     client = SimpleNamespace(endpoint=SimpleNamespace(call=call_coordinator), contacts=contacts)
-    run_file = SimpleNamespace(dataset=locations[0], weights=dict.fromkeys(locations, 1.0))
+    run_file = SimpleNamespace(dataset=locations[0], weights={locations[index]: 1.0 for index in order})
     settings = SimpleNamespace(config=config, datasets=create_mix(first, dict.fromkeys(locations[:2], 1.0), config))
     with pytest.raises(UserError, match=r"third shares documents with dataset .*second"):
         asyncio.run(_resolve_mix(client, run_file, run_file, config, settings, False, print))

@@ -131,7 +131,9 @@ async def _resolve_mix(
     current = settings.datasets
     known_records = {record.location or lab.dataset: record for record in current}
     is_shape_changed = any(config.get_values()[key] != settings.config.get_values()[key] for key in BATCH_SHAPE_KEYS)
-    for location, weight in run_file.weights.items():
+    active_locations = {location for location, record in known_records.items() if record.weight}
+    # The active datasets were compared when they were added. They come first, so each other one is compared with all.
+    for location, weight in sorted(run_file.weights.items(), key=lambda item: item[0] not in active_locations):
         is_first = location == run_file.dataset
         known = known_records.get(location)
         if known and not weight and not (is_first and is_shape_changed):  # probes read the first at any weight
@@ -139,7 +141,8 @@ async def _resolve_mix(
         else:
             try:
                 name = "" if is_first and location == lab.dataset else location
-                digest = await _check_dataset(client, name, config, tuple(checked_locations))
+                other_locations = () if location in active_locations else tuple(checked_locations)
+                digest = await _check_dataset(client, name, config, other_locations)
                 if not is_first:
                     checked_locations.append(location)
             except UserError as error:

@@ -12,6 +12,6 @@ The slowest of the 24 cases now recovers in 50 s. So do 12 of 12 with a stage th
 **Failed.** Shorter timers alone left two of the 24 cases without recovery in 400 s, and moves without knowledge of the sides left three of 12. Both rules remain, for faults that a probe does not show.
 
 **Cost.** 32 probes by each worker in each survey. A side of three among 13 to 23 replicas needs several surveys and a download from the referee: saves paused for up to 71 s. Larger stages were not measured.
-A complete side is preferred to a much larger one that lacks a stage.
+A complete side is preferred to a much larger one that lacks a stage. During a stall, a node whose dials exceed `heartbeat_timeout_s` can be isolated until a later survey.
 
 **Test.** `tests/coordinator/test_sides.py`, `tests/testbed/test_partition_sides.py` and `tests/testbed/test_split_stage.py`.

@@ -11,6 +11,8 @@ from swarmpipe.runlog.messages import ReplicaGroup, StageStatus
 
 PROBE_COUNTS = {0: 12, -1: 8, 1: 8}  # by stage offset; the remainder of MAX_PROBED_PEERS is drawn from all stages
 RETAINED_FRACTION = 0.25  # of each count: peers that answered before, so that a small side stays connected
+# While the run trains. It exceeds the transport's dial timeout, or a slow NAT traversal could keep a node isolated.
+MIN_PROBE_TIMEOUT_S = 11.0
 
 
 class LinkSurvey:
@@ -22,6 +24,7 @@ class LinkSurvey:
         self._results: dict[int, ProbeResult] = {}  # by node id
         self._failed_ids: dict[Member, set[int]] = {}  # These peers are probed again only after all others of a stage.
         self._start_time = -float("inf")
+        self._timeout_s = 0.0  # of the probes
         self._is_open = False
         self._start_step = -1  # the saved step at _start_time
         # The _start_step of groups. Heartbeats have reported it by now, so an early report gains a side no preference.
@@ -31,12 +34,14 @@ class LinkSurvey:
         """Start or close a survey when that is due. Return whether groups has changed."""
         stage, previous_groups = self._stage, self.groups
         elapsed_s, timeout_s = stage.now - self._start_time, stage.config.membership.heartbeat_timeout_s
+        is_complete = len(self._results) == len(self._requests)
         if stage.state.stop_reason or not (is_stalled or any(item.isolated_count for item in self._statuses.values())):
             self.groups, self._is_open = None, False
-        elif self._is_open and elapsed_s >= timeout_s + 2 * GRACE_S:
+        elif self._is_open and elapsed_s >= (timeout_s if is_complete else self._timeout_s) + 2 * GRACE_S:
             self.groups, self._is_open, self._surveyed_step = group_replicas(self._results), False, self._start_step
         elif not self._is_open and (is_stalled or elapsed_s >= stage.state.step_interval_s):
-            self._send_requests(timeout_s)
+            self._timeout_s = timeout_s if is_stalled else max(timeout_s, MIN_PROBE_TIMEOUT_S)
+            self._send_requests()
         return self.groups is not previous_groups
 
     def handle_report(self, member: Member, report: PeersReached) -> None:
@@ -55,7 +60,7 @@ class LinkSurvey:
         side_ids, groups = select_side(statuses, self._surveyed_step), statuses[self._stage.stage_index].groups
         return {key for group in groups or () for key in group.member_ids} - side_ids if side_ids else set()
 
-    def _send_requests(self, timeout_s: float) -> None:
+    def _send_requests(self) -> None:
         stage, survey_id = self._stage, self._stage.random.getrandbits(30)
         self._is_open, self._start_time, self._start_step = True, stage.now, stage.state.step
         rosters = {index: [item.contact for item in status.replicas] for index, status in self._statuses.items()}
@@ -63,7 +68,7 @@ class LinkSurvey:
         all_contacts = [contact for roster in rosters.values() for contact in roster]
         self._failed_ids = {member: self._failed_ids.get(member, set()) for member in stage.members.values()}
         self._requests = {
-            member: ProbePeers(survey_id, self._sample_peers(member, pools, all_contacts), timeout_s)
+            member: ProbePeers(survey_id, self._sample_peers(member, pools, all_contacts), self._timeout_s)
             for member in stage.members.values()
         }
         self._results = {}

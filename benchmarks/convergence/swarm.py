@@ -10,6 +10,7 @@ from benchmarks.convergence.processes import Mailbox
 from benchmarks.convergence.stage import Stage
 from benchmarks.convergence.timeline import Event, generate_timeline
 from swarmpipe.compression.activations import normalize_gradient
+from swarmpipe.compression.dither import add_gradient_dither
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor, select_precision
@@ -118,6 +119,7 @@ class SwarmEmulator:
         else:
             gradient = self._mailbox.receive_message(("gradient", *key))
             normalize_gradient(gradient)
+            add_gradient_dither(self._config, gradient, *key, 0)
             inputs, stage_pass = self._open_hops.pop(key)
             if self._experiment.keeps_traces:
                 input_gradient = stage_pass.backward(gradient)

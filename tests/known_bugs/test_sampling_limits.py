@@ -3,13 +3,9 @@
 import contextlib
 from unittest import mock
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.compression.tiles import encode_tile
-from swarmpipe.config.defaults import create_config
-from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.audit_messages import ScreenTask, Verdict
 from swarmpipe.protocol.session_messages import StageView, Wiring
 from swarmpipe.runlog import entries
@@ -21,7 +17,6 @@ from swarmpipe.testbed.cheaters.interception import Interceptor
 from swarmpipe.testbed.cheaters.passes import ScaledActivation, ZeroActivation
 from swarmpipe.testbed.cheaters.weight_gradients import PartialWeightGradient
 from swarmpipe.testbed.scenario import CheaterGroup
-from swarmpipe.verification.sums import select_offset_tiles
 from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.pipeline.trainer import Trainer
 from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
@@ -162,14 +157,6 @@ def test_passes_on_forged_local_weights_convict_their_signer(start_coalition):
         case.wait_for_steps(8)
         assert case.list_events("cheated")
     assert list(case.state.flags) == case.list_cheater_ids()
-
-
-@expect_failure("K15: the signer of an offset knows which of its tiles no check compares", strict=True)
-def test_every_tile_of_an_offset_can_be_compared():
-    layout = create_layout(create_config({"model": "small", "stage_count": 2, "tile_rows": 32}), 1)
-    bits = layout.config.optimizer.offset_bits
-    offset = [encode_tile(np.ones((tile.row_count, tile.column_count), np.float32), bits) for tile in layout.tiles]
-    assert len(select_offset_tiles(layout, bytes(32), offset)) == len(layout.tiles)
 
 
 @expect_failure("K9: a forged contribution is saved until it is sampled")

@@ -15,6 +15,7 @@ STRATEGIES_OF_SEVERAL_STEPS = (
     "padded_update",
     "pruned_weights_step",
 )
+STRATEGIES_WITH_PARTNER = {"zero_gradient_pay"}  # See tests/verification/test_gradient_dither.py.
 FORGERS = {
     trainer_class: strategy
     for strategy, (trainer_class, *_) in reversed(COMPONENTS.items())
@@ -23,7 +24,9 @@ FORGERS = {
 
 
 @pytest.mark.parametrize("arithmetic", ["fp32", "bf16", "int8"])
-@pytest.mark.parametrize("strategy", sorted(set(FORGERS.values()) - set(STRATEGIES_OF_SEVERAL_STEPS)))
+@pytest.mark.parametrize(
+    "strategy", sorted(set(FORGERS.values()) - set(STRATEGIES_OF_SEVERAL_STEPS) - STRATEGIES_WITH_PARTNER)
+)
 def test_forged_update_fails_its_audit(tmp_path, strategy, arithmetic):
     stage_index = get_eligible_stages(strategy, 3)[-1]
     swarm = Miniature(tmp_path, {stage_index: strategy}, precision=arithmetic, sequence_length=64)

@@ -110,7 +110,7 @@ class Miniature:
         return hops
 
     def sign_admission(self, update_id, is_sampled):
-        return self.signers[0].sign(Admission(update_id, is_sampled))
+        return self.signers[0].sign(Admission(update_id, is_sampled, keeps_all_tiles=True))
 
     def close_updates(self, is_sampled=True):
         """Close and admit each stage's update. A sampled one is also screened."""

@@ -3,7 +3,6 @@
 import asyncio
 import errno
 import gc
-import weakref
 
 import pytest
 
@@ -143,13 +142,14 @@ def test_pass_that_enters_no_update_is_kept_while_a_supervisor_can_select_it(swa
     assert swarm.verify(task).outcome == expected
 
 
-def test_open_hop_keeps_only_the_checked_tiles_of_a_saved_term(swarm):
+def test_open_hop_keeps_every_tile_of_a_saved_term(swarm):
     swarm.run_microbatch()
     term = swarm.close_updates(is_sampled=False)[1].tiles
-    root, term, hops = term.root, weakref.ref(term), swarm.run_forward()
+    root, hops = term.root, swarm.run_forward()
+    del term
     swarm.trainers[1].rebase(0, 0)
     apply_retention(get_store(swarm), resolved_sequence=0)
-    assert term() is None and not all(get_store(swarm).get(root).chunks)
+    assert all(get_store(swarm).get(root).chunks)
     swarm.run_backward(hops)
     assert swarm.verify_update(1, swarm.close_updates()[1]).outcome == "passed"
 

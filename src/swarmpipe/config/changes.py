@@ -26,6 +26,7 @@ PASS_KEYS = (
     "sequence_length",
     "microbatch_size",
     "arithmetic",
+    "gradient_dither",
     "inexact_accounts",
     "min_wire_version",
     "sequence_chunk_count",

@@ -12,6 +12,7 @@ IMPLIED_VALUES: dict[str, Any] = {
     "arithmetic": "inexact",
     "gradient_bits": 8.0,
     "noise_gradient_gain": 0.0,
+    "gradient_dither": 0.0,
     "residual_rate_ratio": 1.0,
     "depth_rate_ratio": 1.0,
 }

@@ -41,6 +41,7 @@ KEY_DESCRIPTIONS = {
         "activation_bits": "Precision of activations, 3 to 8, as the bits that an incompressible value takes.",
         "gradient_bits": "The same for their gradients, 2 to 8.",
         "noise_gradient_gain": "Weight of the gradient through the noise of activations; 0 needs more bits.",
+        "gradient_dither": "Relative noise in received gradients. With 0, a partner's zeros make a paid hop cheap.",
         "max_staleness": "K: a gradient may enter step v + 1 only if v - its version <= K.",
         "successor_count": "Replicas of the next stage that each replica is wired to.",
         "queue_factor": "The ratio of queueing time to service time. More adds goodput and lengthens steps.",

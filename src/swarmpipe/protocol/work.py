@@ -125,6 +125,7 @@ class Admission(Statement, frozen=True):
 
     update_id: Digest
     is_sampled: bool
+    keeps_all_tiles: bool = False  # A check of an offset with this term can read any tile. Stored admissions lack it.
 
 
 class WeightsManifest(msgspec.Struct, frozen=True, array_like=True):

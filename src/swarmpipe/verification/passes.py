@@ -162,7 +162,7 @@ async def open_passes(context: TaskContext, receipts: Sequence[Receipt]) -> list
         downloads = [context.fetcher.fetch_range(root, chunk_count) if root else None for root in roots]
         tokens, named = await fetch_tokens(context, receipt), [weights[weights_id] for weights_id, _ in manifests]
         input_chunks, gradient_chunks = [await item if item else None for item in downloads]
-        inputs = PassInputs(tokens, input_chunks, gradient_chunks, named[:count], named[count:])
+        inputs = PassInputs(receipt.batch_id, tokens, input_chunks, gradient_chunks, named[:count], named[count:])
         return PassReplay(context, receipt, inputs, manifests[0][1].arithmetic)
 
     for receipt in receipts:

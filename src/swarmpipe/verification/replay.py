@@ -6,6 +6,7 @@ from typing import NamedTuple, cast
 
 import numpy as np
 
+from swarmpipe.compression.dither import add_gradient_dither
 from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import GradientScaler, decode_segment, get_positions, get_segment
 from swarmpipe.config.types import Precision
@@ -25,6 +26,7 @@ MAX_TRACE_COUNT = 4  # in memory at one time; each group of that many passes loa
 class PassInputs:
     """Everything that a pass is a pure function of. The weights are those of each segment."""
 
+    batch_id: int
     tokens: Tokens  # [n, t + 1]
     input_chunks: Sequence[Payload] | None  # None on the first stage
     gradient_chunks: Sequence[Payload] | None  # None going forward and on the last stage
@@ -122,6 +124,7 @@ class _Replay:
             if inputs.gradient_chunks is not None:
                 gradient = decode_segment(config, get_segment(config, inputs.gradient_chunks, index))
                 scaler.scale_segment(gradient)
+                add_gradient_dither(config, gradient, inputs.batch_id, self._layout.stage_index, index)
             values = stage_pass.get_backward_inputs()
             if (output := stage_pass.backward(gradient)) is not None:
                 outputs.insert(0, add_noise_gradient(config, output, values))

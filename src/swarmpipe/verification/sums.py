@@ -8,7 +8,13 @@ from collections.abc import Sequence
 
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.optimization.contributions import quantize_contribution
-from swarmpipe.optimization.local import combine_updates, get_max_offset_rms, measure_offset_rms, sum_updates
+from swarmpipe.optimization.local import (
+    OFFSET_TERM_WEIGHT,
+    combine_updates,
+    get_max_offset_rms,
+    measure_offset_rms,
+    sum_updates,
+)
 from swarmpipe.protocol.audit_messages import ContributionTask
 from swarmpipe.protocol.blobs import Chunk, hash_bytes
 from swarmpipe.protocol.encoding import decode
@@ -29,10 +35,7 @@ def count_compared_tiles(layout: StageLayout) -> int:
 
 
 def select_offset_tiles(layout: StageLayout, offset_root: bytes, offset: Sequence[Chunk]) -> list[int]:
-    """Return the indices of the tiles whose terms the signer of an offset must keep.
-
-    The seed is a slow hash of the offset, so that its signer cannot try many offsets.
-    """
+    """Return the indices of the tiles whose terms exist for an offset whose admissions lack keeps_all_tiles."""
     indices = list(range(len(layout.tiles)))
     if len(indices) <= OFFSET_TILE_COUNT:
         return indices
@@ -43,7 +46,8 @@ def select_offset_tiles(layout: StageLayout, offset_root: bytes, offset: Sequenc
 
 async def check_offset(context: TaskContext, manifest: WeightsManifest, offset: Sequence[Chunk]) -> None:
     layout, config, key = context.layout, context.config, context.materials.grant_public_key
-    update_ids = [signed.verify(Admission, key).update_id for signed in manifest.admissions]
+    admissions = [signed.verify(Admission, key) for signed in manifest.admissions]
+    update_ids = [admission.update_id for admission in admissions]
     if len(set(update_ids)) != len(update_ids):
         raise ProtocolError(f"the weights of step {manifest.step} repeat an update")
     headers = await gather_in_order(_fetch_header(context, update_id) for update_id in update_ids)
@@ -51,8 +55,11 @@ async def check_offset(context: TaskContext, manifest: WeightsManifest, offset: 
         raise ProtocolError(f"the weights of step {manifest.step} include an update of {version=}")
 
     def select_compared_tiles() -> list[int]:
+        count = count_compared_tiles(layout)
+        if any(admission.keeps_all_tiles for admission in admissions):
+            return _draw_tiles(layout, offset, list(range(len(offset))), count, context.seed, OFFSET_TERM_WEIGHT)
         kept_indices = select_offset_tiles(layout, manifest.offset_root, offset)
-        return _draw_tiles(layout, offset, kept_indices, count_compared_tiles(layout), context.seed)
+        return _draw_tiles(layout, offset, kept_indices, count, context.seed)
 
     indices = await context.replayer.compute(select_compared_tiles)
     terms = await gather_in_order(_fetch_tiles(context, header, indices) for header in headers)
@@ -86,12 +93,18 @@ async def verify_contribution(context: TaskContext, task: ContributionTask) -> N
         raise ProtocolError(f"the contribution to tile {tile.index} differs from its replay")
 
 
-def _draw_tiles(layout: StageLayout, offset: Sequence[Chunk], indices: list[int], count: int, seed: bytes) -> list[int]:
-    """Draw count of indices by their squared norm, so that a large forgery cannot hide in few tiles."""
+def _draw_tiles(
+    layout: StageLayout, offset: Sequence[Chunk], indices: list[int], count: int, seed: bytes, min_rms: float = 0.0
+) -> list[int]:
+    """Draw count of indices by their squared norm, so that a large forgery cannot hide in few tiles.
+
+    Each tile counts with at least min_rms, or one that is forged to zero would never be drawn.
+    """
     generator = random.Random(seed)
 
     def draw_priority(index: int) -> float:
         rms = measure_offset_rms(tile := layout.tiles[index], offset[index], layout.config.optimizer.offset_bits)
+        rms = max(rms, min_rms)
         return rms * rms * tile.size / generator.expovariate(1.0)
 
     return sorted(sorted(indices, key=draw_priority)[-count:])

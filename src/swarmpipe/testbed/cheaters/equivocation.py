@@ -112,13 +112,16 @@ class ZeroGradientToPartner(EquivocatedGradient):
 
 
 class SkippedZeroGradient(Dishonest, Trainer):
-    """Skips the weight gradient of a zero gradient. Its replay gives the same zeros, so its audits pass."""
+    """Skips the weight gradient of a zero gradient. Its audits pass only with gradient_dither = 0."""
 
+    forged_value = "hop"
     _is_gradient_zero = False
 
-    def compute_backward(self, hop: Hop, gradient: Floats | None) -> Floats | None:
-        self._is_gradient_zero = gradient is not None and not gradient.any()
-        return super().compute_backward(hop, gradient)
+    def _decode_segment(self, blob: Blob | None, index: int, chunks: list[bytes] | None) -> Floats:
+        """A backward pass decodes its gradient last."""
+        segment = super()._decode_segment(blob, index, chunks)
+        self._is_gradient_zero = not (self.layout.is_last or segment.any())
+        return segment
 
     def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
         slices, loss = super().finish_pass(hop, stage_pass)

@@ -80,7 +80,7 @@ class EvidenceFiles:
     def write_bundle(self, bundle: Bundle, durable: bool = False) -> None:
         """Raises OSError."""
         with self._lock:
-            roots = (blob.root for blob in bundle.list_stored_blobs({}))
+            roots = (blob.root for blob in bundle.list_stored_blobs({}) if has_all_chunks(blob))
             shared_paths = {root: self._synced_paths[root] for root in roots if root in self._synced_paths}
             self._reference_counts.update(shared_paths.values())
         blobs = bundle.list_stored_blobs(shared_paths)
@@ -134,8 +134,12 @@ class EvidenceFiles:
             if (path := bundle.path) is None:  # Another thread has released it.
                 return
             blobs = bundle.list_stored_blobs(bundle.shared_paths)
-            for blob in () if bundle.key.tiles_root else blobs:  # A shared header would keep all tiles of an update.
-                if blob.root not in self._synced_paths and has_all_chunks(blob):
+            for blob in blobs:
+                is_shared = bundle.key.tiles_root in (
+                    b"",
+                    blob.root,
+                )  # A shared header would keep all tiles of its update.
+                if is_shared and blob.root not in self._synced_paths and has_all_chunks(blob):
                     self._synced_paths[blob.root] = path
                     self._synced_roots.setdefault(path, []).append(blob.root)
         # A check can stay open for days, so a large bundle moves off the heap.

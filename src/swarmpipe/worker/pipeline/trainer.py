@@ -8,6 +8,7 @@ from typing import cast
 import numpy as np
 
 from swarmpipe.compression.activations import encode_tensor
+from swarmpipe.compression.dither import add_gradient_dither
 from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import decode_segment, get_positions, get_segment, join_segments
 from swarmpipe.model.accumulator import get_sum_type
@@ -131,6 +132,7 @@ class Trainer:
         current, gradient = self.get_pass(hop), None
         if not self.layout.is_last:
             current.scaler.scale_segment(gradient := self._decode_segment(hop.gradient, index, chunks))
+            add_gradient_dither(config, gradient, hop.batch_id, self.layout.stage_index, index)
         current.backward_weights.insert(0, self._get_weights())
         input_gradient = self.compute_backward(hop, gradient)
         if input_gradient is not None:
@@ -293,9 +295,8 @@ class Trainer:
         self.load_executor(step, chunks, rate_factor)
         offset = register(budget.create_blob(chunks, is_long_lived=True)) if updates else None
         budget.spill_excess()
-        offset_root, terms = (
-            (offset.root, evidence.register_terms(self.layout, offset, updates)) if offset else (b"", [])
-        )
+        offset_root = offset.root if offset else b""
+        terms = [blob for update in updates for blob in (update.header_blob, update.tiles)]
         manifest = WeightsManifest(step, list(admissions.values()), offset_root, rate_factor, self.executor.arithmetic)
         self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, rate_factor, list(admissions), terms)
 

@@ -3,7 +3,7 @@
 import pytest
 
 from swarmpipe.protocol.audit_messages import AuditReport, Verdict, get_replay_id
-from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.session_messages import TilesMissing
 from swarmpipe.runlog.entries import CheckOpened
 from swarmpipe.runtime.errors import ProtocolError
@@ -78,6 +78,32 @@ def test_referee_replays_the_tiles_that_two_auditors_have_ignored(stage):
     assert list_aggregator_ids(stage.save_steps()[0]) == stage.members.keys() and not stage.list_offenses()
 
 
+@pytest.mark.parametrize("does_backup_arrive", [False, True])
+def test_first_state_that_the_referee_has_replayed_is_saved_only_with_a_backup(does_backup_arrive):
+    stage, backups = ScriptedStage(), []
+    stage.save_steps()
+    assignments = intercept_assignments(stage)
+    stage.members[SUBJECT_ID].send_backup = lambda target, root: backups.append((target, root))
+    while REFEREE_ID not in dict(assignments):
+        assert stage.prepare_record(timeout_s=0.05) is None
+    for _, assignment in assignments[2:]:
+        stage.supervisor.audits.handle(REFEREE_ID, AuditReport(assignment.task_id, 1, Verdict("passed")))
+    assert stage.prepare_record(timeout_s=0.5) is None
+    for target, root in backups * does_backup_arrive:
+        target.hold_backup(root)
+    assert (SUBJECT_ID in list_aggregator_ids(stage.save_steps()[0])) == does_backup_arrive
+    assert not stage.list_offenses() and not list_checked_ids(stage)
+
+
+def test_aggregator_cannot_exclude_relayed_auditors_by_declaring_its_reachability(stage):
+    verifier_ids = set()
+    for node_id, member in stage.context.members.items():
+        member.contact = Contact(node_id, "", 1, {SUBJECT_ID: "punchable", 101: "open"}.get(node_id, "relayed"))
+    stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: verifier_ids.add(verifier_id) or "passed"
+    stage.save_steps(12)
+    assert len(verifier_ids) > 3
+
+
 def test_silent_auditor_costs_no_tile_and_loses_that_duty(stage):
     stage.members[101].handle_assignment = lambda assignment: None
     assert all(0 not in list_aggregator_ids(record) for record in stage.save_steps(20))
@@ -113,7 +139,7 @@ def test_accusation_after_the_save_opens_no_check_since_the_evidence_is_released
 
 
 def test_sampled_check_compares_the_attestation_of_the_replay(stage):
-    stage.supervisor.audits.sampler.sample_tiles = list
+    stage.supervisor.audits.sampler.sample_tiles = lambda statements, label="": [] if label else statements
     stage.prepare_record()
     checks = stage.supervisor.audits._checks.checks.values()
     assert checks and all(len(check.attestations) == 1 for check in checks)

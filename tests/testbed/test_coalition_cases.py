@@ -61,6 +61,8 @@ def test_aggregator_that_feigns_crashes_saves_no_forgery_and_loses_its_escrow(st
         (cheater_id,), tiles = case.list_cheater_ids(), record_tiles(case)
         case.wait_for_steps(12)
         assert case.list_events("cheated") and cheater_id not in {tile.aggregator_id for tile in tiles}
-        assert tiles and case.state.ledger.get_credit(cheater_id).void
+        credit = case.state.ledger.get_credit(cheater_id)
+        assert tiles and (credit.void or credit.refused.get("forfeited"))  # Before step 1, no hop is in escrow.
+        assert not credit.final and cheater_id in {event["subject_id"] for event in case.list_events("audit_forfeited")}
         forged_steps = {event["step"] for event in case.list_events("cheated")}
         assert max(forged_steps) - min(forged_steps) <= 3

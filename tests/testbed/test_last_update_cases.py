@@ -2,8 +2,25 @@
 
 import pytest
 
-from swarmpipe.runlog.entries import PauseChanged, RollbackRequested
+from swarmpipe.runlog.entries import FinishRequested, PauseChanged, RollbackRequested
 from tests.testbed.honest_cases import start_honest_case
+
+
+def test_latest_updates_are_checked_if_their_supervisor_is_down_when_training_ends(tmp_path):
+    run = {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "screening": False}
+    with start_honest_case(tmp_path, run, coordinator_count=3) as case:
+        case.wait_for_steps(3)
+        case.operate_run(PauseChanged(True))
+        case.advance_time(6.0)
+        index = next(index for index in case.state.supervisor_indices if index != case.state.leader_index)
+        case.world.kill_machine(case.world.coordinators[index], is_silent=False)
+        case.operate_run(FinishRequested())
+        case.wait_until(lambda: case.state.has_training_ended, lambda: "the end of training")
+        assert index in case.state.supervisor_indices
+        case.wait_until(lambda: case.oracle.entry_counts["RunFinished"], lambda: "the end of the run", 40.0)
+        verdicts = [item for item in case.list_events("audit_verdict") if item["task"] == "UpdateTask"]
+    assert {item["subject_id"] for item in verdicts if item["outcome"] == "passed"} == set(case.state.nodes)
+    assert case.list_losses() == []
 
 
 @pytest.mark.parametrize("event", ["coordinator restart", "worker restart", "rollback"])

@@ -149,7 +149,9 @@ class Harness:
         verifier_id, assignment = assignment or self.pop_task()
         verdict, attestation = Verdict(outcome, witness=witness if outcome == "passed" else b"", **fields), None
         if verifier_id != REFEREE_ID:
-            attestation = self.signers[verifier_id].sign(Attestation(assignment.task_id, verdict.witness))
+            attestation = self.signers[verifier_id].sign(
+                Attestation(assignment.task.statement.compute_id(), verdict.witness)
+            )
         self.audits.handle(verifier_id, AuditReport(assignment.task_id, 1, verdict, attestation))
         return verifier_id, assignment.task
 

@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import astuple, replace
 
+from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.protocol.audit_messages import AuditReport, ContributionTask, Outcome, TileTask, Verdict
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
@@ -28,15 +29,15 @@ def small_harness():
     return Harness(node_count=3, audit_rate=1.0, audit_deadline_s=1000.0)
 
 
-@pytest.mark.parametrize(("reachability", "expected_ids"), [("open", {103, 104, 105}), ("punchable", {104, 105})])
-def test_auditors_have_another_host_and_account_and_spare_the_relay(harness, reachability, expected_ids):
+@pytest.mark.parametrize("reachability", ["open", "punchable", "relayed"])
+def test_auditors_have_another_host_and_account_whatever_reachability_the_subject_declares(harness, reachability):
     for node_id, value in ((SUBJECT_ID, reachability), (103, "relayed")):
         harness.stage.members[node_id].contact = Contact(node_id, "", 0, value)
     verifier_ids = set()
     for _ in range(40):
         harness.submit()
         verifier_ids.update(harness.report_all("passed"))
-    assert verifier_ids == expected_ids
+    assert verifier_ids == {103, 104, 105}
 
 
 def test_pass_counts_only_after_its_sampled_second_replay_and_keeps_the_evidence_until_it_is_logged(harness):
@@ -151,14 +152,17 @@ def open_tile_check(harness):
 
 
 def open_contribution_check(harness, round_ids=(b"round",), delay_steps=1):
-    update = harness.submit()
+    """Pass the replay of a tile to which SUBJECT_ID has contributed, and save delay_steps."""
+    update, members = harness.submit(), harness.stage.members
     harness.report_all("passed")
-    publish_tile(harness, 103, {SUBJECT_ID: [update]})
-    harness.save_step(delay_steps)
-    assert list(harness.get_retention().checked_tiles.values()) == [0]
+    plan = mock.Mock(contributors={SUBJECT_ID: [(update.update_id, 1)]}, schedule=mock.Mock(timeout_s=1.0))
+    harness.audits.follow_replays(replays := TileReplays(harness.stage, plan, members, 1e6))
+    tile = AggregateStatement(b"round", 1, 0, pack_ids([SUBJECT_ID]), b"inputs", b"", b"state", b"payload")
+    replays.start_replay(members[103], [harness.signers[103].sign(tile)])
     statements = [ContributionStatement(round_id, 0, [update.update_id], b"payload") for round_id in round_ids]
-    for _ in range(2):  # The attestation is sampled too.
-        harness.report("passed", contributions=list(map(harness.signers[SUBJECT_ID].sign, statements)))
+    harness.report("passed", contributions=list(map(harness.signers[SUBJECT_ID].sign, statements)))
+    assert list(harness.get_retention().checked_tiles.values()) == [0]
+    harness.save_step(delay_steps)
 
 
 UNPAID_OPENERS = [open_receipt_check, open_tile_check, open_contribution_check]
@@ -209,8 +213,10 @@ def test_aggregator_that_restarts_without_the_evidence_of_a_failed_tile_loses_it
 
 
 @pytest.mark.parametrize("delay_steps", [1, 20])
-def test_sampled_contribution_is_checked_however_late_its_tile_passes(harness, delay_steps):
+def test_sampled_contribution_is_checked_after_a_failover(harness, delay_steps):
     open_contribution_check(harness, delay_steps=delay_steps)
+    harness.start_scheduler()
+    assert list(harness.get_retention().checked_tiles.values()) == [0]
     assert [type(harness.pop_task()[1].task) for _ in range(harness.count_tasks())] == [ContributionTask]
 
 
@@ -218,7 +224,7 @@ def test_sampled_contribution_is_checked_however_late_its_tile_passes(harness, d
 def test_auditor_must_return_exactly_the_sampled_contributions_to_its_tile(harness, round_ids):
     with pytest.raises(ProtocolError, match="the pass of a tile"):
         open_contribution_check(harness, round_ids)
-    assert not harness.count_tasks() and harness.get_retention().checked_tiles
+    assert not harness.count_tasks() and not harness.audits._replays.has_passed(103)
 
 
 def test_update_that_was_withdrawn_before_a_forfeiture_cannot_be_submitted_after_it(small_harness):

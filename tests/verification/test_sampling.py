@@ -143,8 +143,7 @@ def test_gaps_between_sampled_passes_are_at_most_twice_their_mean():
 def test_damage_selects_contributions_only_outside_the_blocks(kind, expected_ids):
     harness = Harness(audit_rate=1e-9, probation_audit_rate=0.0, norm_gains=True)
     harness.stage.state.progress.losses = [LossPoint(0, 3.0), LossPoint(1, 4.0)]
-    harness.audits.on_round_started(b"round", {SUBJECT_ID: [harness.submit()]})
     index = next(tile.index for tile in harness.stage.layout.tiles if tile.kind == kind)
     statement = AggregateStatement(b"round", 1, index, pack_ids([SUBJECT_ID]), b"", b"", b"", b"")
-    harness.audits.on_aggregates(b"round", [harness.signers[103].sign(statement)])
-    assert harness.pop_task()[1].task.sampled_ids == expected_ids
+    sampled_ids = harness.audits.sampler.sample_contributions([harness.signers[103].sign(statement)])
+    assert sampled_ids.get(index, []) == expected_ids

@@ -146,8 +146,7 @@ def test_offset_that_is_forged_in_most_tiles_or_greatly_in_one_is_convicted(tmp_
 
 
 def test_offset_is_bounded_in_the_tiles_that_are_not_compared(swarm, monkeypatch):
-    for module in ("verification.sums", "worker.audit.evidence"):
-        monkeypatch.setattr(f"swarmpipe.{module}.select_offset_tiles", lambda *arguments: [0])
+    monkeypatch.setattr("swarmpipe.verification.sums._draw_tiles", lambda *arguments: [0])
     encode_honest_tile, bits = swarm.trainers[1].encode_offset_tile, swarm.config.optimizer.offset_bits
 
     def encode_offset_tile(tile, updates):
@@ -370,7 +369,7 @@ def test_tile_audit_blames_the_aggregator_or_the_contributor(tmp_path, bits, fau
         b"round", 1, 2, pack_ids([101] * len(inputs)), blobs[0].root, b"", blobs[1].root, hash_bytes(payload)
     )
     admitted = {} if fault == "unadmitted" else {101: [(update.update_id, 2)]}
-    task = TileTask(1, swarm.signers[100].sign(statement), admitted, [101])
+    task = TileTask(1, swarm.signers[100].sign(statement), admitted, sampled_contributors={2: [101]})
     verdict = swarm.verify(task, request_chunks=lambda request: swarm.request_chunks(0, request))
     if verdict.outcome == "passed":
         assert verdict.contributions == [signed]

@@ -56,7 +56,9 @@ class TileTask(BaseTask, frozen=True):
     """An AggregateStatement. admitted gives the (update id, hop count) pairs of each contributor."""
 
     admitted: dict[int, list[tuple[bytes, int]]]
-    sampled_ids: list[int] = []  # The verdict returns the statements of these contributors, for checks of their own.
+    sampled_ids: list[int] = []  # It is ignored. Stored tasks have this position.
+    # By tile index, the contributors whose statements the verdict returns, for checks of their own.
+    sampled_contributors: dict[int, list[int]] = {}
 
     def get_evidence_id(self) -> bytes:
         statement = self.statement.read(AggregateStatement)
@@ -171,3 +173,5 @@ class RetainEvidence(Message, frozen=True):
     admissions: list[Signed] = []  # Each is the Admission of one of the receiver's updates.
     source_ids: list[bytes] = []  # The receiver used these receipts in passes that it never submitted.
     inherited_ids: list[bytes] = []  # An earlier process stored these checked_ids, and an empty reply voids the escrow.
+    checked_round_ids: dict[bytes, bytes] = {}  # This has the round id for each key of checked_tiles.
+    abandoned_round_ids: list[bytes] = []  # No further check of a tile or a contribution of these rounds can open.

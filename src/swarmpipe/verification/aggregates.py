@@ -36,7 +36,8 @@ async def verify_tile(context: TaskContext, task: TileTask) -> None:
         state_blob = Blob([state])
         if (hash_bytes(payload), state_blob.root) != (statement.payload_digest, statement.state_root):
             raise ProtocolError(f"the aggregate of tile {tile.index} differs from its replay")
-        return [item.statement for item in inputs if item.statement.signer_id in task.sampled_ids], state_blob
+        sampled_ids = task.sampled_contributors.get(tile.index, ())
+        return [item.statement for item in inputs if item.statement.signer_id in sampled_ids], state_blob
 
     context.contributions, next_state = await context.replayer.compute(replay_aggregate)
     if not parent_root and context.materials.store_first_state:

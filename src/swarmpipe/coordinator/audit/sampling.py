@@ -1,5 +1,6 @@
 """The rates at which statements are checked. They follow from the log and from what others observed."""
 
+import functools
 import math
 from collections.abc import Collection, Sequence
 
@@ -7,6 +8,7 @@ from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.optimization.schedule import get_outer_rate_ratio
 from swarmpipe.protocol.audit_messages import MAX_SAMPLED_CONTRIBUTIONS
+from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, HopRecord
 from swarmpipe.runlog.credit.escrow import get_deterrent_rate, get_stake
@@ -69,10 +71,12 @@ class Sampler:
         record = self._stage.random.choice(records)
         return record.forward or record.backward
 
-    def sample_tiles(self, statements: Sequence[Signed]) -> list[Signed]:
-        return [item for item in statements if self._draw_number(item) < self._bound_rate(item.signer_id, 0.0)]
+    def sample_tiles(self, statements: Sequence[Signed], label: str = "check") -> list[Signed]:
+        """Draws with different labels are independent."""
+        draw_number = functools.partial(self._stage.secret.sample, label)
+        return [item for item in statements if draw_number(item.compute_id()) < self._bound_rate(item.signer_id, 0.0)]
 
-    def sample_damage(self, statements: Sequence[Signed]) -> list[Signed]:
+    def sample_damage(self, statements: Sequence[Signed], label: str = "damage") -> list[Signed]:
         """Draw at most one more tile of an aggregator, by the possible and the observed damage.
 
         No honest gradient corrects a forged tile. Weights have an RMS of about width ** -0.5, or 1 in an embedding, and
@@ -85,13 +89,24 @@ class Sampler:
             tile = stage.layout.tiles[signed.read(AggregateStatement).tile_index]
             weights_rms = 1.0 if tile.kind in ("embedding", "gain") else 1 / math.sqrt(config.model.width)
             step_share = stage.state.next_learning_rate * get_outer_rate_ratio(config, tile) / weights_rms
-            return stage.secret.sample("damage", signed.compute_id()) < step_share + loss_rate
+            return stage.secret.sample(label, signed.compute_id()) < step_share + loss_rate
 
         sampled = list(filter(is_sampled, statements)) if config.verification.audit_rate else []
         return stage.random.sample(sampled, min(1, len(sampled)))
 
+    def sample_contributions(self, statements: Sequence[Signed]) -> dict[int, list[int]]:
+        """Return the checked contributors by tile index. The result does not reveal which tiles get a second replay.
+
+        Orthogonalization limits a forged contribution to a block, so only the routine sample checks those.
+        """
+        routine, tiles = self.sample_tiles(statements, "contributions"), self._stage.layout.tiles
+        others = self.sample_damage([item for item in statements if item not in routine], "contribution damage")
+        others = [item for item in others if tiles[item.read(AggregateStatement).tile_index].kind != "block"]
+        sampled = (signed.read(AggregateStatement) for signed in routine + others)
+        return {item.tile_index: self.sample_contributors(unpack_ids(item.contributor_ids)) for item in sampled}
+
     def sample_contributors(self, node_ids: Collection[int]) -> list[int]:
-        """Draw contributors of a checked tile, in proportion to their rates."""
+        """Draw contributors of a sampled tile, in proportion to their rates."""
         count = min(MAX_SAMPLED_CONTRIBUTIONS, math.ceil(len(node_ids) / CONTRIBUTORS_PER_SAMPLE))
         return sorted(node_ids, key=lambda key: -self.get_rate(key, 1) / (1 - self._stage.random.random()))[:count]
 

@@ -26,7 +26,6 @@ from swarmpipe.protocol.audit_messages import (
     TileTask,
     UpdateTask,
     Verdict,
-    get_terms_id,
 )
 from swarmpipe.protocol.contact import FIRST_WORKER_ID, REFEREE_ID, Role
 from swarmpipe.protocol.encoding import unpack_ids
@@ -54,6 +53,7 @@ MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
 }
 
 MAX_LOSS_SAMPLES = 8192
+MAX_ABANDONED_ROUNDS = 64  # Each RetainEvidence names this many, since a check can outlast its round.
 RECONNECT_INTERVAL_S = 5.0
 DISCLOSURE_TIMEOUT_S = 10.0  # At `20b`, sources are then followed through all stages before their evidence is released.
 
@@ -67,7 +67,6 @@ class Process:
     arrival_step: int  # After this step, the node has worked in no other stage.
     connected_step: int  # This is the latest saved step at which it had a session.
     unchecked_header: Signed | None = None  # Of its latest update, which is checked if training ends while it is fresh.
-    has_left: bool = False  # Its latest session ended with Leave.
 
 
 def _has_all_terms(task: CheckTask, evidence_ids: Collection[bytes]) -> bool:
@@ -90,11 +89,14 @@ class AuditScheduler:
         self._start_step = stage.state.step
         self._processes: dict[int, Process] = {}
         self._reconnect_time = 0.0
+        self._adoption_end_time = 0.0  # After a failover, the settlement awaits LastUpdateHeld until then.
+        if self._start_step > 0 and stage.config.verification.audit_rate:
+            self._adoption_end_time = stage.now + stage.config.membership.heartbeat_timeout_s + RECONNECT_INTERVAL_S
         self._disclosure_time = stage.now + DISCLOSURE_TIMEOUT_S
         self._round_id = b""
         self._admitted: dict[int, list[SubmittedUpdate]] = {}
         self._replays: TileReplays | None = None  # of the latest round, until a saved step releases its evidence
-        self._checked_tiles: dict[bytes, tuple[bytes, int]] = {}  # get_terms_id and the tile index, by check id
+        self._abandoned_round_ids: deque[bytes] = deque(maxlen=MAX_ABANDONED_ROUNDS)  # since the latest saved step
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
         self._checks.follow_log()
 
@@ -123,8 +125,6 @@ class AuditScheduler:
             case AuditReport() if sender_id == REFEREE_ID and self._checks.fallbacks.has_task(message.task_id):
                 self._checks.handle_fallback_report(message)
             case AuditReport() if check := self._checks.checks.get(message.task_id):
-                if isinstance(check.task, TileTask) and message.verdict.outcome == "passed":
-                    self._validate_contributions(check.task, message.verdict.contributions)
                 self._checks.handle_report(sender_id, message)
                 self._notify_subjects([check.node_id])
             case ReceiptsConsumed() if sender_id >= FIRST_WORKER_ID:
@@ -157,11 +157,6 @@ class AuditScheduler:
             arrival_step = process.arrival_step if process else step
             self._processes[node_id] = Process(member.incarnation, start_step, arrival_step, step)
         self._send_retention(node_id, [update.admission for update in member.submitted.values() if update.admission])
-        self._processes[node_id].has_left = False
-
-    def record_leave(self, node_id: int) -> None:
-        if process := self._processes.get(node_id):
-            process.has_left = True
 
     def has_checks(self, node_id: int, incarnation: int) -> bool:
         """Return whether this process of the node may still have to serve evidence, here or after a failover."""
@@ -200,7 +195,9 @@ class AuditScheduler:
         """Sample an update, which its signer can no longer change, unless an earlier session has done so."""
         stage = self._stage
         update.is_sampled = earlier.is_sampled if earlier else self.sampler.sample_work(signed, len(records))
-        update.admission = stage.secret.grant_signer.sign(Admission(update.update_id, update.is_sampled))
+        update.admission = stage.secret.grant_signer.sign(
+            Admission(update.update_id, update.is_sampled, keeps_all_tiles=True)
+        )
         process, sequences = self._processes.get(update.node_id), self._checks.admitted_sequences
         sequences[update.node_id] = max(update.header.sequence, sequences.get(update.node_id, -1))
         start_step = max(process.start_step, process.arrival_step) if process else stage.state.step
@@ -224,9 +221,7 @@ class AuditScheduler:
         for node_id, process in self._processes.items():
             signed, process.unchecked_header = process.unchecked_header, None
             if signed and node_id in stage.members:
-                task = UpdateTask(stage.stage_index, signed)
-                origin = Origin(task, process.incarnation, update_id=signed.compute_id(), is_last_update=True)
-                self._checks.open_check(origin)
+                self._open_last_update_check(signed)
         self._notify_subjects()
 
     def on_receipts_rejected(self, receipts: Sequence[Signed]) -> None:
@@ -239,22 +234,23 @@ class AuditScheduler:
         return update.update_id in self._screens.list_evidence_ids(update.node_id)
 
     def on_round_started(self, round_id: bytes, admitted: dict[int, list[SubmittedUpdate]]) -> None:
-        self._round_id, self._admitted = round_id, admitted
+        """Release the tiles of an unsaved round, or their evidence would grow for as long as no step is saved."""
+        if self._replays:
+            self._abandoned_round_ids.append(self._round_id)
+            self._checks.changed_ids.update(self._stage.members)
+        self._round_id, self._admitted, self._replays = round_id, admitted, None
 
     def follow_replays(self, replays: TileReplays) -> None:
         self._replays, replays.on_result = replays, self._handle_replay_result
         replays.is_party = lambda node_id: node_id in self._checks.party_ids
+        replays.sample_contributions = self.sampler.sample_contributions
+        replays.on_contribution = self._open_contribution_check
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
-        """Orthogonalization limits a forged contribution to a block, so only the routine sample checks those."""
         stage, statements = self._stage, statements if round_id == self._round_id else []
         routine = self.sampler.sample_tiles(statements)
         for signed in routine + self.sampler.sample_damage([item for item in statements if item not in routine]):
-            statement, sampled_ids = signed.read(AggregateStatement), []
-            if signed in routine or stage.layout.tiles[statement.tile_index].kind != "block":
-                self._checked_tiles[signed.compute_id()] = get_terms_id(statement), statement.tile_index
-                sampled_ids = self.sampler.sample_contributors(unpack_ids(statement.contributor_ids))
-            self._open_tile_check(stage.members[signed.signer_id], signed, sampled_ids)
+            self._open_tile_check(stage.members[signed.signer_id], signed)
         self._notify_subjects()
 
     def on_loss(self, ticket: Ticket, path: bytes, loss: float, probe_index: int | None) -> None:
@@ -263,8 +259,6 @@ class AuditScheduler:
     def on_step_saved(self, record: StageRecord) -> None:
         stage, min_step = self._stage, self._stage.state.step - self._stage.config.revertible_step_count
         self._replays = None
-        self._checked_tiles = {key: tile for key, tile in self._checked_tiles.items() if key in self._checks.checks}
-        min_step = min([min_step, *(self._checks.checks[key].opened.step for key in self._checked_tiles)])
         for node_id in self._processes.keys() & stage.members.keys():
             self._processes[node_id].connected_step = stage.state.step
         self._processes = {key: item for key, item in self._processes.items() if item.connected_step >= min_step}
@@ -296,6 +290,10 @@ class AuditScheduler:
 
     def is_settled(self) -> bool:
         """Return whether nothing remains that could change this stage's credit."""
+        stage = self._stage
+        node_ids = (key for key, node in stage.state.nodes.items() if node.stage_index == stage.stage_index)
+        if stage.now < self._adoption_end_time and any(stage.state.ledger.get_credit(key).pending for key in node_ids):
+            return False
         checks = self._checks.checks.values()
         has_open_check = any(
             check.is_durable or check.origin.is_sampled or self._stage.get_subject(check.node_id) for check in checks
@@ -339,6 +337,13 @@ class AuditScheduler:
         is_latest = header.sequence >= self._checks.admitted_sequences.get(node_id, -1)  # or the node releases it
         if is_replayable and is_current and is_latest and self._is_checked_at_end(header):
             process.unchecked_header = signed
+            if stage.state.has_training_ended and stage.now < self._adoption_end_time:
+                self._open_last_update_check(signed)
+                self._notify_subjects()
+
+    def _open_last_update_check(self, signed: Signed) -> None:
+        task, incarnation = UpdateTask(self._stage.stage_index, signed), self._processes[signed.signer_id].incarnation
+        self._checks.open_check(Origin(task, incarnation, update_id=signed.compute_id(), is_last_update=True))
 
     def _is_checked_at_end(self, header: UpdateHeader) -> bool:
         state = self._stage.state
@@ -364,17 +369,21 @@ class AuditScheduler:
 
     def _open_check(self, task: CheckTask, step: int) -> None:
         """An earlier supervisor can have released the evidence of a pass up to start_step."""
-        is_stored = step > self._start_step
-        if isinstance(task, ContributionTask):  # No drain can await this check, so it must not await a drained node.
-            is_stored = not self._processes[task.node_id].has_left
+        is_stored = isinstance(task, ContributionTask) or step > self._start_step
         self._checks.open_check(Origin(task, self._get_incarnation(task.node_id, step), is_stored=is_stored))
 
-    def _open_tile_check(self, subject: Member, signed: Signed, sampled_ids: list[int]) -> None:
+    def _open_contribution_check(self, signed: Signed) -> None:
+        """The record that saves the contribution logs this check, so a failover keeps it and a drain awaits it."""
+        if signed.signer_id in self._processes:
+            self._open_check(ContributionTask(self._stage.stage_index, signed), self._stage.state.step)
+            self._notify_subjects()
+
+    def _open_tile_check(self, subject: Member, signed: Signed) -> None:
         admitted = {
             node_id: [(update.update_id, len(update.header.batch_ids)) for update in self._admitted[node_id]]
             for node_id in unpack_ids(signed.read(AggregateStatement).contributor_ids)
         }
-        task = TileTask(self._stage.stage_index, signed, admitted, sampled_ids)
+        task = TileTask(self._stage.stage_index, signed, admitted)
         self._checks.open_check(Origin(task, subject.incarnation, is_stored=True))
 
     def _handle_replay_result(self, subject: Member, signed: Signed, attestation: Signed | None) -> None:
@@ -382,7 +391,7 @@ class AuditScheduler:
         state = self._stage.state
         is_passed = attestation is not None and attestation.read(Attestation).witness
         if not is_passed and state.nodes[subject.node_id].stage_index == self._stage.stage_index:
-            self._open_tile_check(subject, signed, [])
+            self._open_tile_check(subject, signed)
         if attestation:
             self._checks.add_attestation(attestation)
         self._notify_subjects()
@@ -430,25 +439,10 @@ class AuditScheduler:
             for item in {item.signed.signer_id: item for item in stage.random.sample(items, len(items))}.values():
                 self._open_check(ReceiptTask(item.receipt.stage_index, item.signed), item.step)
 
-    def _validate_contributions(self, task: TileTask, contributions: Sequence[Signed]) -> None:
-        """Raise ProtocolError unless the pass of a tile returns each sampled statement that the aggregator consumed."""
-        terms_id, nodes = get_terms_id(task.statement.read(AggregateStatement)), self._stage.state.nodes
-        if sorted(signed.signer_id for signed in contributions) != sorted(task.sampled_ids):
-            raise ProtocolError(f"the pass of a tile lacks the contributions of sampled_ids={task.sampled_ids}")
-        for signed in contributions:
-            statement = signed.verify(ContributionStatement, nodes[signed.signer_id].public_key)
-            if (get_terms_id(statement), statement.update_ids) != (terms_id, [*dict(task.admitted[signed.signer_id])]):
-                raise ProtocolError(f"the pass of a tile has another contribution of node {signed.signer_id}")
-
     def _handle_passed_check(self, check: Check, verdict: Verdict) -> None:
-        """Check the sampled contributions to a tile, however long its aggregator has delayed the check."""
         self._screens.handle_passed_check(check)
         if isinstance(check.task, ReceiptTask) and not check.origin.update_id:  # Its signer may have concealed them.
             self._edges.report_sources(check.task.statement, verdict.sources)
-        for signed in verdict.contributions if self._checked_tiles.pop(check.check_id, None) else ():
-            process = self._processes.get(signed.signer_id)
-            if process and process.arrival_step <= check.opened.step:
-                self._open_check(ContributionTask(self._stage.stage_index, signed), check.opened.step)
 
     def _notify_subjects(self, reported_ids: Iterable[int] = ()) -> None:
         """Tell the nodes whose checks changed what to keep, and start the checks that can start."""
@@ -468,19 +462,22 @@ class AuditScheduler:
         state, checks = self._stage.state, self._checks.list_retained_checks(node_id)
         header = process.unchecked_header if (process := self._processes.get(node_id)) else None
         self._checks.changed_ids.discard(node_id)
-        tiles = dict(self._checked_tiles.values())
-        for task in (check.task for check in checks):
-            if isinstance(task, ContributionTask):
-                tiles[task.get_evidence_id()] = task.statement.read(ContributionStatement).tile_index
+        contributions = {
+            check.evidence_id: check.task.statement.read(ContributionStatement)
+            for check in checks
+            if isinstance(check.task, ContributionTask)
+        }
         message = RetainEvidence(
             state.step,
             state.get_resolved_sequence(node_id),
             [check.evidence_id for check in checks],
             self._screens.list_evidence_ids(node_id) + ([header.compute_id()] if header else []),
-            tiles,
+            {terms_id: statement.tile_index for terms_id, statement in contributions.items()},
             list(admissions),
             self._edges.list_requested_ids(node_id),
             [check.evidence_id for check in checks if self._is_inherited(check)],
+            checked_round_ids={terms_id: statement.round_id for terms_id, statement in contributions.items()},
+            abandoned_round_ids=list(self._abandoned_round_ids),
         )
         if node_id in self._stage.members:
             self._stage.send(node_id, message)

@@ -8,12 +8,13 @@ from swarmpipe.coordinator.audit.verifiers import is_eligible_verifier, verify_a
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.optimization.state import get_state_size
-from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, TileTask, get_replay_id
+from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, TileTask, get_replay_id, get_terms_id
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.round_schedule import GRACE_S, QUORUM_FRACTION
 from swarmpipe.protocol.session_messages import RoundPlan
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import AggregateStatement
+from swarmpipe.protocol.work import AggregateStatement, ContributionStatement
+from swarmpipe.runtime.errors import ProtocolError
 
 ATTEMPT_COUNT = 3  # The last one is the referee's. More would let an aggregator wait until its partner is chosen.
 MIN_OUTLIER_COUNT = 2  # One faulty node delays its own tiles and those that it audits.
@@ -27,10 +28,12 @@ class Replay:
     statements: dict[bytes, Signed]  # without a pass, by task id
     parameter_count: int
     transfer_s: float  # for the evidence of all tiles
+    sampled_contributors: dict[int, list[int]]  # by tile index
     verifier_ids: list[int] = field(default_factory=list)  # of all attempts
     running_ids: set[int] = field(default_factory=set)  # An overdue attempt continues beside the next one.
     attempt_time: float = -math.inf
     has_failed: bool = False
+    first_state_roots: set[bytes] = field(default_factory=set)  # of the tiles that the referee passed; it keeps no copy
 
 
 class TileReplays:
@@ -41,6 +44,8 @@ class TileReplays:
         # It gets each attestation, and None for one statement of each aggregator that served no verifier.
         self.on_result: Callable[[Member, Signed, Signed | None], None] = lambda *_: None
         self.is_party: Callable[[int], bool] = lambda node_id: False  # to an open dispute
+        self.sample_contributions: Callable[[Sequence[Signed]], dict[int, list[int]]] = lambda statements: {}
+        self.on_contribution: Callable[[Signed], None] = lambda signed: None  # It gets each sampled statement.
         self.unserved_ids: set[int] = set()
         self._stage = stage
         self._plan = plan
@@ -54,7 +59,7 @@ class TileReplays:
 
     def has_passed(self, aggregator_id: int) -> bool:
         replay = self._replays[aggregator_id]
-        return not (replay.statements or replay.has_failed)
+        return not (replay.statements or replay.has_failed or self._lacks_backup(replay))
 
     def start_replay(self, subject: Member, statements: Sequence[Signed]) -> None:
         stage = self._stage
@@ -64,7 +69,8 @@ class TileReplays:
             for tile in tiles
         )
         tasks = {get_replay_id(signed): signed for signed in statements}
-        replay = Replay(subject, tasks, sum(tile.size for tile in tiles), byte_count / self._upload_rate)
+        parameter_count, transfer_s = sum(tile.size for tile in tiles), byte_count / self._upload_rate
+        replay = Replay(subject, tasks, parameter_count, transfer_s, self.sample_contributions(statements))
         self._replays[subject.node_id] = replay
         self._tasks.update({task_id: (replay, signed) for task_id, signed in tasks.items()})
         self._start_attempt(replay, self._replicas.values())
@@ -80,13 +86,20 @@ class TileReplays:
             return
         outcome, is_peer = report.verdict.outcome, sender_id != REFEREE_ID
         is_accusation = outcome == "failed" and not (is_peer and self.is_party(sender_id))
+        if outcome == "passed":
+            self._validate_contributions(replay, signed.read(AggregateStatement), report.verdict.contributions)
         if is_peer and (is_accusation or outcome == "passed"):
             self.on_result(replay.subject, signed, verify_attestation(self._stage, sender_id, report, signed))
         if outcome != "passed":
             replay.running_ids.discard(sender_id)
             replay.has_failed = is_accusation and (not is_peer or self.is_party(sender_id))
-        elif replay.statements.pop(report.task_id, None) and not replay.statements:
-            self._record_outcome(replay, sender_id)
+        elif replay.statements.pop(report.task_id, None):
+            for contribution in report.verdict.contributions:
+                self.on_contribution(contribution)
+            if not is_peer and not (statement := signed.read(AggregateStatement)).parent_state_root:
+                replay.first_state_roots.add(statement.state_root)
+            if not replay.statements:
+                self._record_outcome(replay, sender_id)
 
     def list_rejected_ids(
         self, aggregator_ids: Collection[int], connected: Collection[Member], round_s: float
@@ -115,6 +128,10 @@ class TileReplays:
                 self.unserved_ids.add(node_id)
                 self.report_omission(node_id)
         failed_ids = {replay.subject.node_id for replay in replays if replay.has_failed}
+        for replay in filter(self._lacks_backup, replays):
+            is_overdue = stage.now >= replay.attempt_time + replay.transfer_s + timeout_s
+            if not replay.statements and (is_overdue or replay.subject.node_id not in self._replicas):
+                failed_ids.add(replay.subject.node_id)
         return failed_ids | self.unserved_ids.intersection(aggregator_ids)
 
     def report_omission(self, aggregator_id: int) -> None:
@@ -122,6 +139,24 @@ class TileReplays:
         replay = self._replays[aggregator_id]
         if replay.statements and not replay.has_failed:
             self.on_result(replay.subject, self._stage.random.choice(list(replay.statements.values())), None)
+
+    def _lacks_backup(self, replay: Replay) -> bool:
+        """Return whether only the aggregator holds one of first_state_roots, which no earlier state can replace."""
+        return not all(
+            any(root in member.state_roots for member in self._replicas.values() if member is not replay.subject)
+            for root in replay.first_state_roots
+        )
+
+    def _validate_contributions(self, replay: Replay, tile: AggregateStatement, contributions: list[Signed]) -> None:
+        """Raise ProtocolError unless the pass of a tile returns each sampled statement that the aggregator consumed."""
+        sampled_ids = replay.sampled_contributors.get(tile.tile_index, [])
+        if sorted(signed.signer_id for signed in contributions) != sorted(sampled_ids):
+            raise ProtocolError(f"the pass of a tile lacks the contributions of {sampled_ids=}")
+        for signed in contributions:
+            statement = signed.verify(ContributionStatement, self._stage.state.nodes[signed.signer_id].public_key)
+            update_ids = [update_id for update_id, _ in self._plan.contributors[signed.signer_id]]
+            if (get_terms_id(statement), statement.update_ids) != (get_terms_id(tile), update_ids):
+                raise ProtocolError(f"the pass of a tile has another contribution of node {signed.signer_id}")
 
     def _select_verifier(self, replay: Replay, members: Collection[Member]) -> int:
         """Each draw is independent, or an aggregator that reports last could infer that its partner is left."""
@@ -145,7 +180,7 @@ class TileReplays:
             assignment = AuditAssignment(
                 task_id=get_replay_id(first),
                 stage_index=stage.stage_index,
-                task=TileTask(stage.stage_index, first, contributors),
+                task=TileTask(stage.stage_index, first, contributors, sampled_contributors=replay.sampled_contributors),
                 seed=b"",
                 contact=replay.subject.contact,
                 public_keys={node_id: stage.state.nodes[node_id].public_key for node_id in signer_ids},

@@ -41,12 +41,11 @@ NO_REPORT = Verdict("deferred", "no report")
 
 
 def is_eligible_verifier(stage: StageContext, subject: Member, node_id: int) -> bool:
+    """The subject declares its own reachability, so that must not narrow the choice of its verifiers."""
     member = stage.members[node_id]
     return (
         member.host_id != subject.host_id
         and stage.state.nodes[node_id].account != stage.state.nodes[subject.node_id].account
-        # This spares the relay. A "relayed" subject keeps all auditors, or it could choose the open ones.
-        and (member.contact.reachability != "relayed" or subject.contact.reachability == "open")
         and (member.is_accepting or stage.state.has_training_ended)
         and member.step >= max(stage.state.step - 1, 0)
         and stage.offenses.is_allowed(node_id, "audit")

@@ -1,5 +1,6 @@
 """Admits or refuses each submitted update, and selects the admitted ones that may enter the next step."""
 
+import itertools
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
@@ -35,6 +36,8 @@ class AdmissionControl:
         self._stage = stage
         self._grants = grants
         self._audits = audits
+        self._unscreened: list[SubmittedUpdate] = []  # of the latest round, whose screens were open at its cutoff
+        self._restarted_step: int | None = None  # After this saved step, one of those screens has ended a round.
 
     def handle_submission(self, member: Member, message: SubmitUpdate) -> None:
         stage, state, node_id = self._stage, self._stage.state, member.node_id
@@ -77,12 +80,33 @@ class AdmissionControl:
         suspect_ids = self._list_suspects()
 
         def is_deferred(update: SubmittedUpdate) -> bool:
-            """A screen without any report makes no update stale, since its screener may be the late one."""
+            """At its last cutoff, an update enters the round with its screen open, and the record waits for that."""
             if update.node_id in self._audits.excluded_ids or depends_on_suspect(update, suspect_ids):
                 return True
-            return self._audits.is_screen_open(update) and not self._is_last_cutoff(self._stage.members[update.node_id])
+            if not self._audits.is_screen_open(update):
+                return False
+            return self._restarted_step == state.step or not self._is_last_cutoff(self._stage.members[update.node_id])
 
         return admit_updates(state, stage_index, replicas, is_deferred)
+
+    def on_round_started(self, admitted: Mapping[int, list[SubmittedUpdate]]) -> None:
+        self._unscreened = list(filter(self._audits.is_screen_open, itertools.chain(*admitted.values())))
+
+    def awaits_screen(self) -> bool:
+        """Return whether the screen of an update in the latest round is still open."""
+        return any(map(self._audits.is_screen_open, self._unscreened))
+
+    def take_screen_failure(self) -> bool:
+        """Return whether the latest round must be repeated, because the subject of such a screen is suspect or absent.
+
+        No later round of that step admits an update with an open screen, so this happens once.
+        """
+        stage, node_ids = self._stage, {update.node_id for update in self._unscreened}
+        self._unscreened = list(filter(self._audits.is_screen_open, self._unscreened))
+        live_ids = {key for key in node_ids if key in stage.members and not stage.members[key].is_silent}
+        if has_failed := node_ids != live_ids - self._audits.suspect_ids:
+            self._restarted_step, self._unscreened = stage.state.step, []
+        return has_failed
 
     def has_expiring_update(self, cutoff_time: float) -> bool:
         """Return whether a suspect, or a screen from before cutoff_time, affects an update at its last cutoff."""

@@ -313,7 +313,7 @@ class Round:
                 i: item for i, item in self._reported.items() if self._get_owner_id(i) not in rejected_ids
             }
             statements = {index: item for index, item in self.statements.items() if index in self._reported}
-            self._announce_result(statements, phase.tally.revision + 1)
+            self._announce_result(statements, phase.tally.revision + 1, phase.end_time)
             self._remove_unreachable_voters()
         elif all(map(self.replays.has_passed, owner_ids)):
             self.phase, self.phase_times["replayed_s"] = Prepared(phase.tally), elapsed_s
@@ -388,7 +388,9 @@ class Round:
         mask = _create_mask(self.statements)
         return [member for node_id, member in self.replicas.items() if not self._missing_masks.get(node_id, 0) & mask]
 
-    def _announce_result(self, statements: Mapping[int, AggregateStatement], revision: int = 0) -> None:
+    def _announce_result(
+        self, statements: Mapping[int, AggregateStatement], revision: int = 0, min_end_time: float = 0.0
+    ) -> None:
         stage, history = self.stage, self.stage.state.stages[self.stage.stage_index].history
         self.statements = dict(statements)
         size = sum(stage.layout.tiles[index].size for index in statements)
@@ -397,7 +399,8 @@ class Round:
         result_s = self.phase_times.setdefault("result_s", stage.now - self._start_time)
         known_root = history[-1].weights_root if history and not statements else b""
         tally = HolderTally(stage, self.round_id, revision, self.replicas, known_root)
-        self.phase = Storing(tally, self._start_time + COLLECTING_RATIO * result_s + self._timeout_s)
+        end_time = self._start_time + COLLECTING_RATIO * result_s + self._timeout_s
+        self.phase = Storing(tally, max(end_time, min_end_time))
         digests = self._join_digests() if statements else b""
         result = RoundResult(self.round_id, self.step, stage.state.next_learning_rate, digests, revision)
         return self._documents.send_document(result, self.replicas)

@@ -166,7 +166,6 @@ class Supervisor:
         elif isinstance(message, messages.PeersReached):
             self._survey.handle_report(member, message)
         elif isinstance(message, messages.Leave):
-            self.audits.record_leave(node_id)
             self.remove_member(node_id, "left")
             if self.stage.state.has_training_ended:
                 self.stage.departed_ids.add(node_id)
@@ -450,6 +449,7 @@ class Supervisor:
             self.round = Round(stage, replicas, admissions, assignments)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
+        self.admission.on_round_started(self.round.admitted)
         self.audits.follow_replays(self.round.replays)
 
     def _advance_round(self, current: Round) -> None:
@@ -460,7 +460,9 @@ class Supervisor:
             self._failed_contributors.append(set(current.admitted))
             self.partitions.handle_unsaved_round(current.unreachable)
             return self._abandon_round(self._failure)
-        if not isinstance(current.phase, Prepared):
+        if self._record is None and self.admission.take_screen_failure():
+            return self._abandon_round("an update of the round has not passed its screen")
+        if not isinstance(current.phase, Prepared) or self.admission.awaits_screen():
             return None
         if self._record is None:
             self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0

@@ -17,7 +17,6 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Admission, UpdateHeader, is_checked_at_end
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.storage.spill import HeapBudget, collect_blob
-from swarmpipe.verification.sums import select_offset_tiles
 from swarmpipe.worker.audit.evidence_files import Bundle, BundleKey, EvidenceFiles, has_all_chunks
 from swarmpipe.worker.work_items import Hop, LocalUpdate, Pass, encode_receipt
 
@@ -52,6 +51,7 @@ class EvidenceStore:
         self._partial_blobs: weakref.WeakSet[Blob] = weakref.WeakSet()
         self._updates: dict[bytes, UnsavedUpdate] = {}  # by update id
         self._bundles = {bundle.key.evidence_id: bundle for bundle in self._files.load_bundles(self._register_stored)}
+        self._round_ids: dict[bytes, bytes] = {}  # by the evidence id of a tile or a contribution
         self._released: list[Bundle] = []  # These may have files, which the next flush deletes.
         self._failed_pass_id = b""  # the evidence id of the latest pass that sync_pass could not store
         self._syncing_passes: set[Bundle] = set()  # sync_pass is writing these, so they are not released
@@ -94,11 +94,6 @@ class EvidenceStore:
         """Index a copy of chunks. A large one is written to disk only beyond heap_budget."""
         return self.register(collect_blob(chunks, self._directory, self.heap_budget))
 
-    def register_terms(self, layout: StageLayout, offset: Blob, updates: Iterable[LocalUpdate]) -> list[Blob]:
-        """Return the parts of updates that a check of offset reads. The caller must keep the result."""
-        terms = ((update.header_blob, update.tiles) for update in updates)
-        return self._select_tiles(terms, select_offset_tiles(layout, offset.root, offset.chunks))
-
     def get(self, root: bytes) -> Blob | None:
         with self._lock:
             if indexed := self._index.get(root):
@@ -137,14 +132,16 @@ class EvidenceStore:
         finally:
             self._syncing_passes.discard(bundle)
 
-    def retain_aggregate(self, round_step: int, blobs: list[Blob]) -> bytes:
-        """Keep the evidence of a tile until round_step is saved, and return its id for is_synced.
+    def retain_aggregate(self, round_step: int, blobs: list[Blob], round_id: bytes = b"") -> bytes:
+        """Keep the evidence of a tile until round_step is saved or round_id is abandoned. Return its id for is_synced.
 
         blobs begins with the inputs and the next optimizer state.
         """
         key, next_state = BundleKey(blobs[0].root + blobs[1].root, round_step), blobs[1]
         unstored_blob = next_state if blobs.count(next_state) == 1 else None  # It can equal the parent state.
-        self._add_bundle(Bundle(key, blobs, round_step - 1, needs_sync=True, unstored_blob=unstored_blob))
+        with self._lock:
+            self._add_bundle(Bundle(key, blobs, round_step - 1, needs_sync=True, unstored_blob=unstored_blob))
+            self._round_ids[key.evidence_id] = round_id
         return key.evidence_id
 
     def write_update(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> None:
@@ -206,6 +203,8 @@ class EvidenceStore:
                 )
                 self._add_bundle(Bundle(BundleKey(terms_id, message.step), blobs, -1, needs_sync=bool(blobs)))
             self._remove_resolved_updates(message)
+            self._round_ids.update(message.checked_round_ids)
+            abandoned_ids = set(message.abandoned_round_ids)
             listed_ids = {*message.checked_ids, *message.screened_ids, *message.checked_tiles, self._offered_id}
             for evidence_id, bundle in list(self._bundles.items()):
                 if bundle.is_checked:
@@ -215,8 +214,8 @@ class EvidenceStore:
                     bundle.needs_sync = True
                 elif (
                     evidence_id not in listed_ids
-                    and message.step > bundle.last_step
                     and bundle not in self._syncing_passes
+                    and (message.step > bundle.last_step or self._round_ids.get(evidence_id) in abandoned_ids)
                 ):
                     self._release_bundle(bundle)
 
@@ -289,6 +288,7 @@ class EvidenceStore:
 
     def _release_bundle(self, bundle: Bundle) -> None:
         del self._bundles[bundle.key.evidence_id]
+        self._round_ids.pop(bundle.key.evidence_id, None)
         if bundle.path or self._files_lock.locked():
             self._released.append(bundle)
 

@@ -94,7 +94,7 @@ class Aggregator:
         statement, payload, state, blobs = await context.compute.run_beside(
             "averaging", self._sign_aggregate, context.layout.tiles[index], closed.inputs, parent_state
         )
-        evidence_id = context.evidence.retain_aggregate(self._plan.step, blobs)
+        evidence_id = context.evidence.retain_aggregate(self._plan.step, blobs, self._plan.round_id)
         self._tile_states.add(state)
         self._statements.append((statement, evidence_id))
         self._next_states[index] = state

@@ -1,0 +1,28 @@
+"""An update that enters a round with an open screen is saved only after that screen has ended."""
+
+import pytest
+
+from tests.coordinator.scripted_stage import ScriptedStage
+
+SUBJECT_ID = 100
+
+
+@pytest.mark.parametrize("result", ["passed", "suspect", "absent", "reopened"])
+def test_record_waits_for_the_screen_of_an_update_at_its_last_cutoff(monkeypatch, result):
+    stage, open_ids, suspect_ids = ScriptedStage(), {SUBJECT_ID}, set()
+    stage.save_steps(3)
+    stage.supervisor.admission._is_last_cutoff = lambda member: member.node_id == SUBJECT_ID
+    stage.supervisor.audits.is_screen_open = lambda update: update.node_id in open_ids
+    monkeypatch.setattr(type(stage.supervisor.audits), "suspect_ids", suspect_ids)
+    assert stage.prepare_record(timeout_s=4.0) is None and SUBJECT_ID in stage.supervisor.round.admitted
+    if result == "absent":
+        stage.supervisor.remove_member(SUBJECT_ID, "left")
+    elif result == "reopened":
+        suspect_ids.add(SUBJECT_ID)
+        stage.supervisor.tick()
+        suspect_ids.clear()
+    else:
+        suspect_ids.update(open_ids if result == "suspect" else ())
+        open_ids.clear()
+    saved_ids = {work.node_id for work in stage.prepare_record(timeout_s=3.0).work if work.updates}
+    assert stage.members.keys() - saved_ids == (set() if result == "passed" else {SUBJECT_ID})

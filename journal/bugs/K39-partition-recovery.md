@@ -9,6 +9,8 @@
 **Fix.** While training stalls, workers probe their peers, and all supervisors derive [one side](../../docs/design/faults.md#partitions) from the results. Wiring, rounds and placement omit the other replicas.
 The slowest of the 24 cases now recovers in 50 s. So do 12 of 12 with a stage that has three hosts on neither side, within 68 s. A download also begins with the source that has answered, since unreachable ones occupied all its slots for 60 s.
 
+On real processes, with 11 of a stage's 14 replicas cut off, the other three saved again after a gap of 50 s, and the 11 returned 5 s after the partition had healed. The next cutoff then came 29 s late, for a cause that was not established.
+
 **Failed.** Shorter timers alone left two of the 24 cases without recovery in 400 s, and moves without knowledge of the sides left three of 12. Both rules remain, for faults that a probe does not show.
 
 **Cost.** 32 probes by each worker in each survey. A side of three among 13 to 23 replicas needs several surveys and a download from the referee: saves paused for up to 71 s. Larger stages were not measured.

@@ -1,4 +1,4 @@
-# Without a referee, a worker got no work after its partition had healed
+# Without a referee, a worker got no work after its partition had healed (partly fixed)
 
 **Found by** an independent test of the fixes for rounds.
 
@@ -10,7 +10,7 @@
 
 **Failed attempt.** The exclusion applied only while a referee was available. A node that answers no auditor then got 30 of 30 updates saved.
 
-**What remains.** A node whose screen was unserved too stays a suspect until a referee returns. A probation would give a silent forger's gross values a second way into the weights, and the waiting worker loses no earned credit.
+**What remains.** A node whose screen was unserved too stays a suspect until a referee returns. That includes the case above: in one rerun on real processes, six screens were unserved, and the worker had no work 24 steps after the heal. A probation would give a silent forger's gross values a second way into the weights, and the waiting worker loses no earned credit.
 
 **Cost.** A node on probation idles during each check.
 

@@ -5,6 +5,7 @@ REFUSAL_DESCRIPTIONS = {
     "duplicate_batch": "another replica had used the batch",
     "unleased_batch": "the batch's lease had expired",
     "flagged_dependency": "computed from a flagged node's output",
+    "unverified_input": "computed from the output of a suspect that did not serve its audit evidence",
     "wrong_arithmetic": "not computed in the run's arithmetic; a GPU needs the operator's permission",
     "forfeited": "submitted before an audit voided the escrow",
     "mismatch": "a replay differed slightly; test this machine's memory",

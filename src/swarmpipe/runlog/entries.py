@@ -14,7 +14,13 @@ LOG_FORMAT_VERSION = 3
 PRICE_SCALE = 100  # a hop price of this value is one credit
 
 RefusalReason = Literal[
-    "stale", "duplicate_batch", "unleased_batch", "flagged_dependency", "wrong_arithmetic", "forfeited"
+    "stale",
+    "duplicate_batch",
+    "unleased_batch",
+    "flagged_dependency",
+    "wrong_arithmetic",
+    "forfeited",
+    "unverified_input",
 ]
 # "expired": the node did not serve the evidence. "unverified": the lab cannot judge it. Both void the node's escrow.
 CheckOutcome = Literal["passed", "cancelled", "expired", "unverified"]

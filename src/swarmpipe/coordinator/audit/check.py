@@ -95,6 +95,7 @@ class Check:
     is_durable: bool = False  # It awaits an absent subject. Routine checks start without that.
     is_restored: bool = False  # An earlier supervisor may have assigned it to any replica.
     awaits_screen: bool = False  # CheckTable derives progress.is_screen_unresolved from this.
+    has_repeated_screen: bool = False  # A second screen can end that suspicion without this check.
 
     @classmethod
     def create(cls, origin: Origin, step: int, sequence: int) -> "Check":
@@ -139,6 +140,11 @@ class Check:
     @property
     def is_overdue(self) -> bool:
         return self.failures[-1:] == [(REFEREE_ID, "unanswered")]
+
+    @property
+    def is_urgent(self) -> bool:
+        """Whether the consumers of its subject wait for this check's verdict."""
+        return self.progress.is_disputed or (self.progress.is_screen_unresolved and not self.has_repeated_screen)
 
     @property
     def is_contested(self) -> bool:

@@ -179,13 +179,13 @@ class ScreenTable:
         stage, node_id = self._stage, screen.task.node_id
         is_connected = self._is_subject_connected(screen)
         is_silent = verdict.outcome == "unanswered" and not verdict.has_progress
-        if is_connected and not screen.is_last_attempt:
+        if is_repeated := is_connected and not screen.is_last_attempt:
             next_id = REFEREE_ID if stage.is_referee_available else self._select_screener(node_id, screen.screener_id)
             repeated = screen._replace(reporter_id=screen.screener_id, is_alarm_repeated=verdict.outcome == "failed")
             self._start_screen(task_id, repeated._replace(screener_id=next_id))
         elif is_connected and is_silent and screen.screener_id == REFEREE_ID:
             self._checks.record_silence(screen.check_id)
-        self._checks.set_screen_unresolved(screen.check_id, True)
+        self._checks.set_screen_unresolved(screen.check_id, True, is_repeated)
 
     def _replace_referee(self, task_id: bytes, screen: OpenScreen) -> None:
         """Give a repeated screen that a busy referee has not judged to another replica, if one is eligible."""

@@ -117,7 +117,7 @@ class AdmissionControl:
             return is_screened or depends_on_suspect(update, suspect_ids)
 
         members = filter(self._is_last_cutoff, stage.members.values())
-        return any(awaits_verdict(update) for member in members for update in member.submitted.values())
+        return any(awaits_verdict(update) for member in members for update in self._list_admissible(member))
 
     def list_blocking_suspects(self) -> set[int]:
         """Return the suspects that hold back work of this stage until more steps are saved."""
@@ -131,7 +131,10 @@ class AdmissionControl:
     def _is_last_cutoff(self, member: Member) -> bool:
         """Return whether an update of member is stale after the next step."""
         version = self._stage.state.step - self._stage.config.pipeline.max_staleness
-        return any(update.header.version == version for update in member.submitted.values())
+        return any(update.header.version == version for update in self._list_admissible(member))
+
+    def _list_admissible(self, member: Member) -> list[SubmittedUpdate]:
+        return [update for update in member.submitted.values() if not has_unverified_input(self._stage.state, update)]
 
     def _list_suspects(self) -> set[int]:
         """A status is earlier than the log, but is missing after a restart, and old if its link is down."""
@@ -143,6 +146,12 @@ class AdmissionControl:
 
 def depends_on_suspect(update: SubmittedUpdate, suspect_ids: set[int]) -> bool:
     return bool(suspect_ids) and not suspect_ids.isdisjoint(unpack_ids(update.header.dependencies))
+
+
+def has_unverified_input(state: RunState, update: SubmittedUpdate) -> bool:
+    """Return whether the log keeps a dependency of update a suspect through its last cutoff, whatever any verdict."""
+    last_step = update.header.version + state.config.pipeline.max_staleness
+    return depends_on_suspect(update, {key for key, step in state.ledger.suspicion_steps.items() if step >= last_step})
 
 
 def find_refusal(
@@ -173,6 +182,8 @@ def admit_updates(
     for member in members:
         for sequence, update in sorted(member.submitted.items()):
             reason = find_refusal(state, stage_index, update, planned_ids)
+            if not reason and has_unverified_input(state, update):  # Deferring it would block the later updates too.
+                reason = "unverified_input"
             # A fresh grant proves a lease, so this log is behind. The update waits for the entry, or becomes stale.
             if reason == "unleased_batch" or (not reason and is_deferred(update)):
                 break

@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmpipe.protocol.audit_messages import UpdateTask
+from swarmpipe.protocol.audit_messages import ScreenTask, UpdateTask
 from swarmpipe.protocol.contact import REFEREE_ID
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
@@ -49,3 +49,23 @@ def test_referee_checks_a_suspect_at_once_if_no_second_screen_can_clear_it(harne
     assert verifier_id == REFEREE_ID and isinstance(assignment.task, UpdateTask) and assignment.is_urgent
     harness.report("passed", (verifier_id, assignment))
     assert len(harness.list_admitted()) == 2
+
+
+@pytest.mark.parametrize(
+    ("unserved_ids", "is_suspended"),
+    [(range(103, 106), True), ([*range(103, 106), REFEREE_ID], True), ([103, 104], False), ([REFEREE_ID], False)],
+)
+def test_node_that_passes_its_checks_is_suspended_if_most_screeners_are_unserved(unserved_ids, is_suspended):
+    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
+    for _ in range(20):
+        for node_id in harness.signers:
+            harness.submit(node_id)
+            while harness.count_tasks():
+                verifier_id, assignment = harness.pop_task()
+                is_screen = isinstance(assignment.task, ScreenTask)
+                is_unserved = is_screen and node_id == SUBJECT_ID and verifier_id in unserved_ids
+                harness.report("unanswered" if is_unserved else "passed", (verifier_id, assignment))
+        harness.save_step()
+        harness.stage.offenses.handle_step_saved()
+    history = harness.stage.state.penalties.nodes.get(SUBJECT_ID)
+    assert (history is not None and "wire" in history.until_steps) == is_suspended

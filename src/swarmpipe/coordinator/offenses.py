@@ -20,6 +20,7 @@ Activity = Literal[
     "registering",
     "keeping_tiles",
     "serving_evidence",
+    "serving_screens",
 ]
 OffenseKind = Literal["proven", Activity]
 
@@ -53,6 +54,7 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     # A forger can feign the crash. Aggregation is unpaid, so a long suspension costs an honest node nothing.
     "keeping_tiles": OffenseRule(("aggregate",), 10, doubling_count=6),
     "serving_evidence": OffenseRule(ALL_DUTIES, 10, account_level=2),
+    "serving_screens": OffenseRule(("wire",), 10),  # Each unserved screen defers the updates of every stage.
 }
 
 

@@ -111,6 +111,8 @@ class CheckTable:
         if check := self.checks.get(check_id):
             check.awaits_screen, check.has_repeated_screen = is_unresolved, is_repeated
             self._update_exclusions()
+            if check.is_urgent and isinstance(check.phase, WithPeer) and self._needs_referee(check):
+                self._end_attempt(check, None)
 
     def record_silence(self, check_id: bytes) -> None:
         """The subject has not answered the referee's screen of this statement, which makes its check overdue."""

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from swarmpipe.coordinator.audit.check import Check, Origin
-from swarmpipe.coordinator.audit.check_table import CheckTable
+from swarmpipe.coordinator.audit.check_table import UNSERVED_OUTCOMES, CheckTable
 from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
 from swarmpipe.coordinator.stage_context import StageContext
@@ -150,6 +150,9 @@ class ScreenTable:
         error = verdict.errors.get("screen_activation", math.inf)
         if verdict.outcome == "passed" and error <= TOLERANCES["screen_activation"]:
             self._drifts.append((node_id, screener_id, error))
+        if verdict.outcome in ("passed", *UNSERVED_OUTCOMES):
+            partner_id = None if screener_id == REFEREE_ID else screener_id
+            stage.offenses.record_outcome("serving_screens", node_id, verdict.outcome != "passed", partner_id)
         if screen.reporter_id:  # False reports would otherwise occupy the referee at no cost.
             stage.offenses.record_outcome("auditing", screen.reporter_id, verdict.outcome == "passed", node_id)
         if screen.is_alarm_repeated and verdict.outcome == "passed":

@@ -142,7 +142,7 @@ class Check:
         return self.failures[-1:] == [(REFEREE_ID, "unanswered")]
 
     @property
-    def is_urgent(self) -> bool:
+    def blocks_consumers(self) -> bool:
         """Whether the consumers of its subject wait for this check's verdict."""
         return self.progress.is_disputed or (self.progress.is_screen_unresolved and not self.has_repeated_screen)
 

@@ -111,7 +111,7 @@ class CheckTable:
         if check := self.checks.get(check_id):
             check.awaits_screen, check.has_repeated_screen = is_unresolved, is_repeated
             self._update_exclusions()
-            if check.is_urgent and isinstance(check.phase, WithPeer) and self._needs_referee(check):
+            if check.blocks_consumers and isinstance(check.phase, WithPeer) and self._needs_referee(check):
                 self._end_attempt(check, None)
 
     def record_silence(self, check_id: bytes) -> None:
@@ -140,7 +140,7 @@ class CheckTable:
         for check in checks:
             if isinstance(check.phase, Queued) and check.phase.due_s <= self._stage.now and self._find_logged(check):
                 key = type(check.task), self._needs_referee(check)
-                is_exempt = check.is_urgent or isinstance(check.task, ContributionTask)  # It reads one tile.
+                is_exempt = check.blocks_consumers or isinstance(check.task, ContributionTask)  # It reads one tile.
                 if is_exempt or running_counts[key] < slot_count:
                     running_counts[key] += 1
                     self._start_attempt(check)
@@ -280,7 +280,7 @@ class CheckTable:
             verifier_id,
             check.check_id,
             check.task,
-            is_urgent=check.is_urgent and "unanswered" not in check.referee_outcomes,
+            is_urgent=check.progress.is_disputed and "unanswered" not in check.referee_outcomes,
             failure_count=sum(outcome != "unanswered" for outcome in check.referee_outcomes),  # Downloads resume.
             attestations=check.attestations,
             max_step=get_checked_steps(self._stage.config, check.opened.step)[-1],
@@ -296,7 +296,7 @@ class CheckTable:
         return (
             check.has_failed_replay
             or len(witnesses) > 1
-            or (check.is_urgent and stage.is_referee_available and REFEREE_ID not in failed_ids)
+            or (check.blocks_consumers and stage.is_referee_available and REFEREE_ID not in failed_ids)
             or len(failed_ids - {REFEREE_ID}) >= (1 if stage.state.has_training_ended else PEER_ATTEMPT_COUNT)
             or check.is_overdue
             or (bool(failed_ids) and len(self._list_unserved_ids(check.node_id)) >= PEER_ATTEMPT_COUNT)

@@ -201,8 +201,7 @@ REGRESSION_TESTS = {
     "learning_rate": "tests/coordinator/test_lifecycle.py::test_implausible_learning_rate_needs_a_confirmation",
     "hop_prices": "tests/ledger/test_accounting.py::test_price_follows_the_arithmetic_of_a_stage",
     "restore": "tests/ledger/test_export.py::test_restore_changes_no_closed_period_and_never_pays_twice",
-    "traffic_cap": "tests/cli/test_volunteer_journey.py::"
-    "test_volunteer_over_its_traffic_cap_still_answers_its_open_audits",
+    "traffic_cap": "tests/cli/test_volunteer_journey.py::test_volunteer_over_a_cap_still_answers_its_open_audits",
 }
 
 

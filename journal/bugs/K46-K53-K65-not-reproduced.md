@@ -4,7 +4,6 @@ These were listed as open by the developers. Nothing was changed for them.
 
 | Bug | What was run | Result |
 |---|---|---|
-| K45: a referee falls behind after an outage | Three simulated outages of all referees, of 30 to 60 s, at `audit_rate` 0.3 and 1 | The 162 to 175 open checks closed 19 to 26 s after one referee returned, and every node gained final credit. The original run of real processes was not repeated |
 | K46: undiagnosed stalls | Simulator seeds 83000 to 83059 | All passed, and recovery took at most 8.1 s. The original was a run of real processes with 0.01 to 0.05 cores for each worker. Neither it nor the large run was repeated |
 | K53: seeds 6000043 and 100291 | Both, on a busy machine | Both exceed the simulator's 120 s of CPU. With a higher limit, both pass, so they are slow seeds and no endless loops |
 | K53: the six failures at 1032e1f | All six | Four passed. 1800011 and 1830095 broke rule 3 at one commit and passed at a later one, so a seed shows this only by chance |

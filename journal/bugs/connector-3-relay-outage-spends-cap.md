@@ -8,6 +8,6 @@
 
 **Fix.** The first download ends when the worker holds a step, whatever its state.
 
-**Cost.** None. Such a worker still spends each day's allowance on following the run.
+**Cost.** None. Such a worker still spends its allowance on following the run: 4 MB in that case, since a first download extends the session.
 
 **Test.** `test_session_without_a_hop_ends_at_the_allowance` in `tests/volunteer/test_daily_allowance.py`.

@@ -318,8 +318,14 @@ def test_restore_refuses_to_lose_final_credit_that_another_log_has(lab):
     backup = lab.write_backup()
     for _ in range(4):
         lab.save_step()
-    assert "has final credit that would be lost" in get_error(*lab.get_restore_command(backup, "--log", backup))
+    assert "or final credit that would be lost" in get_error(*lab.get_restore_command(backup, "--log", backup))
     lab.restore_backup(backup, "--log", backup, "--yes")
+
+
+def test_restore_refuses_to_lose_a_revocation_that_another_log_has(lab):
+    backup = lab.write_backup()
+    lab.append_entry(entries.InviteRevoked(b"invite"))
+    assert "revocations" in get_error(*lab.get_restore_command(backup, "--log", backup))
 
 
 @pytest.mark.parametrize("is_running", [False, True])

@@ -135,8 +135,8 @@ def restore_run(
             )
         if later_path := _find_later_credit(archive, state, other_paths):
             doubts.append(
-                f"{later_path} continues the log of --log {log_directory}, and has final credit that would be lost; "
-                f"give --log {later_path.parent}, or confirm that loss with --yes"
+                f"{later_path} continues the log of --log {log_directory}, and has flags, revocations or final "
+                f"credit that would be lost; give --log {later_path.parent}, or confirm that loss with --yes"
             )
         survivors = [
             path.parent
@@ -321,14 +321,17 @@ def _find_logs(archive: Archive, directory: Path | None) -> list[Path]:
 
 
 def _find_later_credit(archive: Archive, state: RunState, paths: Iterable[Path]) -> Path | None:
-    """Return the longest readable log among paths that continues archive, if a node has more final credit there."""
+    """Return the longest readable log among paths that continues archive, if it has more final credit or exclusions."""
     logs = [Archive(path, read_only=True) for path in paths]
     for log in sorted(logs, key=Archive.count_entries, reverse=True):
         with contextlib.suppress(UserError):
             if log.count_entries() > state.entry_count and log.contains_position(archive.read_position()):
                 later = require_state(log)
+                has_exclusion = set(later.revoked_invite_ids) - set(state.revoked_invite_ids) or set(later.flags) - set(
+                    state.flags
+                )
                 is_higher = (later.ledger.get_credit(n).final > state.ledger.get_credit(n).final for n in later.nodes)
-                return log.path if any(is_higher) else None
+                return log.path if has_exclusion or any(is_higher) else None
     return None
 
 

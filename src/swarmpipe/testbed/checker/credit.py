@@ -260,7 +260,7 @@ class CreditRules:
                 self._close_check(step, node, event)
             elif isinstance(event, entries.CheckOpened) and event.check_id not in node.checked_sequences:
                 node.checked_sequences[event.check_id] = event.sequence
-                if event.sampled_sequence >= 0:
+                if event.sampled_sequence >= 0 and node.flag_step is None:
                     node.sampled_sequences[event.check_id] = event.sampled_sequence
                 if event.is_routine:
                     node.routine_ids.add(event.check_id)

@@ -50,6 +50,7 @@ def test_tile_without_a_passed_replay_is_not_saved_and_gets_a_check(stage, outco
     )
     assert list_checked_ids(stage) == [SUBJECT_ID]
     assert stage.supervisor.audits.suspect_ids == ({SUBJECT_ID} if outcome == "failed" else set())
+    assert {event["subject_id"] for event in stage.list_events("tile_disputed")} == stage.supervisor.audits.suspect_ids
     assert stage.state.find_record_fault(record) == ""
 
 

@@ -7,12 +7,14 @@ from msgspec.structs import replace
 
 from swarmpipe.cli.main import main
 from swarmpipe.ledger.hops import iterate_hops
+from swarmpipe.operations.runs import locate_run
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, REFEREE_IDS, Contact
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker import check
 from swarmpipe.testbed.checker.findings import Promise, Rule
+from swarmpipe.testbed.checker.real_run import examine_log
 from swarmpipe.verification.evidence_directory import get_evidence_path
 from swarmpipe.verification.evidence_format import EARLIER_MAGIC, PREFIX
 from tests.testbed.synthetic_run import STEP_INTERVAL_S, SyntheticRun
@@ -527,10 +529,22 @@ def test_credit_that_is_voided_while_the_lab_is_cut_off(run):
     assert_clean(run)
 
 
+def test_credit_that_a_deposed_supervisor_has_voided(run):
+    node_id = run.path[0]
+    checks = [entries.CheckOpened(b"check", node_id, 1, -1, b""), entries.CheckClosed(b"check", node_id, "expired")]
+    run.log.append(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=checks), False))
+    for index, expected_count in ((1, 1), (0, 0)):
+        run.emit(f"coordinator-{index}", "audit_forfeited", node_id=1 + index, stage_index=0, subject_id=node_id)
+        run.write_files()
+        violations = examine_log(locate_run(str(run.directory / "lab"))).list_violations()
+        assert sum("deposed supervisor 2" in violation for violation in violations) == expected_count
+
+
+@pytest.mark.parametrize("opening_event", ["audit_verdict", "tile_disputed"])
 @pytest.mark.parametrize("event", ["audit_verdict", "dispute_judged", "flagged"])
-def test_dispute_that_is_forgotten_at_the_end_of_the_run(run, event):
+def test_dispute_that_is_forgotten_at_the_end_of_the_run(run, opening_event, event):
     verdict = {"task": "UpdateTask", "check_id": "01", "subject_id": run.cheater_id}
-    run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=run.path[0], outcome="failed")
+    run.emit("coordinator-0", opening_event, **verdict, verifier_id=run.path[0], outcome="failed")
     run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=run.holder_ids[0][1], outcome="passed")
     assert_clean(run)
     run.log += [entries.TrainingEnded(), entries.RunFinished()]

@@ -178,6 +178,9 @@ class CheckTable:
         if check is None or signed.signer_id in check.read_witnesses():
             return
         check.attestations.append(signed)
+        if not signed.read(Attestation).witness:
+            fields = {"check_id": check.check_id, "subject_id": check.node_id, "verifier_id": signed.signer_id}
+            self._stage.emit("tile_disputed", task=type(check.task).__name__, outcome="failed", **fields)
         check.is_durable |= check.is_contested
         if isinstance(check.phase, WithPeer) and (check.is_contested or check.phase.auditor_id == signed.signer_id):
             self._end_attempt(check, None)

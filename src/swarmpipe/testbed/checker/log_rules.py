@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
@@ -38,6 +39,8 @@ class LogRules(LogPosition):
         self.worker_ids: dict[int, list[int]] = {}  # by stage, of its latest step with work
         self.is_finished = False
         self.escalated_check_ids: set[str] = set()  # Unless a supervisor closes these, the ledger voids their escrow.
+        self.voiding_supervisor_ids: dict[int, int] = {}  # by node id: its stage's supervisor at its latest forfeiture
+        self._supervisor_indices: list[int] = []
         self._host_ids = host_ids
         self._has_deferred = False
         self._lifecycle = LifecycleRules(config.optimizer.total_steps, findings)
@@ -54,12 +57,17 @@ class LogRules(LogPosition):
         self._lifecycle.check_entry(entry, records)
         self._optimizer.follow_entry(entry)
         self.is_finished |= isinstance(entry, entries.RunFinished)
-        for audits in [entry.audits] if isinstance(entry, entries.AuditsRecorded) else [r.audits for r in records]:
-            for event in audits.checks:
+        if isinstance(entry, entries.RolesAssigned):
+            self._supervisor_indices = entry.supervisor_indices
+        for record in [entry] if isinstance(entry, entries.AuditsRecorded) else records:
+            for event in record.audits.checks:
                 if isinstance(event, entries.CheckProgress):
                     self.escalated_check_ids.add(event.check_id.hex())
                 elif isinstance(event, entries.CheckClosed):
                     self.escalated_check_ids.discard(event.check_id.hex())
+                    if event.outcome in ("expired", "unverified") and self._supervisor_indices:
+                        supervisor_index = self._supervisor_indices[record.stage_index]
+                        self.voiding_supervisor_ids[event.node_id] = FIRST_COORDINATOR_ID + supervisor_index
         if isinstance(entry, entries.InviteCreated) and entry.invite.is_trusted:
             self._trusted_invite_ids.add(entry.invite.invite_id)
         elif isinstance(entry, entries.NodesAdmitted):

@@ -8,7 +8,9 @@
 
 **Fix.** It verifies their hashes too, and starts again if one has changed.
 
-**What remains.** Credit that an outage voided shows only in the supervisor's events, so `check` needs every coordinator's directory to report it. Beyond 250,000
+`check` also reports credit that a deposed supervisor's result voided (history-5). `test_credit_that_a_deposed_supervisor_has_voided` shows that on a synthetic run; no real run of 0.4.0 was checked.
+
+**What remains.** No rule was attempted for ledger-2, ledger-7 or stress-1. Credit that an outage voided shows only in the supervisor's events, so `check` needs every coordinator's directory to report it. Beyond 250,000
 updates it still compares sums.
 
 **Cost.** Each `check` of a long run reads all stage records. This is not measured.

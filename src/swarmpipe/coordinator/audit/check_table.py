@@ -374,7 +374,10 @@ class CheckTable:
             max_count = SETTLEMENT_RETRY_DOUBLINGS if self._stage.state.has_training_ended else MAX_RETRY_DOUBLINGS
             doubling_count = min(len(check.referee_outcomes) - 1, max_count)
             start_s = phase.start_s if verdict.outcome == "unanswered" else self._stage.now
-            check.phase = Queued(start_s + RETRY_DELAY_S * (1 << doubling_count))
+            # Only a verdict applies the deadline to a connected subject, so the backoff must not exceed it.
+            remaining_s = self._stage.config.verification.audit_deadline_s - check.progress.unanswered_s - waiting_s
+            max_due_s = self._stage.now + RETRY_DELAY_S + max(0.0, remaining_s)
+            check.phase = Queued(min(start_s + RETRY_DELAY_S * (1 << doubling_count), max_due_s))
             check.is_durable |= not check.origin.is_last_update
             # A subject with a session is reachable on at least one of the routes.
             if verdict.reason == NO_ROUTE_REASON or (verdict.outcome == "unanswered" and not verdict.has_progress):

@@ -96,7 +96,7 @@ With `--faults` (100 s, one run), three joiners behind NAT did their first backw
 workers within 7 s. The referee convicted a cheater behind each kind of NAT, 7 and 11 s after its first false pass, and
 no promise was violated. But about a third of the cases between relayed pairs timed out on the full relay.
 
-A `relayed` node therefore no longer audits nodes that are not open; that change was not measured by itself. The
+For a while, a `relayed` node therefore audited only open nodes, which [let a forger choose its partner](bugs/declared-reachability-narrows-auditors.md). The
 converse, giving a `relayed` subject only open auditors, was rejected: a node declares its own reachability, so a
 coalition of open nodes would audit its members five times as often. Those cases still time out on a full relay (28 of
 67 in the worst run), and go to another auditor and then to the referee. Wiring does accept that bias: a coalition can

@@ -100,5 +100,5 @@ separate costs were not measured. Honest screens also failed 51 times instead of
 A partner's trivial input makes a true pass cheap. With subtractive dithering, the sender adds noise before it quantizes, and the receiver subtracts the same noise, which the lease, the stage and the direction seed.
 The quantization error keeps its variance, but every decoded tensor is dense and differs between leases, so zeros, repeated rows and cached results save nothing.
 
-This is not built. At about 1 ns a value, the four tensors of a `20b` hop would take 50 ms of one core, and those of a `tiny` hop 0.3 ms (estimated). It changes the wire format, and needs a lower bound on each row's
+This is not built; gradients get [additive noise](bugs/K19-zero-gradients-buy-cheap-hops.md) instead. At about 1 ns a value, the four tensors of a `20b` hop would take 50 ms of one core, and those of a `tiny` hop 0.3 ms (estimated). It changes the wire format, and needs a lower bound on each row's
 quantization step, or a sender could make the noise vanish in int8.

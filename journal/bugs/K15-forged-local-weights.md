@@ -1,4 +1,4 @@
-# Passes on forged local weights are true statements (open)
+# Passes on forged local weights are true statements (partly fixed)
 
 **Found by** the design itself, which listed it as a limit.
 
@@ -10,8 +10,11 @@ pattern of rank one in one or four updates. The clipped offset raised no alarm i
 **Why no fix exists under sampling.** The only false statement is the update, and it is [unsampled](K9-unsampled-forgeries.md): a node that forges each one is first checked after 48 on average.
 Checking an offset's terms along with a pass is only a higher sampling rate. One forgery acts for at most `max_staleness` + 1 steps, and the offset's norm is clipped.
 
-**Uncompared tiles.** A signer keeps the terms of only 32 of an offset's 960 tiles, which its hash selects. In ten trials of 10,000 such draws, the best one missed 213 to 272 equal tiles, which the signer
-could forge without risk and without saving work. A fix exists, and was not built: keeping all terms adds up to 3.3 GB to the synced evidence of each `20b` update (eight terms of 417 MB, by arithmetic).
-A seed from the supervisor would only lower the number of tries, since the signer can discard an offset.
+**Uncompared tiles: fixed.** A signer kept the terms of only 32 of an offset's 960 tiles, which its hash selected. In ten trials of 10,000 such draws, the best one missed 213 to 272 equal tiles, which the signer
+could forge without risk. It now keeps every tile, and the check's secret seed draws the 32, so a forged quarter of equal tiles passes one check in 10,000 (arithmetic). A tile that is forged to zero can be drawn too.
+The supervisor's admission of a term selects this rule, so stored evidence keeps the earlier one, and no worker can choose it. Comparing all tiles would download up to 3.3 GB for each offset, and was not tried.
 
-**Test.** `test_passes_on_forged_local_weights_convict_their_signer` and `test_every_tile_of_an_offset_can_be_compared` in `tests/known_bugs/test_sampling_limits.py`, both expected failures.
+**Cost.** A pass refers to the files of its terms, which therefore stay for up to five more steps. `plan` asks for about 5 GB more disk at `20b`.
+No term is written twice, so the evidence of 36 hops of `tiny` with 168 tiles shrank from 2.0 MB to 0.57 MB.
+
+**Test.** `tests/verification/test_offset_tiles.py`. `test_passes_on_forged_local_weights_convict_their_signer` in `tests/known_bugs/test_sampling_limits.py` is an expected failure.

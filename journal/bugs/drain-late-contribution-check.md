@@ -4,10 +4,10 @@
 
 **How it showed.** A worker drained with no audit open, and 30 credits were still pending 50 steps later, at `holding_steps = 3`.
 
-**Cause.** The check of a contribution opens once its tile has passed, here after the worker had left. Since [K11](K11-feigned-crash.md), it waited `audit_deadline_s` for its subject.
+**Cause.** The check of a contribution opened once its tile had passed, here after the worker had left. Since [K11](K11-feigned-crash.md), it waited `audit_deadline_s` for its subject.
 
-**Fix.** For a process that has left, that check is cancelled after a few steps, as in 0.4.0. Making the drain wait for the tile's check was not tried; an absent aggregator keeps that open for days.
+**Fix.** [The check now opens before the step is saved](failover-drops-contribution-checks.md), so the drain awaits it.
 
-**Cost.** A forger that leaves before that check opens keeps its pay, as in 0.4.0.
+**Failed attempt.** The check of a process that had left was cancelled. A forger could then send `Leave` once it learned that a tile was sampled, and return as a new process with its pay.
 
-**Test.** `tests/verification/test_departed_contributor.py`.
+**Test.** `test_sampled_contribution_is_checked_although_the_check_of_its_tile_is_late` in `tests/testbed/test_round_evidence_cases.py`.

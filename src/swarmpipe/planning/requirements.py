@@ -82,7 +82,9 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
         config.max_unsaved_updates * MAX_UPDATE_HOPS * 2 * get_activation_size(config),
         (config.pipeline.max_staleness + 2) * config.optimizer.step_interval_s * HOP_BYTES_PER_S,
     )
-    evidence_bytes = config.max_unsaved_updates * update_bytes + pass_bytes
+    # The evidence of a pass keeps the terms of its offset after they are saved.
+    update_count = config.max_unsaved_updates + config.revertible_step_count * config.optimizer.local_steps
+    evidence_bytes = update_count * update_bytes + pass_bytes
     return Requirements(
         memory_bytes=estimate_memory_bytes(layout, precision),
         disk_bytes=checkpoint_bytes + snapshot_bytes + evidence_bytes + 2 * MAX_FILE_BYTES,

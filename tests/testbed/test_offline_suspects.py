@@ -27,5 +27,6 @@ def test_training_continues_although_every_waiting_update_depends_on_a_suspect(t
         case.restart_machines(world.referees)
         case.oracle.listeners.append(lambda entry, saved: records.extend(saved))
         case.wait_until(lambda: case.oracle.step >= step + 5, lambda: "five steps", 120.0)
-        assert all(record.has_work for record in records[-2:])
+        # The step after a late cutoff can be too short for another update.
+        assert any(all(record.has_work for record in saved) for saved in (records[-4:-2], records[-2:]))
         assert all(suspect_ids.isdisjoint(unpack_ids(record.dependencies)) for record in records[2:])

@@ -134,7 +134,6 @@ class CrashWhenChecked(FalseRestart, EquivocatedGradient):
 
     def intercept_incoming(self, handler, connection, message):
         if isinstance(message, RetainEvidence):
-            message = replace(message, inherited_ids=[])  # An honest worker would leave without that evidence.
             checked_ids = self._forged_ids.intersection(message.checked_ids)
             if checked_ids - self._checked_ids:
                 self.restart(0.0)

@@ -49,7 +49,9 @@ def test_forgeries_that_were_withdrawn_during_a_forfeiture_earn_nothing(start_co
         assert case.sum_credit([cheater_id]) == 0
 
 
-def test_old_version_does_not_hide_an_equivocated_gradient(start_coalition):
+def test_old_version_does_not_hide_an_equivocated_gradient(start_coalition, monkeypatch):
+    """The cheater stays after its feigned restart, where an honest worker without the evidence would leave for good."""
+    monkeypatch.setattr("swarmpipe.worker.process.Worker._leave_if_older_copy", lambda *_: None)
     with start_coalition((coalitions.RelabelledGradient,), {"screening": False}, start_s=6) as case:
         (cheater_id,) = case.list_cheater_ids()
         case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit", 30)

@@ -14,13 +14,16 @@ def create_results(*sides):
     return {key: ProbeResult(reached[key] - {key}, node_ids - reached[key]) for key in node_ids}
 
 
-def select_from_results(results, lagging_ids=()):
+def select_from_results(results, lagging_ids=(), paused_ids=()):
     """A node's stage index is its id divided by 100."""
     statuses = []
     for index in range(max(results) // 100 + 1):
         own = {key: result for key, result in results.items() if key // 100 == index}
         steps = {key: SAVED_STEP - (key in lagging_ids) for key in own}
-        replicas = [ReplicaStatus(Contact(key, "", 1), str(key), steps[key], 1.0, "working") for key in own]
+        replicas = [
+            ReplicaStatus(Contact(key, "", 1), str(key), steps[key], 1.0, "working", is_paused=key in paused_ids)
+            for key in own
+        ]
         statuses.append(StageStatus(index, replicas, "", 0.0, 0.0, groups=group_replicas(own)))
     return select_side(statuses, SAVED_STEP)
 
@@ -45,6 +48,12 @@ def test_colluders_that_refuse_only_their_own_stage_are_not_selected():
 
 def test_side_with_the_saved_step_is_preferred():
     assert select_from_results(create_results(SMALL_SIDE, LARGE_SIDE), LARGE_SIDE) == SMALL_SIDE
+
+
+def test_side_whose_replicas_of_one_stage_are_all_paused_is_not_preferred():
+    results = create_results(SMALL_SIDE, LARGE_SIDE)
+    assert select_from_results(results, SMALL_SIDE, paused_ids=range(104, 108)) == SMALL_SIDE
+    assert select_from_results(results, paused_ids=range(104, 107)) == LARGE_SIDE
 
 
 def test_largest_side_is_selected_for_a_refill_unless_it_has_too_few_replicas():

@@ -91,6 +91,7 @@ class ReplicaStatus(Message, frozen=True):
     is_confirmed: bool = True  # False until it shows that the supervisor's replies reach it
     is_drained: bool = False
     former_stage_indices: list[int] = []  # It was moved from these stages, and says that it still has their files.
+    is_paused: bool = False  # It accepted no work when it last held the latest step, whatever its condition is.
 
 
 class StageTraffic(Message, frozen=True):

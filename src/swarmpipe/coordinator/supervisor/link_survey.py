@@ -34,6 +34,9 @@ class LinkSurvey:
         """Start or close a survey when that is due. Return whether groups has changed."""
         stage, previous_groups = self._stage, self.groups
         elapsed_s, timeout_s = stage.now - self._start_time, stage.config.membership.heartbeat_timeout_s
+        for member in stage.members.values():
+            if member.step == stage.state.step:  # A replica that lags accepts no work either.
+                member.is_paused = not member.is_accepting
         is_complete = len(self._results) == len(self._requests)
         if stage.state.stop_reason or not (is_stalled or any(item.isolated_count for item in self._statuses.values())):
             self.groups, self._is_open = None, False

@@ -16,6 +16,7 @@ class ProbeResult(NamedTuple):
 class Chain(NamedTuple):
     """One group of each stage up to some index, of which the adjacent ones reach each other."""
 
+    active_stage_count: int  # of the stages whose group has a replica that is not paused
     held_stage_count: int  # of the stages whose group has the saved step
     replica_count: int
     groups: list[ReplicaGroup]
@@ -67,12 +68,12 @@ def select_side(statuses: Sequence[StageStatus], saved_step: int) -> set[int] | 
 
 
 def _find_best_chain(statuses: Sequence[StageStatus], saved_step: int) -> Chain | None:
-    """Prefer the chain that needs the fewest downloads from a referee, and then the largest."""
+    """Prefer the chain that can work, then the one with the fewest downloads from a referee, and then the largest."""
 
     def select_best(candidates: Iterable[Chain]) -> Chain | None:
-        return max(candidates, key=lambda chain: (chain.held_stage_count, chain.replica_count), default=None)
+        return max(candidates, key=lambda chain: chain[:-1], default=None)
 
-    chains = [Chain(0, 0, [])]
+    chains = [Chain(0, 0, 0, [])]
     for status in statuses:
         roster = {replica.contact.node_id: replica for replica in status.replicas}
         previous_chains, chains = chains, []
@@ -82,7 +83,10 @@ def _find_best_chain(statuses: Sequence[StageStatus], saved_step: int) -> Chain 
             linked = (chain for chain in previous_chains if not chain.groups or _are_linked(chain.groups[-1], group))
             if count_independent(host_keys, MIN_HOLDER_COUNT) >= MIN_HOLDER_COUNT and (best := select_best(linked)):
                 held_count = best.held_stage_count + any(replica.step >= saved_step for replica in replicas)
-                chains.append(Chain(held_count, best.replica_count + len(replicas), [*best.groups, group]))
+                active_count = best.active_stage_count + any(not replica.is_paused for replica in replicas)
+                chains.append(
+                    Chain(active_count, held_count, best.replica_count + len(replicas), [*best.groups, group])
+                )
     return select_best(chains)
 
 

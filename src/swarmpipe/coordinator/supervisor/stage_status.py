@@ -56,6 +56,7 @@ def describe_replicas(
             member.is_confirmed,
             member.is_drained,
             member.former_stage_indices,
+            member.is_paused,
         )
         for member in members
     ]

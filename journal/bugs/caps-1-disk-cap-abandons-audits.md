@@ -6,8 +6,10 @@
 
 **Cause.** The runner raised the error at once, and the caps on disk and memory had no path to the worker that only answers audits.
 
-**Fix.** Exceeding either cap stops the work, like the traffic cap. The process answers its open audits, and then exits 1. It still exits at once if that alone exceeds the memory cap.
+**Fix.** Exceeding either cap stops the work, like the traffic cap. The process answers its open audits, and then exits 1.
 
-**Cost.** Such a worker keeps running, idle, while the lab is unreachable.
+**Failed attempt.** The first version applied the memory cap while it answered. An independent test showed that the process then still exited at once.
+
+**Cost.** Such a worker keeps running, idle, while the lab is unreachable, and can stay above its cap until it has answered.
 
 **Test.** `test_volunteer_over_a_cap_still_answers_its_open_audits` in `tests/cli/test_volunteer_journey.py`, on real processes.

@@ -129,7 +129,7 @@ def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
         run.check_logs(invite)
 
 
-@pytest.mark.parametrize("cap", ["--monthly-traffic-gb", "--max-disk-gb"])
+@pytest.mark.parametrize("cap", ["--monthly-traffic-gb", "--max-disk-gb", "--max-memory-gb"])
 def test_volunteer_over_a_cap_still_answers_its_open_audits(tmp_path, dataset, cap):
     with Deployment(tmp_path, dataset, settings=f"{SETTINGS}audit_rate = 1.0\n") as run:
         run.start_lab("coordinator-0", "referee", "relay-0")
@@ -149,8 +149,8 @@ def test_volunteer_over_a_cap_still_answers_its_open_audits(tmp_path, dataset, c
         run.start_worker("ada", invite, f"{cap}=0.000001")
         row = run.wait_until(lambda: (row := get_ledger_row(run, "ada"))["pending"] == 0 and row)
         assert row["final"] > 0 and row["void"] == 0
-        if cap == "--max-disk-gb":
-            assert run.wait_for_exit("ada") == 1 and "raise --max-disk-gb" in run.read_log("ada")
+        if cap != "--monthly-traffic-gb":
+            assert run.wait_for_exit("ada") == 1 and f"raise {cap}" in run.read_log("ada")
         else:
             run.wait_for_progress("ada", "suspended")
             assert "no unverified credit" in get_error("admin", "compensate", run.lab, "--all", "--reason=outage")

@@ -114,13 +114,10 @@ class VolunteerRunner:
         except UserError:
             self._is_offer_withdrawn = self._may_have_audits = True
 
-    def _check_usage(self, is_audit_only: bool) -> None:
-        """Answering audits adds no files, so only the memory cap applies to it."""
+    def _check_usage(self) -> None:
         try:
-            self.limits.check_usage(measure_private_memory(), 0 if is_audit_only else self._disk_bytes)
+            self.limits.check_usage(measure_private_memory(), self._disk_bytes)
         except UserError as error:
-            if is_audit_only:
-                raise
             self._usage_error = error
 
     async def _check_admission(self) -> bool:
@@ -150,7 +147,7 @@ class VolunteerRunner:
         try:
             while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
                 self._count_traffic(worker)
-                self._check_usage(is_audit_only)
+                self._check_usage()
                 if is_paused != self.files.pause_request.exists():
                     worker.set_paused(is_paused := not is_paused)
                 self.progress = worker.get_progress()

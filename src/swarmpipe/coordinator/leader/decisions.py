@@ -63,6 +63,8 @@ class Leader:
             self._prepared, self.pending_audits = {}, {}
         if isinstance(entry, entries.AuditsRecorded):
             self.pending_audits.pop(entry.stage_index, None)
+        if isinstance(entry, entries.PauseChanged) and entry.is_paused:  # Their supervisors move the cutoff.
+            self._prepared = {}
         if isinstance(entry, entries.StepSaved):
             self._prepared = {}
             self._commit_times.append(now)

@@ -7,7 +7,7 @@
 **Cause.** Only the entry that ends training opened those checks. A later supervisor reported its stage as settled.
 
 **Fix.** While its stage has pending credit, a new supervisor does not settle for `heartbeat_timeout_s` + 5 s. It checks each last update that a node names in that time.
-A node that connects later counts as one that [left first](K22-last-forgeries-become-final.md).
+A supervisor that has lost all its members when training ends waits as long. A node that connects later, also after a longer outage, counts as one that [left first](K22-last-forgeries-become-final.md).
 
 **Cost.** A finish just after a failover takes up to that much longer.
 

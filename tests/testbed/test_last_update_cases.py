@@ -23,6 +23,22 @@ def test_latest_updates_are_checked_if_their_supervisor_is_down_when_training_en
     assert case.list_losses() == []
 
 
+def test_latest_updates_are_checked_if_training_ends_during_a_short_outage_of_the_lab(tmp_path):
+    with start_honest_case(tmp_path, {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "screening": False}) as case:
+        case.wait_for_steps(3)
+        case.operate_run(PauseChanged(True))
+        case.advance_time(6.0)
+        restore_links = case.faults.cut_links(case.world.workers, case.world.coordinators)
+        case.advance_time(6.0)
+        case.operate_run(FinishRequested())
+        case.wait_until(lambda: case.state.has_training_ended, lambda: "the end of training")
+        restore_links()
+        case.wait_until(lambda: case.oracle.entry_counts["RunFinished"], lambda: "the end of the run", 40.0)
+        verdicts = [item for item in case.list_events("audit_verdict") if item["task"] == "UpdateTask"]
+    assert {item["subject_id"] for item in verdicts if item["outcome"] == "passed"} == set(case.state.nodes)
+    assert case.list_losses() == []
+
+
 @pytest.mark.parametrize("event", ["coordinator restart", "worker restart", "rollback"])
 def test_latest_update_of_every_worker_is_checked_after_a_pause(tmp_path, event):
     with start_honest_case(tmp_path, {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "screening": False}) as case:

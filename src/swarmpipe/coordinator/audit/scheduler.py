@@ -89,9 +89,9 @@ class AuditScheduler:
         self._start_step = stage.state.step
         self._processes: dict[int, Process] = {}
         self._reconnect_time = 0.0
-        self._adoption_end_time = 0.0  # After a failover, the settlement awaits LastUpdateHeld until then.
+        self._adoption_end_time = 0.0  # The settlement awaits LastUpdateHeld until then.
         if self._start_step > 0 and stage.config.verification.audit_rate:
-            self._adoption_end_time = stage.now + stage.config.membership.heartbeat_timeout_s + RECONNECT_INTERVAL_S
+            self._await_last_updates()
         self._disclosure_time = stage.now + DISCLOSURE_TIMEOUT_S
         self._round_id = b""
         self._admitted: dict[int, list[SubmittedUpdate]] = {}
@@ -222,6 +222,8 @@ class AuditScheduler:
             signed, process.unchecked_header = process.unchecked_header, None
             if signed and node_id in stage.members:
                 self._open_last_update_check(signed)
+            elif signed and not stage.members:  # The lab may be the one that is cut off.
+                self._await_last_updates()
         self._notify_subjects()
 
     def on_receipts_rejected(self, receipts: Sequence[Signed]) -> None:
@@ -340,6 +342,10 @@ class AuditScheduler:
             if stage.state.has_training_ended and stage.now < self._adoption_end_time:
                 self._open_last_update_check(signed)
                 self._notify_subjects()
+
+    def _await_last_updates(self) -> None:
+        stage = self._stage
+        self._adoption_end_time = stage.now + stage.config.membership.heartbeat_timeout_s + RECONNECT_INTERVAL_S
 
     def _open_last_update_check(self, signed: Signed) -> None:
         task, incarnation = UpdateTask(self._stage.stage_index, signed), self._processes[signed.signer_id].incarnation

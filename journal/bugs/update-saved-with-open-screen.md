@@ -9,6 +9,9 @@
 **Fix.** The round still includes it, but the record waits for the screen. If the node becomes a suspect or leaves meanwhile, the round is repeated.
 No later round of that step admits an unscreened update, so a node cannot cause a second repetition.
 
+**Later repair.** An independent test found that the record also waited for a referee that was down. Each wait lengthened the next timeout, so steps grew from 1.5 s to 18 s.
+The record now waits only for an available screener, since the screen of any other ends without a result.
+
 **Cost.** Such a step can be longer by one screen's timeout and one round. That was not measured.
 
 **Test.** `tests/coordinator/test_open_screens.py`.

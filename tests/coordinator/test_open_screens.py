@@ -3,6 +3,7 @@
 import pytest
 
 from tests.coordinator.scripted_stage import ScriptedStage
+from tests.verification.audit_harness import Harness
 
 SUBJECT_ID = 100
 
@@ -13,6 +14,7 @@ def test_record_waits_for_the_screen_of_an_update_at_its_last_cutoff(monkeypatch
     stage.save_steps(3)
     stage.supervisor.admission._is_last_cutoff = lambda member: member.node_id == SUBJECT_ID
     stage.supervisor.audits.is_screen_open = lambda update: update.node_id in open_ids
+    stage.supervisor.audits.is_screen_running = stage.supervisor.audits.is_screen_open
     monkeypatch.setattr(type(stage.supervisor.audits), "suspect_ids", suspect_ids)
     assert stage.prepare_record(timeout_s=4.0) is None and SUBJECT_ID in stage.supervisor.round.admitted
     if result == "absent":
@@ -26,3 +28,11 @@ def test_record_waits_for_the_screen_of_an_update_at_its_last_cutoff(monkeypatch
         open_ids.clear()
     saved_ids = {work.node_id for work in stage.prepare_record(timeout_s=3.0).work if work.updates}
     assert stage.members.keys() - saved_ids == (set() if result == "passed" else {SUBJECT_ID})
+
+
+@pytest.mark.parametrize("is_referee_available", [False, True])
+def test_record_does_not_wait_for_the_screen_of_an_unavailable_referee(is_referee_available):
+    harness = Harness(node_count=3, screening=True, screen_interval_hops=1, audit_rate=0.0)
+    harness.admission.on_round_started({SUBJECT_ID: [harness.submit()]})
+    harness.stage.is_referee_available = is_referee_available
+    assert harness.admission.awaits_screen() == is_referee_available

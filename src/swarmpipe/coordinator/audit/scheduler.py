@@ -235,6 +235,12 @@ class AuditScheduler:
     def is_screen_open(self, update: SubmittedUpdate) -> bool:
         return update.update_id in self._screens.list_evidence_ids(update.node_id)
 
+    def is_screen_running(self, update: SubmittedUpdate) -> bool:
+        """Return whether update has an open screen whose screener is available, and can therefore report."""
+        stage, screens = self._stage, self._screens.screens.values()
+        screener_ids = (screen.screener_id for screen in screens if update.update_id in screen.evidence_ids)
+        return any(stage.is_referee_available if key == REFEREE_ID else key in stage.members for key in screener_ids)
+
     def on_round_started(self, round_id: bytes, admitted: dict[int, list[SubmittedUpdate]]) -> None:
         """Release the tiles of an unsaved round, or their evidence would grow for as long as no step is saved."""
         if self._replays:

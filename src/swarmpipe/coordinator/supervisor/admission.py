@@ -93,8 +93,8 @@ class AdmissionControl:
         self._unscreened = list(filter(self._audits.is_screen_open, itertools.chain(*admitted.values())))
 
     def awaits_screen(self) -> bool:
-        """Return whether the screen of an update in the latest round is still open."""
-        return any(map(self._audits.is_screen_open, self._unscreened))
+        """Return whether the screen of an update in the latest round can still get a report."""
+        return any(map(self._audits.is_screen_running, self._unscreened))
 
     def take_screen_failure(self) -> bool:
         """Return whether the latest round must be repeated, because the subject of such a screen is suspect or absent.

@@ -36,3 +36,12 @@ def test_record_does_not_wait_for_the_screen_of_an_unavailable_referee(is_refere
     harness.admission.on_round_started({SUBJECT_ID: [harness.submit()]})
     harness.stage.is_referee_available = is_referee_available
     assert harness.admission.awaits_screen() == is_referee_available
+
+
+@pytest.mark.parametrize("is_referee_available", [False, True])
+def test_cutoff_does_not_wait_for_the_screen_of_an_unavailable_referee(is_referee_available):
+    harness = Harness(node_count=3, screening=True, screen_interval_hops=1, audit_rate=0.0)
+    harness.submit()
+    harness.admission._is_last_cutoff = lambda member: True
+    harness.stage.is_referee_available = is_referee_available
+    assert harness.admission.has_expiring_update(harness.stage.now) == is_referee_available

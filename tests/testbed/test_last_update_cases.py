@@ -23,7 +23,7 @@ def test_latest_updates_are_checked_if_their_supervisor_is_down_when_training_en
     assert case.list_losses() == []
 
 
-def test_latest_updates_are_checked_if_training_ends_during_a_short_outage_of_the_lab(tmp_path):
+def assert_latest_updates_checked_after_outage(tmp_path, remaining_outage_s):
     with start_honest_case(tmp_path, {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "screening": False}) as case:
         case.wait_for_steps(3)
         case.operate_run(PauseChanged(True))
@@ -32,11 +32,16 @@ def test_latest_updates_are_checked_if_training_ends_during_a_short_outage_of_th
         case.advance_time(6.0)
         case.operate_run(FinishRequested())
         case.wait_until(lambda: case.state.has_training_ended, lambda: "the end of training")
+        case.advance_time(remaining_outage_s)
         restore_links()
         case.wait_until(lambda: case.oracle.entry_counts["RunFinished"], lambda: "the end of the run", 40.0)
         verdicts = [item for item in case.list_events("audit_verdict") if item["task"] == "UpdateTask"]
     assert {item["subject_id"] for item in verdicts if item["outcome"] == "passed"} == set(case.state.nodes)
     assert case.list_losses() == []
+
+
+def test_latest_updates_are_checked_if_training_ends_during_a_short_outage_of_the_lab(tmp_path):
+    assert_latest_updates_checked_after_outage(tmp_path, 0.0)
 
 
 @pytest.mark.parametrize("event", ["coordinator restart", "worker restart", "rollback"])

@@ -11,7 +11,8 @@ CHEATERS = [
 ]
 
 
-def test_training_continues_although_every_waiting_update_depends_on_a_suspect(tmp_path):
+def train_with_offline_suspects(tmp_path):
+    """Return the stage records of the five steps after the suspects have left."""
     run = {"screen_interval_hops": 1, "step_interval_s": 10.0, "local_steps": 1, "max_window_size": 8}
     with start_copy_case(tmp_path, 4, 1, CHEATERS, **run) as case:
         world, records = case.world, []
@@ -27,6 +28,11 @@ def test_training_continues_although_every_waiting_update_depends_on_a_suspect(t
         case.restart_machines(world.referees)
         case.oracle.listeners.append(lambda entry, saved: records.extend(saved))
         case.wait_until(lambda: case.oracle.step >= step + 5, lambda: "five steps", 120.0)
-        # The step after a late cutoff can be too short for another update.
-        assert any(all(record.has_work for record in saved) for saved in (records[-4:-2], records[-2:]))
         assert all(suspect_ids.isdisjoint(unpack_ids(record.dependencies)) for record in records[2:])
+    return records
+
+
+def test_training_continues_although_every_waiting_update_depends_on_a_suspect(tmp_path):
+    """tests/known_bugs/test_step_duration.py requires work in the last step."""
+    records = train_with_offline_suspects(tmp_path)
+    assert any(all(record.has_work for record in saved) for saved in (records[-4:-2], records[-2:]))

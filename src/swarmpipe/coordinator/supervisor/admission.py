@@ -113,7 +113,7 @@ class AdmissionControl:
         stage, suspect_ids = self._stage, self._list_suspects()
 
         def awaits_verdict(update: SubmittedUpdate) -> bool:
-            is_screened = update.arrival_time <= cutoff_time and self._audits.is_screen_open(update)
+            is_screened = update.arrival_time <= cutoff_time and self._audits.is_screen_running(update)
             return is_screened or depends_on_suspect(update, suspect_ids)
 
         members = filter(self._is_last_cutoff, stage.members.values())

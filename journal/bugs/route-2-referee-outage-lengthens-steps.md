@@ -1,0 +1,13 @@
+# Steps grew without a bound during a referee's outage
+
+**Found by** an independent test of the fix for open screens.
+
+**How it showed.** All workers had one account, so the referee was their only screener. Within 75 s of its outage, saves went from 4.5 to 19 s apart.
+
+**Cause.** A cutoff, and then a record, waited for screens that the absent referee could not report. Each wait lengthened the step interval, from which the next wait follows.
+
+**Fix.** Neither waits for a screener that is unavailable. In one run on busy cores, saves were then at most 7.5 s apart.
+
+**Cost.** An update without an available screener is saved unscreened, and is only sampled for an audit.
+
+**Test.** `tests/coordinator/test_open_screens.py`.

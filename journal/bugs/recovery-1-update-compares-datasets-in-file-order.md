@@ -6,7 +6,9 @@
 
 **Cause.** Each dataset was compared with those above it. The failure then belonged to the active dataset, whose failed check an update tolerates.
 
-**Fix.** The active datasets are checked first, and only against the first dataset. Each other one is compared with all of them.
+**Fix.** An update first finds every digest. It then compares each dataset whose digest is not active with all the others.
+
+**Failed attempt.** The first repair recognized an active dataset by its location. Another independent test (final-1) showed that one which was prepared again in place was then not compared.
 
 **Cost.** None.
 

@@ -7,6 +7,7 @@ import pytest
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.data.mixture import create_mix
 from swarmpipe.data.writer import write_dataset
 from swarmpipe.operations.service import OperatorService
@@ -53,8 +54,9 @@ def test_documents_that_two_further_datasets_share_are_compared(tmp_path):
         create_mix(Dataset.open(locations[0]), dict.fromkeys(locations, 1.0), config)
 
 
+@pytest.mark.parametrize("is_replacement", [False, True])
 @pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1)])
-def test_update_compares_only_a_new_dataset_with_each_other_one(tmp_path, order):
+def test_update_compares_only_a_new_dataset_with_each_other_one(tmp_path, order, is_replacement):
     locations, config = write_overlapping_further_datasets(tmp_path), create_config({"model": "tiny", "stage_count": 2})
     first = Dataset.open(locations[0])
     service = SimpleNamespace(_coordinator=SimpleNamespace(mixture=SimpleNamespace(first=first)))
@@ -67,5 +69,6 @@ def test_update_compares_only_a_new_dataset_with_each_other_one(tmp_path, order)
     client = SimpleNamespace(endpoint=SimpleNamespace(call=call_coordinator), contacts=contacts)
     run_file = SimpleNamespace(dataset=locations[0], weights={locations[index]: 1.0 for index in order})
     settings = SimpleNamespace(config=config, datasets=create_mix(first, dict.fromkeys(locations[:2], 1.0), config))
+    settings.datasets += [DatasetRecord(locations[2], b"replaced", 1.0)] * is_replacement
     with pytest.raises(UserError, match=r"third shares documents with dataset .*second"):
         asyncio.run(_resolve_mix(client, run_file, run_file, config, settings, False, print))

@@ -127,24 +127,20 @@ async def _resolve_mix(
 ) -> list[DatasetRecord]:
     """A dataset is known by its digest, so one that moves keeps its position. One that the file drops gets weight 0."""
     records: dict[bytes, DatasetRecord] = {}
-    checked_locations: list[str] = []
+    checked_locations: dict[bytes, str] = {}  # of the further datasets, by digest
     current = settings.datasets
     known_records = {record.location or lab.dataset: record for record in current}
     is_shape_changed = any(config.get_values()[key] != settings.config.get_values()[key] for key in BATCH_SHAPE_KEYS)
-    active_locations = {location for location, record in known_records.items() if record.weight}
-    # The active datasets were compared when they were added. They come first, so each other one is compared with all.
-    for location, weight in sorted(run_file.weights.items(), key=lambda item: item[0] not in active_locations):
+    for location, weight in run_file.weights.items():
         is_first = location == run_file.dataset
         known = known_records.get(location)
         if known and not weight and not (is_first and is_shape_changed):  # probes read the first at any weight
             digest = known.digest
         else:
             try:
-                name = "" if is_first and location == lab.dataset else location
-                other_locations = () if location in active_locations else tuple(checked_locations)
-                digest = await _check_dataset(client, name, config, other_locations)
+                digest = await _check_dataset(client, "" if is_first and location == lab.dataset else location, config)
                 if not is_first:
-                    checked_locations.append(location)
+                    checked_locations[digest] = location
             except UserError as error:
                 if not known or not known.weight or is_shape_changed:
                     raise
@@ -155,6 +151,11 @@ async def _resolve_mix(
         if digest in records:
             raise UserError(f"dataset {location} is a copy of another dataset of the mix")
         records[digest] = DatasetRecord("" if is_first else location, digest, weight)
+    active_digests = {record.digest for record in current if record.weight}  # They were compared when they were added.
+    for digest, location in checked_locations.items():
+        if digest not in active_digests and len(checked_locations) > 1:
+            other_locations = tuple(other for other in checked_locations.values() if other != location)
+            await _check_dataset(client, location, config, other_locations)
     for record in current:
         if record.digest not in records and record.weight and not is_confirmed:
             raise UserError(
@@ -165,7 +166,7 @@ async def _resolve_mix(
 
 
 async def _check_dataset(
-    client: AdminClient, location: str, config: RunConfig, other_locations: tuple[str, ...]
+    client: AdminClient, location: str, config: RunConfig, other_locations: tuple[str, ...] = ()
 ) -> bytes:
     """Return the digest. Any coordinator may come to issue the batches, so each that is up must read the same data."""
     request = CheckDataset(location, config, other_locations)

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.testbed.test_simulated_cutoff import create_simulation
 from tests.testbed.test_offline_suspects import train_with_offline_suspects
+from tests.testbed.test_simulated_cutoff import create_simulation
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="tile replays lengthen the first step from 10 to 15 s")

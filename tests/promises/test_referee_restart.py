@@ -13,7 +13,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.session_messages import Sources
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
-from swarmpipe.replication.download import select_chunks
+from swarmpipe.replication.download import create_sources, select_chunks
 from swarmpipe.runlog import entries, replica
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.blob_directory import BlobDirectory
@@ -92,7 +92,7 @@ def test_step_missed_during_an_outage_is_downloaded_from_the_node_that_pinned_it
         ]
         stage = StageCopy(SimpleNamespace(endpoint=await network.start_node(101)), archive, tmp_path, LAYOUT, 4)
         for step in (6, 7, 14):
-            await stage.download_step(step, holders)
+            await stage.download_step(step, create_sources(holders))
         assert all(np.array_equal(stage.read_weights(step), weights[step]) for step in (6, 7))
         with pytest.raises(MissingWeightsError):
             stage.read_weights(14)

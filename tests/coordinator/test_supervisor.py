@@ -253,6 +253,19 @@ def test_step_interval_follows_the_first_round_trips_at_once():
     assert entry.step_interval_s >= 20.0 / CONFIG.pipeline.max_staleness
 
 
+def test_outage_before_the_first_gradient_does_not_set_the_step_interval():
+    stage, outage_s = Stage(), 60.0
+    work = entries.NodeWork(100, 1, [entries.SavedUpdate(1, b"id", 0, [0], False)], 1.0, {})
+    empty_record = msgspec.structs.replace(stage.commit_first_step(), step=1, update_root=b"update")
+    leader = Leader(stage.state, {0: StageStatus(0, [], "", outage_s, 0.0)}, 0.0)
+    leader.handle_prepared(StagePrepared(0, empty_record), outage_s)
+    for index in range(1, CONFIG.model.stage_count):
+        record = msgspec.structs.replace(empty_record, stage_index=index, work=[work])
+        leader.handle_prepared(StagePrepared(index, record), outage_s)
+    entry, _ = leader.propose_entry(outage_s, 0.0)
+    assert entry.step_interval_s < 6 * CONFIG.optimizer.step_interval_s
+
+
 @pytest.mark.parametrize(
     ("traffic", "expected_delay_s"), [(StageTraffic(step_upload_s=7.0), 10.0), (StageTraffic(submit_margin_s=0.4), 0.5)]
 )

@@ -219,7 +219,10 @@ class Leader:
         save_s = now - self._cutoff_time
         if state.step < STARTUP_STEPS:  # smoothing alone needs ten steps to reach a deep pipeline's interval
             min_interval_s = min(save_s, MAX_RETURN_INTERVALS * config.optimizer.step_interval_s)
-            interval_s = max(interval_s, min_interval_s, return_s / config.pipeline.max_staleness)
+            interval_s = max(interval_s, min_interval_s)
+            # If no gradient has returned to the first stage, return_s can be the duration of an outage.
+            if 0 in self._prepared and self._prepared[0][0].has_work:
+                interval_s = max(interval_s, return_s / config.pipeline.max_staleness)
         # Spreading the wait over K steps keeps the intervals even.
         cutoff_time = max(
             cutoff_time, self._cutoff_time + min(interval_s, (return_s + save_s) / config.pipeline.max_staleness)

@@ -8,7 +8,7 @@
 
 **Fix.** The leader discards its records at a pause.
 
-**What remains.** Records of all stages that are in transit at that moment can still commit.
+**What remains.** Records of all stages that are in transit at that moment can still commit. So can those that lagging supervisors resend: another independent test (final-2) stopped both for 3 s, and 44 and 27 hops were unpaid. Refusing a record from before the pause was not tried.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Each coordinator and supervisor host announces, for each stage, whether one of its referees has answered for 8 s, or none has for 8 s. A stage leaves a process of the second kind if one of the first exists. An outage of the referees therefore moves nothing.
 
-The tester also read three related faults in the code, each of which the simulator reproduced:
+That test also found three related faults by reading the code, each of which the simulator reproduced:
 
 | Fault | Fix |
 |---|---|

@@ -6,7 +6,7 @@
 
 **Cause.** A cutoff, and then a record, waited for screens that the absent referee could not report. Each wait lengthened the step interval, from which the next wait follows.
 
-**Fix.** Neither waits for a screener that is unavailable. In one run on busy cores, saves were then at most 7.5 s apart.
+**Fix.** Neither waits for a screener that is unavailable. One run then saved 63 steps in 90 s of the outage. Runs on busier cores had saved 4, and 13 with only the record's wait removed.
 
 **Cost.** An update without an available screener is saved unscreened, and is only sampled for an audit.
 

@@ -69,3 +69,11 @@ def test_dispute_whose_credit_a_forced_finish_voids_is_no_violation(run):
     run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=run.holder_ids[0][1])
     row, violations = examine_node(run, node_id)
     assert (row.final, violations) == (0, [])
+
+
+def test_forfeiture_before_a_restore_is_not_matched_with_an_event_of_the_restored_lab(run):
+    node_id = run.path[0]
+    checks = [entries.CheckOpened(b"check", node_id, 1, -1, b""), entries.CheckClosed(b"check", node_id, "expired")]
+    run.log += [entries.AuditsRecorded(0, entries.AuditOutcomes(checks=checks), False), *ENDINGS["restore"](node_id)]
+    run.emit("coordinator-1", "audit_forfeited", node_id=2, stage_index=0, subject_id=node_id)
+    assert examine_node(run, node_id)[1] == []

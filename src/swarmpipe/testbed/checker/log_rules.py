@@ -59,6 +59,8 @@ class LogRules(LogPosition):
         self.is_finished |= isinstance(entry, entries.RunFinished)
         if isinstance(entry, entries.RolesAssigned):
             self._supervisor_indices = entry.supervisor_indices
+        elif isinstance(entry, entries.RunRestored):  # The events of those forfeitures are in the former lab.
+            self.voiding_supervisor_ids.clear()
         for record in [entry] if isinstance(entry, entries.AuditsRecorded) else records:
             for event in record.audits.checks:
                 if isinstance(event, entries.CheckProgress):

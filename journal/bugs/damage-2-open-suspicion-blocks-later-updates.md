@@ -17,3 +17,5 @@ The log, the ledger and the worker all resolve updates by one `resolved_sequence
 **Cost.** An honest node whose screens keep timing out, unlike its peers', gets no work for 10 steps, doubling. It keeps its credit.
 
 **Test.** `tests/known_bugs/test_bounded_damage.py`, and `tests/verification/test_suspect_delay.py` for the suspension.
+
+Of 1,000 later seeds, only 9400767 failed, by 0.053 nats. Its cheater also withholds screens; it was not diagnosed further.

@@ -23,7 +23,7 @@ def test_silent_suspect_delays_no_update_that_is_independent_of_it():
 
 @pytest.mark.known_bug
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason=REASON)
-@pytest.mark.parametrize("seed", [9300031, 9300351])
+@pytest.mark.parametrize("seed", [9300031, 9300351, 9400767])
 def test_cheater_that_leaves_its_checks_open_stays_within_the_loss_bound(seed):
     with create_pool(1) as pool:
         outcome = pool.apply(try_simulation, [sample_settings(seed)])

@@ -8,6 +8,6 @@
 
 **Fix.** It includes the inputs of the hops that a 40 Mbps uplink allows in `max_staleness` + 2 steps. The protocol's own bound would add 31 GB at `20b`, and refuse machines that never need that. A faster worker can still exceed its cap. It then answers its audits before it exits.
 
-**Cost.** A `20b` replica needs 22.6 GB of disk instead of 19.4.
+**Cost.** A `20b` replica needs 3.2 GB more disk.
 
 **Test.** `tests/planning/test_requirements.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** Exceeding either cap stops the work, like the traffic cap. The process answers its open audits, and then exits 1.
 
-**Failed attempt.** The first version applied the memory cap while it answered. An independent test showed that the process then still exited at once.
+**Failed attempt.** The first version applied the memory cap while it answered. The process then [still exited at once](replay-3-memory-cap-leaves-audits-open.md).
 
 **Cost.** Such a worker keeps running, idle, while the lab is unreachable, and can stay above its cap until it has answered.
 

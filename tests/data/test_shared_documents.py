@@ -54,11 +54,9 @@ def test_documents_that_two_further_datasets_share_are_compared(tmp_path):
         create_mix(Dataset.open(locations[0]), dict.fromkeys(locations, 1.0), config)
 
 
-@pytest.mark.parametrize("is_replacement", [False, True])
-@pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1)])
-def test_update_compares_only_a_new_dataset_with_each_other_one(tmp_path, order, is_replacement):
-    locations, config = write_overlapping_further_datasets(tmp_path), create_config({"model": "tiny", "stage_count": 2})
-    first = Dataset.open(locations[0])
+def prepare_update(locations, order, is_replacement):
+    """Return a coroutine that adds locations[2] to a mix of the other two."""
+    first, config = Dataset.open(locations[0]), create_config({"model": "tiny", "stage_count": 2})
     service = SimpleNamespace(_coordinator=SimpleNamespace(mixture=SimpleNamespace(first=first)))
 
     async def call_coordinator(contact, request, *arguments):
@@ -70,5 +68,18 @@ def test_update_compares_only_a_new_dataset_with_each_other_one(tmp_path, order,
     run_file = SimpleNamespace(dataset=locations[0], weights={locations[index]: 1.0 for index in order})
     settings = SimpleNamespace(config=config, datasets=create_mix(first, dict.fromkeys(locations[:2], 1.0), config))
     settings.datasets += [DatasetRecord(locations[2], b"replaced", 1.0)] * is_replacement
+    return _resolve_mix(client, run_file, run_file, config, settings, False, print)
+
+
+@pytest.mark.parametrize("is_replacement", [False, True])
+@pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1)])
+def test_update_compares_only_a_new_dataset_with_each_other_one(tmp_path, order, is_replacement):
     with pytest.raises(UserError, match=r"third shares documents with dataset .*second"):
-        asyncio.run(_resolve_mix(client, run_file, run_file, config, settings, False, print))
+        asyncio.run(prepare_update(write_overlapping_further_datasets(tmp_path), order, is_replacement))
+
+
+def test_update_refuses_a_new_dataset_while_an_active_one_is_unreadable(tmp_path):
+    update = prepare_update(write_overlapping_further_datasets(tmp_path), (0, 1, 2), False)
+    (tmp_path / "second").rename(tmp_path / "unmounted")
+    with pytest.raises(UserError, match="second"):
+        asyncio.run(update)

@@ -139,13 +139,13 @@ async def _resolve_mix(
         else:
             try:
                 digest = await _check_dataset(client, "" if is_first and location == lab.dataset else location, config)
-                if not is_first:
-                    checked_locations[digest] = location
             except UserError as error:
                 if not known or not known.weight or is_shape_changed:
                     raise
                 report(f"Dataset {location} stays in the mix as it was added, although its check failed: {error}")
                 digest = known.digest
+            if not is_first:
+                checked_locations[digest] = location
         if is_first and digest != current[0].digest:
             raise UserError(f"[lab] dataset cannot change during a run; name {location} in a [[datasets]] table")
         if digest in records:

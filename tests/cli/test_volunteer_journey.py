@@ -108,7 +108,7 @@ def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
         run.start_worker("ada", invite, prepare=partial(install_battery, battery_path), is_yielding=True)
         run.wait_for_progress("ada", "suspended: the machine is on battery power")
         battery_path.unlink()
-        run.wait_for_progress("ada", "paused by the operator")
+        run.wait_for_progress("ada", "paused by the lab")
         run.wait_for_status(lambda status: get_replica(status, "ada").get("step") == status["step"])
         run_command("admin", "resume", run.lab)
         wait_for_new_credit(run, "ada")

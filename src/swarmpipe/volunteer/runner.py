@@ -178,7 +178,7 @@ class VolunteerRunner:
                     worker.leave(drain=departure == "drain")
                 activity = "answering open audits" if is_audit_only else describe_activity(self.progress)
                 if self.progress.condition == "paused":
-                    activity += "; `swarmpipe volunteer resume` continues" if is_paused else " by the operator"
+                    activity += "; `swarmpipe volunteer resume` continues" if is_paused else " by the lab"
                 self._publish_progress(f"{activity}; {suspension.reason}" if suspension else activity)
         except asyncio.CancelledError:
             is_interrupted = True

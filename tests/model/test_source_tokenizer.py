@@ -146,3 +146,16 @@ def test_dataset_that_was_replaced_after_init_is_refused(tmp_path):
     for tokenizer_json in (None, create_llama_2_tokenizer().to_str()):
         with pytest.raises(UserError, match="does not have the tokenizer"):
             check_vocabulary(config, SimpleNamespace(tokenizer_json=tokenizer_json))
+
+
+def test_export_pads_and_truncates_on_the_sides_that_tokenizer_json_sets(tmp_path):
+    (tokenizer := create_byte_level_tokenizer()).enable_padding(direction="left", pad_id=256, pad_token="<unk>")
+    tokenizer.enable_truncation(20, direction="left")
+    save_source(source := tmp_path / "model", tokenizer, tokenizer_config=GENERIC)
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    stored = StoredTokenizer(create_encoder(str(source)).tokenizer_json, 258)
+    export_model(config, lambda i: create_initial_weights(create_layout(config, i)), stored, tmp_path / "export")
+    exported, expected = AutoTokenizer.from_pretrained(tmp_path / "export"), AutoTokenizer.from_pretrained(source)
+    assert (exported.padding_side, exported.truncation_side) == ("left", "left")
+    for options in ({}, {"padding": True, "truncation": True, "max_length": 12}):
+        assert exported(DOCUMENTS, **options).input_ids == expected(DOCUMENTS, **options).input_ids

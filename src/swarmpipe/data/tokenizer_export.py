@@ -17,6 +17,7 @@ def export_tokenizer(
     output_directory: Path,
     source_config: Mapping[str, Any] = {},
     post_processor: Mapping[str, Any] | None = None,
+    batch_options: Mapping[str, Any] = {},
 ) -> None:
     """Write files with which a document encodes to the token ids that the model knows. stored=None selects bytes.
 
@@ -25,6 +26,7 @@ def export_tokenizer(
     tokenizer = _create_byte_tokenizer() if stored is None else Tokenizer.from_str(stored.json)
     tokenizer.post_processor = processors.Sequence([])
     document = json.loads(tokenizer.to_str()) | ({"post_processor": post_processor} if post_processor else {})
+    document |= batch_options
     tokenizer_config = {
         "tokenizer_class": "PreTrainedTokenizerFast",
         "model_max_length": sequence_length,

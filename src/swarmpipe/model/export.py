@@ -52,7 +52,12 @@ def export_model(
     total_size = 0
     with _stage_files(output_directory) as directory:
         export_tokenizer(
-            tokenizer, config.model.sequence_length, directory, source.tokenizer_config, source.post_processor
+            tokenizer,
+            config.model.sequence_length,
+            directory,
+            source.tokenizer_config,
+            source.post_processor,
+            source.batch_options,
         )
         for stage_index, name in enumerate(names):
             sizes = _write_shard(create_layout(config, stage_index), get_weights(stage_index), directory / name)

@@ -28,6 +28,7 @@ class SourceMetadata(msgspec.Struct, frozen=True):
     generation_config: dict[str, Any] = {}
     tokenizer_config: dict[str, Any] = {}
     post_processor: dict[str, Any] | None = None  # of tokenizer.json; it adds the start token
+    batch_options: dict[str, Any] = {}  # padding and truncation of tokenizer.json, which a dataset's copy lacks
     vocabulary_digest: str = ""  # that the first dataset must have; unknown in runs of earlier releases
 
     @classmethod
@@ -53,11 +54,13 @@ class SourceMetadata(msgspec.Struct, frozen=True):
         templates = [{"name": name, "template": path.read_text("utf-8-sig")} for name, path in paths.items()]
         if templates:
             tokenizer_config["chat_template"] = templates[0]["template"] if list(paths) == ["default"] else templates
+        tokenizer_file = read_document(directory / TOKENIZER_NAME)
         return cls(
             {key: value for key, value in model_config.items() if key in KEPT_CONFIG_KEYS},
             generation_config,
             {key: value for key, value in tokenizer_config.items() if key not in DROPPED_TOKENIZER_KEYS},
-            read_document(directory / TOKENIZER_NAME).get("post_processor"),
+            tokenizer_file.get("post_processor"),
+            {key: tokenizer_file.get(key) for key in ("padding", "truncation")},
         )
 
     @classmethod

@@ -6,9 +6,7 @@
 
 **Cause.** The leader committed the prepared records before the supervisors' withdrawals arrived.
 
-**Fix.** The leader discards its records at a pause.
-
-**What remains.** Records of all stages that are in transit at that moment can still commit. So can those that lagging supervisors resend: another independent test (final-2) stopped both for 3 s, and 44 and 27 hops were unpaid. Refusing a record from before the pause was not tried.
+**Fix.** The leader discards its records at a pause, including those that wait for a referee's copy. It [refuses those that arrive later](final-2-resent-record-commits-after-a-pause.md).
 
 **Cost.** None.
 

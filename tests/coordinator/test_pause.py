@@ -1,16 +1,49 @@
 """The leader's part of a pause."""
 
-from swarmpipe.coordinator.leader.decisions import Leader
-from swarmpipe.runlog.entries import PauseChanged
+import asyncio
+from unittest import mock
+
+import pytest
+
+from swarmpipe.coordinator.leader.service import LeaderService
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
+from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import StagePrepared
-from tests.coordinator.scripted_stage import ScriptedStage
+from tests.coordinator.test_lifecycle import create_state
+from tests.runlog.test_state import create_record, save_step
 
 
-def test_leader_discards_the_records_that_precede_a_pause():
-    stage = ScriptedStage()
-    stage.save_steps(2)
-    leader = Leader(stage.state, {}, 0.0)
-    leader.handle_prepared(StagePrepared(1, stage.prepare_record()), 0.0)
-    assert leader._prepared
-    leader.handle_entry(PauseChanged(True), 0.0)
-    assert not leader._prepared
+@pytest.mark.parametrize("pause_phase", ["unsent", "in transit", "awaiting the referee", "released"])
+def test_leader_commits_only_records_whose_supervisors_have_read_the_pause(pause_phase):
+    state, lab = create_state(), mock.MagicMock()
+    state.apply_entry(entries.RolesAssigned(0, [1, 1]))
+    lab.credentials.peer.node_id = FIRST_COORDINATOR_ID
+
+    async def propose_entry():
+        service = LeaderService(lab, state, mock.Mock(), mock.Mock(), {}, mock.Mock(), float)
+
+        def reach_phase(phase):
+            if phase == pause_phase:
+                state.apply_entry(entry := entries.PauseChanged(True))
+                service.handle_entry(entry, [])
+
+        reach_phase("unsent")
+        messages = [StagePrepared(index, create_record(state, index, [0]), state.entry_count) for index in range(2)]
+        reach_phase("in transit")
+        for message in messages:
+            service.handle_prepared(FIRST_COORDINATOR_ID + 1, message)
+        reach_phase("awaiting the referee")
+        await asyncio.sleep(0)  # The lab has no referee, so each record is released in the next iteration of the loop.
+        reach_phase("released")
+        return service.leader.propose_entry(0.0, 0.0)
+
+    assert bool(asyncio.run(propose_entry())) == (pause_phase == "unsent")
+
+
+def test_repeated_pause_permits_no_second_step():
+    state = create_state()
+    state.apply_entry(entries.PauseChanged(True))
+    assert state.find_record_fault(create_record(state, 0)) == ""
+    save_step(state)
+    state.apply_entry(entries.PauseChanged(True))
+    assert state.find_record_fault(create_record(state, 0)) == "the operator paused the run"

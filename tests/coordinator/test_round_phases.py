@@ -89,8 +89,7 @@ def test_three_of_sixty_replicas_cannot_choose_the_root_after_a_pause(monkeypatc
     stage.save_steps(2)
     monkeypatch.setattr(type(stage.context.layout), "is_first", True)
     stage.supervisor.partitions.handle_unsaved_round({stage.context.members[node_id] for node_id in colluder_ids})
-    stage.supervisor._extend_step_for_pause = lambda: None  # No round runs during this pause, as after a failover.
-    stage.apply_entry(entries.PauseChanged(True))
+    stage.apply_entry(entries.HeldoutMeasured(1, 9.0, "the loss diverged"))  # No round runs during this pause.
     assert stage.prepare_record(timeout_s=(STALLED_STEP_COUNT + 1) * stage.state.step_interval_s) is None
     stage.apply_entry(entries.PauseChanged(False))
     for member in map(stage.members.get, colluder_ids):

@@ -64,7 +64,7 @@ def test_worker_whose_only_directory_is_an_older_copy_keeps_its_escrow(tmp_path)
     assert case.list_losses() == []
 
 
-@mark_open("leads-10: a drain for SIGTERM or a cap loses hops if a failover or a divergence left them unsaved")
+@mark_open("leads-10: a drain for SIGTERM or a cap loses hops during a pause for divergence")
 def test_drain_during_a_pause_loses_no_hop(tmp_path):
     with start_honest_case(tmp_path) as case:
         worker = start_drain(case, machine := pause_with_unsaved_hops(case))

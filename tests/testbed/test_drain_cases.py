@@ -5,8 +5,8 @@ from unittest import mock
 import pytest
 
 from swarmpipe.coordinator.audit.check_table import CheckTable
-from swarmpipe.coordinator.supervisor.stage import Supervisor
-from swarmpipe.runlog.entries import PauseChanged, SettingsChanged
+from swarmpipe.coordinator.leader import service
+from swarmpipe.runlog.entries import FinishRequested, PauseChanged, SettingsChanged
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.worker import process
 from tests.testbed.honest_cases import start_honest_case
@@ -32,11 +32,11 @@ def count_resolved_hops(case, machine):
 
 
 def pause_with_unsaved_hops(case):
-    """Return a worker that has submitted hops that no step has saved, as after a failover or a divergence."""
+    """Return a worker that has submitted hops that no step has saved, because the run paused for a divergence."""
     case.wait_for_steps(3)
-    with mock.patch.object(Supervisor, "_extend_step_for_pause"):
-        case.operate_run(PauseChanged(True))
-        case.advance_time(5.0)
+    with mock.patch.object(service, "find_divergence", return_value="the loss diverged"):
+        case.wait_until(lambda: case.state.divergence, lambda: "the pause")
+    case.advance_time(5.0)
     return next(machine for machine in case.world.workers if machine.worker.replica.trainer.updates)
 
 
@@ -138,3 +138,32 @@ def test_step_in_progress_at_a_pause_saves_every_hop(tmp_path, delay_s):
         worker = start_drain(case, machine := case.world.workers[0])
         wait_for_exit(case, machine)
     assert count_resolved_hops(case, machine)[0] == worker.get_progress().hop_count
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_step_in_progress_at_a_pause_is_saved_after_a_failover(tmp_path, coordinator_count):
+    with start_honest_case(tmp_path, coordinator_count=coordinator_count) as case:
+        case.wait_for_steps(3)
+        case.operate_run(PauseChanged(True))
+        step, coordinator = case.oracle.step, case.world.coordinators[case.state.supervisor_indices[1]]
+        case.advance_time(1.0)
+        case.world.kill_machine(coordinator, is_silent=False)
+        if coordinator_count == 1:
+            case.advance_time(30.0)
+            case.world.start_machine(coordinator)
+        case.advance_time(25.0)
+        assert case.oracle.step == step + 1
+        assert {machine.worker.get_progress().unsaved_hop_count for machine in case.world.workers} == {0}
+
+
+@pytest.mark.parametrize("commands", [(PauseChanged(True), FinishRequested()), (FinishRequested(), PauseChanged(True))])
+def test_finish_waits_for_the_step_in_progress_at_a_pause(tmp_path, commands):
+    with start_honest_case(tmp_path) as case:
+        case.wait_for_steps(3)
+        for entry in commands:
+            case.operate_run(entry)
+        step = case.oracle.step
+        case.wait_until(lambda: case.oracle.entry_counts["RunFinished"], lambda: "the end of the run")
+        saved_count = sum(count_resolved_hops(case, machine)[0] for machine in case.world.workers)
+    assert case.oracle.step == step + 1
+    assert saved_count == sum(len(event["batch_ids"]) for event in case.list_events("update_lodged"))

@@ -137,6 +137,7 @@ class StagePrepared(Message, frozen=True):
 
     stage_index: int
     record: StageRecord | None
+    entry_count: int = 0  # of the sender's log
 
 
 class LeaseBatches(Message, frozen=True):

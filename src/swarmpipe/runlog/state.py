@@ -57,6 +57,7 @@ class RunState(msgspec.Struct):
     drain_end_steps: dict[int, int] = {}  # by the id of each draining node, oldest first
     is_started: bool = False
     is_paused: bool = False
+    pause_entry_count: int = 0  # The entry_count after `admin pause` while the step in progress is still due, or 0.
     training_s: float = 0.0  # since step 0, without pauses
     last_saved: entries.StepSaved | None = None
     nodes: Table[int, NodeRecord] = msgspec.field(default_factory=Table)
@@ -314,7 +315,7 @@ class RunState(msgspec.Struct):
         if roots := self.imposed_roots:
             if record.update_root or record.weights_root != roots[record.stage_index]:
                 return f"the record does not have the weights of step {self.rollback.step if self.rollback else 0}"
-        elif self.has_training_ended or self.has_last_step or self.divergence:
+        elif self.stop_reason and not self.pause_entry_count:
             return self.stop_reason
         elif record.step and not record.update_root:
             return "the record belongs to a cancelled rollback"
@@ -398,6 +399,8 @@ class RunState(msgspec.Struct):
             case entries.InviteRevoked():
                 self.revoked_invite_ids.add(entry.invite_id)
             case entries.PauseChanged():
+                if not self.is_paused and self.step >= 0:
+                    self.pause_entry_count = self.entry_count + 1
                 self.is_paused = entry.is_paused
                 if self.divergence and not entry.is_paused:
                     self.divergence, self.baseline_step = "", self.step
@@ -442,6 +445,9 @@ class RunState(msgspec.Struct):
             case entries.RunFinished():
                 self.phase = "finished"
                 self.ledger.apply_settlement(self.step, self.ledger.list_unsettled_ids())
+        is_step_forbidden = self.has_training_ended or self.has_last_step or self.divergence
+        if is_step_forbidden or not self.is_paused or isinstance(entry, entries.StepSaved):
+            self.pause_entry_count = 0
         self.period_ends.update_open_step(entry, self.has_last_step)
         self.entry_count += 1
 

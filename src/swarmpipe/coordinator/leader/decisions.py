@@ -63,8 +63,6 @@ class Leader:
             self._prepared, self.pending_audits = {}, {}
         if isinstance(entry, entries.AuditsRecorded):
             self.pending_audits.pop(entry.stage_index, None)
-        if isinstance(entry, entries.PauseChanged) and entry.is_paused:  # Their supervisors move the cutoff.
-            self._prepared = {}
         if isinstance(entry, entries.StepSaved):
             self._prepared = {}
             self._commit_times.append(now)
@@ -144,7 +142,7 @@ class Leader:
             return None
         timeout_s = max(MIN_LAST_STEP_TIMEOUT_S, LAST_STEP_TIMEOUT_STEPS * state.step_interval_s)
         is_forgone = state.phase == "finishing" and (
-            bool(state.stop_reason)
+            bool(state.stop_reason and not state.pause_entry_count)
             or not state.is_started
             or is_step_empty(state, self._statuses)
             or now > self._finish_time + timeout_s

@@ -130,10 +130,14 @@ class LeaderService:
         if isinstance(entry, entries.RolesAssigned):
             self.copies.discard_records()
             self._await_referees()
+        if self._state.pause_entry_count == self._state.entry_count:
+            self.copies.discard_records()
         self._changes.notify()
 
     def handle_prepared(self, sender_id: int, message: StagePrepared) -> None:
-        if self.leader and self._state.is_supervisor(sender_id, message.stage_index):
+        """A supervisor moves its cutoff when it reads a pause, so its earlier records would leave hops unsaved."""
+        is_current = message.entry_count >= self._state.pause_entry_count
+        if self.leader and is_current and self._state.is_supervisor(sender_id, message.stage_index):
             self.copies.handle_prepared(message)
 
     def _accept_record(self, message: StagePrepared, arrival_time: float) -> None:

@@ -48,7 +48,6 @@ SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 FIRST_CUTOFF_WAIT_STEPS = 20
 SCREEN_WAIT_STEPS = 1.0  # A cutoff waits this long for the verdicts on updates that no later one can admit.
 MIN_SCREEN_WAIT_S = 1.0
-PAUSE_ROUND_WAITS = 10  # A pause starts rounds for this many screen waits after its cutoff, until a step is saved.
 RECENT_STEP_COUNT = 2
 SALVAGE_STEPS = 0.4  # After a flag, replicas get this long to repeat the valid hops of their dropped updates.
 MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with a few contributors is repeated without them
@@ -102,7 +101,6 @@ class Supervisor:
         self._failure = ""
         self._failed_contributors: list[set[int]] = []  # by failed round since the latest saved step
         self._stop_reason = stage.state.stop_reason
-        self._pause_deadline = 0.0  # Until then, the step that was in progress at `admin pause` may start a round.
         self.partitions = PartitionTracker(stage)
         self._survey = LinkSurvey(stage, statuses)
         self._custody = TileCustody(stage)
@@ -111,6 +109,8 @@ class Supervisor:
         inherited = statuses.get(stage.stage_index)
         self._expected_count = 0.9 * len(inherited.replicas) if inherited else float("inf")
         self._settle_time = stage.now + (stage.config.membership.heartbeat_timeout_s if stage.state.step >= 0 else 0.0)
+        if stage.state.pause_entry_count:  # No later step can save the updates of a worker that registers too late.
+            self._cutoff_time = self._settle_time + stage.state.step_interval_s
 
     def register(self, contact: Contact, host_id: str, incarnation: int) -> messages.StageView:
         stage, node_id = self.stage, contact.node_id
@@ -223,9 +223,7 @@ class Supervisor:
             self.audits.on_outcomes_recorded(entry.audits)
         if isinstance(entry, entries.RolesAssigned):
             self._record_send_time = 0.0
-        if isinstance(entry, entries.StepSaved) or state.stop_reason != self._stop_reason:
-            self._pause_deadline = 0.0
-        if isinstance(entry, entries.PauseChanged) and entry.is_paused and not self._stop_reason and state.step >= 0:
+        if state.pause_entry_count == state.entry_count:
             self._extend_step_for_pause()
         is_stop_changed, self._stop_reason = state.stop_reason != self._stop_reason, state.stop_reason
         if is_stop_changed or isinstance(entry, entries.StepSaved | entries.NodesFlagged | entries.FlagOverturned):
@@ -287,10 +285,6 @@ class Supervisor:
         if self.round:
             self._abandon_round("the operator paused the run")
         self._cutoff_time = stage.now + max(stage.state.step_interval_s, status.traffic.round_trip_s if status else 0.0)
-        self._pause_deadline = self._cutoff_time + PAUSE_ROUND_WAITS * self._get_screen_wait_s()
-
-    def _get_screen_wait_s(self) -> float:
-        return max(MIN_SCREEN_WAIT_S, SCREEN_WAIT_STEPS * self.stage.state.step_interval_s)
 
     def _has_deferred_update(self) -> bool:
         admissions = self.admission.select_updates(members := self._list_replicas())
@@ -393,10 +387,11 @@ class Supervisor:
         stage = self.stage
         if stage.now < self._cutoff_time:
             return False
-        screen_wait_s = self._get_screen_wait_s()
-        if stage.now < min(self._cutoff_time + screen_wait_s, self._pause_deadline) and self._has_deferred_update():
-            return False
-        if stage.now < self._cutoff_time + screen_wait_s and self.admission.has_expiring_update(self._cutoff_time):
+        screen_wait_s = max(MIN_SCREEN_WAIT_S, SCREEN_WAIT_STEPS * stage.state.step_interval_s)
+        if stage.now < self._cutoff_time + screen_wait_s and (
+            self.admission.has_expiring_update(self._cutoff_time)
+            or (stage.state.pause_entry_count and self._has_deferred_update())
+        ):
             return False
         is_waiting = (
             stage.layout.is_first
@@ -414,7 +409,7 @@ class Supervisor:
         # Heartbeats lag a commit, so a replica that is one step behind counts as a holder until a round has failed.
         is_overdue = self._failure and self.stage.now > self._commit_time + state.config.membership.heartbeat_timeout_s
         is_held = any(member.step == state.step or not is_overdue for member in replicas)
-        if state.stop_reason and not state.rollback and self.stage.now >= self._pause_deadline:
+        if state.stop_reason and not state.rollback and not state.pause_entry_count:
             return state.stop_reason
         if (host_count < MIN_HOLDER_COUNT or not is_held) and (isolated_count := self._count_isolated()):
             return (
@@ -488,7 +483,7 @@ class Supervisor:
 
     def _send_prepared(self) -> None:
         leader_id = FIRST_COORDINATOR_ID + self.stage.state.leader_index
-        self.stage.send(leader_id, StagePrepared(self.stage.stage_index, self._record))
+        self.stage.send(leader_id, StagePrepared(self.stage.stage_index, self._record, self.stage.state.entry_count))
 
     def _create_view(self, node_id: int, flagged_ids: bytes) -> messages.StageView:
         stage, state, status = self.stage, self.stage.state, self._statuses.get(self.stage.stage_index)

@@ -10,11 +10,12 @@ manifest records.
 
 **Fix.** `init` and `admin update` refuse a dataset whose `scoring` split has a `report` document of another dataset of the mix. With equal
 fractions there is none. With unequal ones, that split is a random sample of the exposed documents, so no training shard is read.
+Without a tokenizer, lines are compared if their hashes show that each is a whole document.
 
 **What remains.** The sample misses an overlap of fewer than about 1 / fraction documents, and a larger one if a split exceeds 8 shards. Datasets without a tokenizer are not
-compared, since their shards do not show where a document ends. `admin update` skips those that are unreadable or already have weight 0.
+compared if their documents have several lines, since their shards do not show where a document ends. `admin update` skips those that are unreadable or already have weight 0.
 
-**Rejected or failed.** Considered only. Refusing unequal fractions would refuse the common mix of a large and a small
+**Rejected or failed.** Comparing all lines would refuse valid mixes: two disjoint halves of this project's 542 source files, with equal fractions, had 37 such lines in common. The rest was only considered. Refusing unequal fractions would refuse the common mix of a large and a small
 corpus without shared documents, and needs a new field, which changes every digest. Searching the training shards
 is exact, but reads the whole corpus in `init` and `admin update`. Evaluating only the documents that every dataset holds out leaves a small corpus almost none.
 

@@ -9,7 +9,7 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.data.mixture import create_mix
-from swarmpipe.data.writer import write_dataset
+from swarmpipe.data.writer import select_split, write_dataset
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.operations.update import _resolve_mix
 from swarmpipe.runtime.errors import UserError
@@ -38,6 +38,36 @@ def test_shared_documents_with_different_heldout_fractions_are_refused(tmp_path,
 @pytest.mark.parametrize(("fractions", "start"), [((0.04, 0.04), 2000), ((0.04, 0.01), 4000)])
 def test_equal_fractions_or_distinct_documents_are_accepted(tmp_path, fractions, start):
     assert len(mix_datasets(tmp_path, fractions, range(start, start + 4000))) == 2
+
+
+def mix_byte_datasets(directory, documents, fractions):
+    for (name, fraction), items in zip(fractions.items(), (documents, documents[::-1]), strict=True):
+        write_dataset(directory / name, items, vocabulary_size=256, tokenizer_json=None, heldout_fraction=fraction)
+    config = create_config({"model": "tiny", "stage_count": 2})
+    return create_mix(
+        Dataset.open(str(directory / "first")), {str(directory / name): 1.0 for name in fractions}, config
+    )
+
+
+def assert_report_documents_unused(directory, template):
+    documents, fractions = [template % index for index in range(4000)], {"first": 0.04, "second": 0.01}
+    try:
+        mix_byte_datasets(directory, documents, fractions)
+    except UserError as error:
+        assert "same --heldout-fraction" in str(error)
+        return
+    content = b"".join(path.read_bytes() for path in (directory / "second").glob("*.tokens"))
+    assert not any(item in content for item in documents if select_split(item, fractions["first"]) == "report")
+
+
+def test_mix_without_a_tokenizer_does_not_train_on_the_report_lines_of_another_dataset(tmp_path):
+    assert_report_documents_unused(tmp_path, b"document %d\n")
+
+
+@pytest.mark.parametrize("template", [b"document %d\n", b"title\ndocument %d\n"])
+def test_datasets_without_a_tokenizer_and_with_equal_fractions_are_accepted(tmp_path, template):
+    documents = [template % index for index in range(4000)]
+    assert len(mix_byte_datasets(tmp_path, documents, {"first": 0.04, "second": 0.04})) == 2
 
 
 def write_overlapping_further_datasets(directory):

@@ -141,9 +141,9 @@ class Dataset:
         indices = (index % order.sample_count for index in range(start, start + sequence_count))
         return reader.read_samples(map(order.locate_sample, indices), config.model.sequence_length)
 
-    def hash_documents(self, split: HeldoutSplit, end_token_id: int) -> set[str]:
-        """Return the digests of the whole documents in up to COMPARED_SHARD_COUNT evenly spaced shards of split."""
-        return set(map(compute_digest, self._heldout_readers[split].sample_documents(end_token_id)))
+    def sample_documents(self, split: HeldoutSplit, end_token_id: int) -> Iterator[bytes]:
+        """Yield the whole documents in up to COMPARED_SHARD_COUNT evenly spaced shards of split."""
+        return self._heldout_readers[split].sample_documents(end_token_id)
 
     @cached_property
     def _heldout_readers(self) -> dict[HeldoutSplit, _SplitReader]:

@@ -10,7 +10,9 @@ from numpy.typing import NDArray
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.manifest import compute_digest
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
+from swarmpipe.data.writer import compute_quantile
 from swarmpipe.runtime.errors import UserError
 
 CYCLE_LENGTH = 10_000  # batches; weights are exact to one batch of a cycle
@@ -53,10 +55,16 @@ def _hash_heldout_documents(dataset: Dataset) -> tuple[set[str], set[str]]:
     A document's hash selects its split. The scoring split is therefore a random sample of all documents that dataset
     gives to workers, and with equal fractions it has no report document of any dataset.
     """
-    if (tokenizer := dataset.read_tokenizer()) is None:  # The terminator of UTF-8 bytes also occurs within documents.
+    tokenizer = dataset.read_tokenizer()
+    end_token_id = tokenizer.end_token_id if tokenizer else ord("\n")
+    report, scoring = (
+        {compute_digest(item): compute_quantile(item) for item in dataset.sample_documents(split, end_token_id)}
+        for split in ("report", "scoring")
+    )
+    # A newline can also occur within documents. The lines are whole documents only if their hashes select their splits.
+    if tokenizer is None and max(report.values(), default=1.0) >= min(scoring.values(), default=0.0):
         return set(), set()
-    end_token_id = tokenizer.end_token_id
-    return dataset.hash_documents("report", end_token_id), dataset.hash_documents("scoring", end_token_id)
+    return set(report), set(scoring)
 
 
 @functools.lru_cache(maxsize=64)

@@ -28,9 +28,13 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import LOCK_FILE_NAME, TEMPORARY_SUFFIX, create_directory, lock_directory, write_durably
 
 
+def compute_quantile(document: bytes) -> float:
+    return int.from_bytes(hashlib.blake2b(document, digest_size=8).digest(), "little") / 2**64
+
+
 def select_split(document: bytes, heldout_fraction: float) -> Split:
     """Assign a document by its hash, so that duplicates share a split and the input order has no effect."""
-    quantile = int.from_bytes(hashlib.blake2b(document, digest_size=8).digest(), "little") / 2**64
+    quantile = compute_quantile(document)
     if quantile >= 2 * heldout_fraction:
         return "training"
     return "report" if quantile < heldout_fraction else "scoring"

@@ -6,7 +6,7 @@
 
 **Cause.** The other logs were used only without `--log`.
 
-**Fix.** The restore refuses, and names the longer log. `--yes` confirms the loss, as for a log with a thief's entries.
+**Fix.** The restore refuses, and names the longer log, [as for any other change](restore-6-confirmation-ignores-decisions.md). `--yes` confirms the loss, as for a log with a thief's entries.
 
 **What remains.** If every later log is lost, only the workers know of that credit, and they are not trusted. `tests/known_bugs/test_restore_and_payouts.py` shows it.
 

@@ -37,10 +37,19 @@ from swarmpipe.protocol.encoding import encode, encode_json
 from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog.divergence import find_best_loss
-from swarmpipe.runlog.entries import Entry, Flag, KeysRetired, PauseChanged, RunCreated, RunRestored, StepSaved
+from swarmpipe.runlog.entries import (
+    Entry,
+    Flag,
+    KeysRetired,
+    OperatorEntry,
+    PauseChanged,
+    RunCreated,
+    RunRestored,
+    StepSaved,
+)
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, AUTHORITY_DIRECTORY_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.migration import decode_entry
-from swarmpipe.runlog.replica import READ_LIMIT, Replay, create_rollback
+from swarmpipe.runlog.replica import READ_LIMIT, Replay, create_rollback, iterate_entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
@@ -135,8 +144,9 @@ def restore_run(
             )
         if later_path := _find_later_credit(archive, state, other_paths):
             doubts.append(
-                f"{later_path} continues the log of --log {log_directory}, and has flags, revocations or final "
-                f"credit that would be lost; give --log {later_path.parent}, or confirm that loss with --yes"
+                f"{later_path} continues the log of --log {log_directory}, and has commands such as revocations, "
+                f"flags, or pending or final credit that would be lost; give --log {later_path.parent}, or confirm "
+                "that loss with --yes"
             )
         survivors = [
             path.parent
@@ -321,17 +331,17 @@ def _find_logs(archive: Archive, directory: Path | None) -> list[Path]:
 
 
 def _find_later_credit(archive: Archive, state: RunState, paths: Iterable[Path]) -> Path | None:
-    """Return the longest readable log among paths that continues archive, if it has more final credit or exclusions."""
+    """Return the longest readable log among paths that continues archive, if it adds a command or changes credit."""
     logs = [Archive(path, read_only=True) for path in paths]
     for log in sorted(logs, key=Archive.count_entries, reverse=True):
         with contextlib.suppress(UserError):
             if log.count_entries() > state.entry_count and log.contains_position(archive.read_position()):
-                later = require_state(log)
-                has_exclusion = set(later.revoked_invite_ids) - set(state.revoked_invite_ids) or set(later.flags) - set(
-                    state.flags
+                ledgers = require_state(log).ledger, state.ledger
+                totals = ([item.read_balance(key).compute_totals() for item in ledgers] for key in ledgers[0].balances)
+                has_changes = any(later != earlier for later, earlier in totals) or any(
+                    isinstance(entry, OperatorEntry) for entry, _ in iterate_entries(log, state.entry_count)
                 )
-                is_higher = (later.ledger.get_credit(n).final > state.ledger.get_credit(n).final for n in later.nodes)
-                return log.path if has_exclusion or any(is_higher) else None
+                return log.path if has_changes else None
     return None
 
 

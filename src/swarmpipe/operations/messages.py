@@ -83,6 +83,7 @@ class DescribeRun(Message, frozen=True):
     token: Digest
     probe_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] = 0
     join_request: JoinRequest | None = None  # The offer has a rejection if the run would refuse this one.
+    is_admitted: bool = False  # The sender adds no node, so a suspension of its account is no rejection.
 
 
 class RunOffer(Message, frozen=True):

@@ -149,7 +149,7 @@ class OperatorService:
             return RunOffer(rejection="the invite is unknown; ask the operator for a new one")
         if invite.invite_id in state.revoked_invite_ids:
             return RunOffer(rejection="the invite was revoked; ask the operator for a new one")
-        if rejection := "" if invite.is_trusted else state.get_account_rejection(invite.account):
+        if rejection := "" if invite.is_trusted or request.is_admitted else state.get_account_rejection(invite.account):
             return RunOffer(rejection=rejection)
         if state.has_training_ended:
             return RunOffer(rejection=f"training ended at step {state.step}")

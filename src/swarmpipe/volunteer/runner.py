@@ -110,7 +110,7 @@ class VolunteerRunner:
         self._traffic.save()
         try:
             with contextlib.suppress(UnavailableError):
-                await request_offer(self.settings.invite)
+                await request_offer(self.settings.invite, is_admitted=True)
         except UserError:
             self._is_offer_withdrawn = self._may_have_audits = True
 

@@ -52,11 +52,14 @@ class Finding(NamedTuple):
     text: str
 
 
-async def request_offer(invite: Invite, probe_port: int = 0, join_request: JoinRequest | None = None) -> RunOffer:
+async def request_offer(
+    invite: Invite, probe_port: int = 0, join_request: JoinRequest | None = None, is_admitted: bool = False
+) -> RunOffer:
     """Return what the run offers the holder of invite, without joining it."""
 
     async def request(contact: Contact) -> RunOffer:
-        message, fingerprint = DescribeRun(invite.token, probe_port, join_request), invite.authority_fingerprint
+        message = DescribeRun(invite.token, probe_port, join_request, is_admitted)
+        fingerprint = invite.authority_fingerprint
         return (await call_anonymously(contact.host, contact.port, fingerprint, message, RunOffer, OFFER_TIMEOUT_S))[0]
 
     offer = await call_first_available(invite.coordinators, request)

@@ -49,6 +49,7 @@ class NodeWork(Record, frozen=True):
     refused_hops: dict[str, int]  # by RefusalReason
     excused_share: float = 0.0  # It is missing at so few aggregators that they may be at fault, so it is paid.
     has_slow_uplink: bool = False  # Its delivered_share is then paid however small it is.
+    deferred_sequences: list[int] = []  # These are below resolved_sequence, but still await a verdict on a suspect.
 
 
 class TileRecord(Record, frozen=True):

@@ -11,7 +11,7 @@ from swarmpipe.coordinator.audit.check import Check, Origin
 from swarmpipe.coordinator.audit.check_table import UNSERVED_OUTCOMES, CheckTable
 from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.protocol.audit_messages import AuditReport, CheckTask, ReceiptTask, ScreenTask, UpdateTask, Verdict
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
@@ -25,6 +25,9 @@ MAX_OPEN_SCREENS = 4  # of one subject
 MAX_INTERVAL_STEPS = 3  # A screen has a fixed cost, so nodes with short passes skip some steps.
 DRIFT_RATIO = 1.5  # An activation's error must exceed the upper quartile of the stage's passed screens by this factor.
 DRIFT_SAMPLE_COUNT = 32
+LATE_RATIO = 3.0  # A screen is late after this many times the median duration of the stage's passed screens.
+MIN_LATE_STEPS = 0.125
+DURATION_SAMPLE_COUNT = 32
 FALSE_ALARM_STEPS = 256  # A screener gets no screen for this long after its alarm was refuted.
 
 
@@ -37,10 +40,16 @@ class OpenScreen(NamedTuple):
     reporter_id: int = 0  # The screen is repeated because this node's report did not resolve it.
     check_id: bytes = b""  # That report opened this check.
     is_alarm_repeated: bool = False  # That report was an alarm.
+    start_s: float = 0.0
+    original_screener_id: int = 0  # This screen duplicates the late one of that node.
+
+    @property
+    def previous_screener_id(self) -> int:
+        return self.reporter_id or self.original_screener_id
 
     @property
     def is_last_attempt(self) -> bool:
-        return bool(self.reporter_id) or self.screener_id == REFEREE_ID
+        return bool(self.previous_screener_id) or self.screener_id == REFEREE_ID
 
 
 class FalseAlarm(NamedTuple):
@@ -60,6 +69,14 @@ class ScreenTable:
         # Each subject has one entry, so one that provokes false alarms sidelines only one screener at a time.
         self.false_alarms: dict[int, FalseAlarm] = {}
         self._drifts: deque[tuple[int, int, float]] = deque(maxlen=DRIFT_SAMPLE_COUNT)  # subject, screener and error
+        self._durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
+        self._duplicated: dict[bytes, bool] = {}  # By update id, whether one of its concurrent screens has passed.
+
+    @property
+    def max_usual_s(self) -> float:
+        """A screen that has run for longer is late."""
+        interval_s = self._stage.state.step_interval_s
+        return max(MIN_LATE_STEPS * interval_s, LATE_RATIO * statistics.median(self._durations or [interval_s]))
 
     def offer_update(self, signed: Signed, header: UpdateHeader, records: Sequence[HopRecord]) -> None:
         stage = self._stage
@@ -83,6 +100,22 @@ class ScreenTable:
     def list_evidence_ids(self, node_id: int) -> list[bytes]:
         return [evidence_id for screen in self._screens_by_node[node_id] for evidence_id in screen.evidence_ids]
 
+    def list_screeners(self, update: SubmittedUpdate) -> list[int]:
+        """Return the ids of the screeners whose report update waits for."""
+        screens = () if self._duplicated.get(update.update_id) else self._screens_by_node[update.node_id]
+        return [screen.screener_id for screen in screens if update.update_id in screen.evidence_ids]
+
+    def duplicate_screen(self, update: SubmittedUpdate) -> None:
+        """Start a concurrent screen, once, so that a silent screener cannot delay update. Both reports count."""
+        screen = self.screens.get(task_id := hash_bytes(update.update_id))
+        if not screen or screen.is_last_attempt or update.update_id in self._duplicated:
+            return
+        if self._is_subject_connected(screen):
+            self._duplicated[update.update_id] = False
+            next_id = self._select_second_screener(screen)
+            duplicate = screen._replace(screener_id=next_id, original_screener_id=screen.screener_id)
+            self._start_screen(hash_bytes(task_id), duplicate)
+
     def handle_report(self, sender_id: int, report: AuditReport) -> None:
         if self.screens[report.task_id].screener_id == sender_id:
             self._close_screen(report.task_id, report.verdict)
@@ -103,6 +136,8 @@ class ScreenTable:
         stage, min_step = self._stage, self._stage.state.step - FALSE_ALARM_STEPS
         self.false_alarms = {key: alarm for key, alarm in self.false_alarms.items() if alarm.step > min_step}
         self._due_steps = {key: step for key, step in self._due_steps.items() if step > stage.state.step}
+        open_ids = {screen.evidence_ids[0] for screen in self.screens.values()}
+        self._duplicated = {key: has_passed for key, has_passed in self._duplicated.items() if key in open_ids}
         for task_id in [key for key, screen in self.screens.items() if screen.due_s <= stage.now]:
             self._close_screen(task_id, NO_REPORT)
 
@@ -132,9 +167,14 @@ class ScreenTable:
         unusable_ids = {reporter_id, *(alarm.screener_id for alarm in self.false_alarms.values())}
         return self._verifiers.select_verifier(node_id, unusable_ids | self._checks.party_ids, is_screen=True)
 
+    def _select_second_screener(self, screen: OpenScreen) -> int:
+        if self._stage.is_referee_available:
+            return REFEREE_ID
+        return self._select_screener(screen.task.node_id, screen.screener_id)
+
     def _start_screen(self, task_id: bytes, screen: OpenScreen) -> None:
         due_s = self._verifiers.start_attempt(screen.screener_id, task_id, screen.task, is_urgent=True)
-        self.screens[task_id] = screen._replace(due_s=due_s)
+        self.screens[task_id] = screen._replace(due_s=due_s, start_s=self._stage.now)
         self._screens_by_node[screen.task.node_id].append(self.screens[task_id])
 
     def _remove_screen(self, task_id: bytes, verdict: Verdict | None) -> OpenScreen:
@@ -148,6 +188,10 @@ class ScreenTable:
         stage, screen = self._stage, self._remove_screen(task_id, verdict)
         node_id, screener_id = screen.task.node_id, screen.screener_id
         error = verdict.errors.get("screen_activation", math.inf)
+        if verdict.outcome == "passed":
+            self._durations.append(stage.now - screen.start_s)
+            if screen.evidence_ids[0] in self._duplicated:
+                self._duplicated[screen.evidence_ids[0]] = True
         if verdict.outcome == "passed" and error <= TOLERANCES["screen_activation"]:
             self._drifts.append((node_id, screener_id, error))
         if verdict.outcome in ("passed", *UNSERVED_OUTCOMES):
@@ -159,7 +203,7 @@ class ScreenTable:
             self.false_alarms[node_id] = FalseAlarm(screen.reporter_id, stage.state.step)
         if verdict.outcome in ("passed", "failed"):
             self._checks.set_screen_unresolved(screen.check_id, False)
-        if verdict.outcome == "deferred" and screen.reporter_id and screener_id == REFEREE_ID:
+        if verdict.outcome == "deferred" and screen.previous_screener_id and screener_id == REFEREE_ID:
             self._replace_referee(task_id, screen)
         if verdict.outcome in ("passed", "deferred"):
             return
@@ -179,11 +223,10 @@ class ScreenTable:
 
     def _repeat_screen(self, task_id: bytes, screen: OpenScreen, verdict: Verdict) -> None:
         """Suspect the subject, and request a second screen if possible, which passes long before a check."""
-        stage, node_id = self._stage, screen.task.node_id
         is_connected = self._is_subject_connected(screen)
         is_silent = verdict.outcome == "unanswered" and not verdict.has_progress
         if is_repeated := is_connected and not screen.is_last_attempt:
-            next_id = REFEREE_ID if stage.is_referee_available else self._select_screener(node_id, screen.screener_id)
+            next_id = self._select_second_screener(screen)
             repeated = screen._replace(reporter_id=screen.screener_id, is_alarm_repeated=verdict.outcome == "failed")
             self._start_screen(task_id, repeated._replace(screener_id=next_id))
         elif is_connected and is_silent and screen.screener_id == REFEREE_ID:
@@ -193,7 +236,7 @@ class ScreenTable:
     def _replace_referee(self, task_id: bytes, screen: OpenScreen) -> None:
         """Give a repeated screen that a busy referee has not judged to another replica, if one is eligible."""
         if self._is_subject_connected(screen):
-            screener_id = self._select_screener(screen.task.node_id, screen.reporter_id)
+            screener_id = self._select_screener(screen.task.node_id, screen.previous_screener_id)
             if screener_id != REFEREE_ID:
                 self._start_screen(task_id, screen._replace(screener_id=screener_id))
 

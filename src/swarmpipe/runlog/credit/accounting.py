@@ -228,8 +228,8 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
     def _void_dismissed_updates(self, step: int, balance: Balance) -> None:
         if credit := sum(balance.void_update(sequence, "unverified") for sequence in balance.dismissed_sequences):
             balance.add_notice(step, "unverified", credit)
-        last_sequence = max(balance.dismissed_sequences, default=-1)
-        if last_sequence > balance.resolved_sequence and not balance.is_forfeited(last_sequence):
+        last_sequence = max((item for item in balance.dismissed_sequences if not balance.is_resolved(item)), default=-1)
+        if last_sequence >= 0 and not balance.is_forfeited(last_sequence):
             balance.forfeiture = last_sequence, "unverified"  # The node could otherwise submit that update again.
         balance.dismissed_sequences = []
 
@@ -328,4 +328,4 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
             balance.saved_steps[stage_index] = balance.saved_steps.get(stage_index, (step,))[0], step
         for refusal, hop_count in refusals:
             balance.refused_hops[refusal] = balance.refused_hops.get(refusal, 0) + hop_count
-        balance.resolved_sequence = max(balance.resolved_sequence, work.resolved_sequence)
+        balance.resolve_updates(work)

@@ -1,12 +1,13 @@
 """The credit of one node, and its audits that the log knows."""
 
 from collections.abc import Iterable
+from itertools import takewhile
 from typing import Literal
 
 import msgspec
 
 from swarmpipe.runlog.credit.lots import Lot, PackedLots, sum_credit
-from swarmpipe.runlog.entries import CheckOpened
+from swarmpipe.runlog.entries import CheckOpened, NodeWork
 
 MAX_NOTICE_COUNT = 16
 
@@ -88,6 +89,16 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     is_flag_uncertain: bool = False  # A former lab may have overturned the flag, and paid the credit that it voided.
     # Since its latest compensation, credit became unverified while the node was disputed or did not answer.
     needs_review: bool = False
+    deferred_sequences: list[int] = []  # These updates are below resolved_sequence, but unresolved.
+
+    def is_resolved(self, sequence: int) -> bool:
+        """Return whether a saved step has admitted or refused the update, or it can no longer be submitted."""
+        return sequence <= self.resolved_sequence and sequence not in self.deferred_sequences
+
+    def resolve_updates(self, work: NodeWork) -> None:
+        later_sequences = [sequence for sequence in self.deferred_sequences if sequence > work.resolved_sequence]
+        self.deferred_sequences = work.deferred_sequences + later_sequences
+        self.resolved_sequence = max(self.resolved_sequence, work.resolved_sequence)
 
     def apply_flag(self, step: int, unix_time: float) -> None:
         self.is_flagged, self.flag_step, self.flag_unix_time = True, step, unix_time
@@ -103,7 +114,8 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
         """Record that the update with this sequence has passed a check."""
         self.pass_count += 1
         self.last_pass_step, self.needs_pass = step, False
-        earlier_count = sum(lot.sequence <= sequence for lot in self.pending_lots)
+        # Lots mature in the order of saving, in which a deferred update follows later ones.
+        earlier_count = sum(1 for _ in takewhile(lambda lot: lot.sequence <= sequence, self.pending_lots))
         self.confirmed_count = max(self.confirmed_count, self.removed_count + earlier_count)
 
     def add_lot(self, lot: Lot, void_reason: VoidReason | None = None) -> None:

@@ -223,9 +223,10 @@ class CreditRules:
                 self._nodes.encoded[node_id] = msgspec.msgpack.encode(self._nodes.pop(node_id))
 
     def _fold_updates(self, node: NodeHistory) -> None:
-        for sequence, work in list(node.updates.items()):
+        """A deferred update can be saved up to max_staleness steps after one with a higher sequence."""
+        for sequence, work in sorted(node.updates.items()):
             may_be_final, may_be_void = (self._may_have_state(node, sequence, state) for state in ("final", "void"))
-            if not (may_be_final or may_be_void):
+            if not (may_be_final or may_be_void) or self._step < work.step + self._config.pipeline.max_staleness:
                 break
             node.releasable_credit += work.credit * may_be_final
             node.flagged_credit += work.credit * (node.flag_step is not None and not may_be_final)

@@ -1,6 +1,7 @@
 """Follows the updates that each honest worker has submitted, and that it has neither dropped nor seen resolved."""
 
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.encoding import unpack_ids
@@ -9,17 +10,28 @@ from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.checker.observations import Event
 
 
+class Resolution(NamedTuple):
+    """After step, a node's updates up to sequence are resolved, except for deferred_sequences."""
+
+    step: int
+    sequence: int
+    deferred_sequences: list[int]
+
+
 class LocalWeightRules:
     def __init__(self, config: RunConfig, findings: Findings) -> None:
         self._config = config
         self._findings = findings
-        self._resolutions: dict[int, list[tuple[int, int]]] = {}  # (step, resolved sequence), by node id
+        self._resolutions: dict[int, list[Resolution]] = {}  # by node id
         self._flagged_ids: dict[int, frozenset[int]] = {}  # when each step was saved
 
     def add_step(self, step: int, records: Sequence[StageRecord], flagged_ids: set[int]) -> None:
         self._flagged_ids[step] = frozenset(flagged_ids)
         for work in (work for record in records for work in record.work):
-            self._resolutions.setdefault(work.node_id, []).append((step, work.resolved_sequence))
+            resolutions = self._resolutions.setdefault(work.node_id, [Resolution(-1, -1, [])])
+            _, sequence, deferred = resolutions[-1]
+            deferred = work.deferred_sequences + [item for item in deferred if item > work.resolved_sequence]
+            resolutions.append(Resolution(step, max(sequence, work.resolved_sequence), deferred))
 
     def check_worker(self, events: Iterable[Event]) -> None:
         """Verify the held updates at the first pass with the weights of each step. Call it after the last step."""
@@ -34,8 +46,10 @@ class LocalWeightRules:
                 dropped_sequences.update(event.sequences)
             elif event.weights_step in self._flagged_ids:
                 resolutions = reversed(self._resolutions.get(event.node_id, ()))
-                resolved = next((sequence for step, sequence in resolutions if step <= event.weights_step), -1)
-                held = {key: item for key, item in held.items() if key > resolved and key not in dropped_sequences}
+                if latest := next((item for item in resolutions if item.step <= event.weights_step), None):
+                    _, resolved, deferred = latest
+                    held = {key: item for key, item in held.items() if key > resolved or key in deferred}
+                held = {key: item for key, item in held.items() if key not in dropped_sequences}
                 self._check_updates(event, list(held.values()))
 
     def _check_updates(self, event: Event, updates: Sequence[Event]) -> None:

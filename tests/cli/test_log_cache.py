@@ -18,7 +18,6 @@ def deployment(tmp_path):
 
 def test_log_of_the_admin_directory_has_every_acknowledged_command(deployment):
     deployment.create_invite("ada")
-    run_command("admin", "flags", deployment.lab)  # It creates the cache, as a backup does.
     deployment.create_invite("bob")
     run_command("invite", "revoke", deployment.lab, "--account", "ada")
     state = load_state(Archive(deployment.lab / "admin/log-cache.sqlite", read_only=True))

@@ -351,3 +351,14 @@ def test_unmarked_coordinator_exits_once_the_restored_lab_answers(lab, monkeypat
         asyncio.run(run_beside(LabDirectory.open(lab.coordinator_directory).credentials, task))
     with pytest.raises(UserError, match="has replaced the lab"):
         check_not_replaced(former)
+
+
+@pytest.mark.parametrize("entry", [entries.KeysRetired(1, 1), entries.LearningRateChanged(0.001)])
+def test_restore_refuses_to_lose_a_command_that_only_the_admin_directory_has(lab, entry):
+    backup = lab.write_backup()
+    (backup / "origin").write_text(str(lab.coordinator_directory))  # as after `admin backup` of one node's directory
+    lab.append_entry(entry)
+    for path in lab.coordinator_directory.glob("archive.sqlite*"):
+        shutil.copy(path, path.parents[1] / "admin" / path.name.replace("archive", "log-cache"))
+    shutil.rmtree(lab.coordinator_directory)
+    assert "log-cache.sqlite continues" in get_error(*lab.get_restore_command(backup, "--log", backup))

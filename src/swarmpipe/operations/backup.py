@@ -121,7 +121,7 @@ def restore_run(
     ]
     if log_directory and not named_paths:
         raise UserError(f"--log {log_directory} holds no log that continues that of {backup.name}")
-    other_paths = _find_logs(backup_archive, Path(backup.name)) + _find_logs(backup_archive, _read_origin(backup))
+    other_paths = [path for item in _list_log_directories(backup) for path in _find_logs(backup_archive, item)]
     former_directories = sorted({path.parent.resolve() for path in named_paths + other_paths})
     with lock_coordinators(former_directories):
         successor_nodes = list_successor_nodes(former_directories)
@@ -296,6 +296,12 @@ def _describe_invites(
 def _read_origin(backup: RunLocation) -> Path | None:
     path = Path(backup.name) / ORIGIN_FILE_NAME
     return Path(os.fsdecode(path.read_bytes())) if path.exists() else None
+
+
+def _list_log_directories(backup: RunLocation) -> list[Path]:
+    """The origin can be one node's directory, and the admin directory beside it then has the later commands."""
+    origin = _read_origin(backup)
+    return [Path(backup.name), *((origin, origin.parent / "admin") if origin else ())]
 
 
 def _find_files(directory: Path | None, name: str) -> list[Path]:

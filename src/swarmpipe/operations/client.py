@@ -69,12 +69,12 @@ class AdminClient(CoordinatorClient):
     async def commit_entry(self, entry: OperatorEntry, is_confirmed: bool = False) -> None:
         """Return once the leader has committed entry to the log.
 
-        An existing cache, which every backup of a live run leaves, gets entry too, so that a restore finds it there.
+        The cache gets entry too, so that a restore finds it there.
         """
         await self.query(CountEntries(), int)  # Fails at once if the run is down; the next call waits for an election.
         if rejection := await self.submit_entry(entry, is_confirmed, COMMIT_TIMEOUT_S):
             raise UserError(rejection)
-        if self._cache_path and self._cache_path.exists():
+        if self._cache_path:
             try:
                 await update_log_cache(self, self._cache_path)
             except (UserError, UnavailableError, OSError) as error:

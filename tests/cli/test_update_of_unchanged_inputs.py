@@ -91,3 +91,28 @@ def test_new_use_of_a_failing_dataset_is_refused(tmp_path, values, weights):
 def test_dataset_that_was_replaced_at_its_location_is_added(tmp_path):
     entry, _ = run_update(tmp_path, {}, {}, lambda location: DatasetCheck(b"replaced" if location else b"first"))
     assert [record.digest for record in entry.datasets if record.weight] == [b"first", b"replaced"]
+
+
+def test_decay_can_start_before_the_last_step_that_a_restore_has_moved(tmp_path):
+    state = RunState.create(RunCreated(LOG_FORMAT_VERSION, CONFIG, 1, b"first"))
+    state.apply_entry(run_update(tmp_path, {"total_steps": 100}, {"/first": 2}, state=state)[0])
+    state.apply_entry(RunRestored(40, True))
+    entry, _ = run_update(tmp_path, {"total_steps": 100, "decay_start_step": 110}, {"/first": 2}, state=state)
+    assert entry.values == {"decay_start_step": 70}
+
+
+@pytest.mark.parametrize(
+    ("values", "message"),
+    [
+        ({"total_steps": 100, "decay_start_step": 140}, "decay_start_step=140 must be below total_steps=140"),
+        ({"total_steps": 105, "decay_start_step": 90}, "decay_start_step=130 must be below total_steps=105"),
+        ({"total_steps": "105"}, "total_steps"),
+        ({"decay_start_step": -1}, "decay_start_step"),
+    ],
+)
+def test_invalid_schedule_after_a_restore_is_refused_with_its_step_numbers(tmp_path, values, message):
+    state = RunState.create(RunCreated(LOG_FORMAT_VERSION, CONFIG, 1, b"first"))
+    state.apply_entry(run_update(tmp_path, {"total_steps": 100, "decay_start_step": 90}, {}, state=state)[0])
+    state.apply_entry(RunRestored(40, True))
+    with pytest.raises(UserError, match=message):
+        run_update(tmp_path, values, {}, state=state)

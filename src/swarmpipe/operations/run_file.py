@@ -22,6 +22,7 @@ from swarmpipe.model.pretrained import PretrainedModel, resolve_initial_weights
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.runlog.lab_directories import Address, format_address, parse_address
 from swarmpipe.runlog.referees import get_max_referee_count
+from swarmpipe.runlog.step_numbers import STEP_KEYS
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version
 
@@ -61,6 +62,7 @@ class RunFile:
     relays: list[Address]
     written_keys: frozenset[str]  # of [run]; the others have this release's defaults
     weights: dict[str, float]  # of the training mix, by location; dataset comes first
+    step_numbers: dict[str, int]  # the written STEP_KEYS, which update_run validates; a restore can have moved them
 
 
 def read_toml(path: Path) -> dict[str, Any]:
@@ -87,8 +89,8 @@ def parse_run_file(
 ) -> RunFile:
     """Validate the content of the file at path. A relative dataset directory is relative to that file.
 
-    stored_config supplies the keys that the file omits, so initial_weights is not opened. Unless is_update, it also
-    supplies those that a run can change.
+    stored_config supplies the keys that the file omits, so initial_weights is not opened. It also supplies
+    STEP_KEYS if is_update, and otherwise all keys that a run can change.
     """
     try:
         document = msgspec.convert(values, _Document)
@@ -109,7 +111,7 @@ def parse_run_file(
         if isinstance(value, int) and value.bit_length() > 63:
             raise UserError(f"{key}={value} must fit into a signed 64-bit integer")
     if stored_config:
-        ignored_keys = ("initial_weights", *(() if is_update else CHANGEABLE_KEYS))
+        ignored_keys = ("initial_weights", *(STEP_KEYS if is_update else CHANGEABLE_KEYS))
         file_values = {key: value for key, value in document.run.items() if key not in ignored_keys}
         config = create_config(stored_config.get_values() | file_values)
     else:
@@ -119,6 +121,7 @@ def parse_run_file(
         dataset=dataset,
         written_keys=frozenset(document.run) - {"initial_weights"},  # which matters only for step 0
         weights=weights,
+        step_numbers={key: document.run[key] for key in STEP_KEYS if key in document.run},
         coordinators=[parse_address(text) for text in lab.coordinators],
         referees=[parse_address(text) for text in ([lab.referee] if isinstance(lab.referee, str) else lab.referee)],
         relays=[parse_address(text) for text in lab.relays],

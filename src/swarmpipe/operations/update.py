@@ -40,11 +40,7 @@ def find_changes(run_file: RunFile, config: RunConfig, source: str = "run") -> d
 
 async def fetch_config(client: AdminClient) -> RunConfig:
     """Return the values that the keys which a run file omits keep."""
-    settings = await client.query(GetSettings(), RunSettings)
-    values = settings.config.get_values()
-    return apply_changes(
-        settings.config, {key: compute_step_number(values[key], settings.skipped_ranges) for key in STEP_KEYS}
-    )
+    return (await client.query(GetSettings(), RunSettings)).config
 
 
 async def update_run(
@@ -61,6 +57,9 @@ async def update_run(
     changes = find_changes(run_file, settings.config)
     file_steps = _find_step_changes(run_file, settings)
     changes = {key: value for key, value in changes.items() if key not in STEP_KEYS}
+    values = settings.config.get_values()
+    step_numbers = {key: compute_step_number(values[key], settings.skipped_ranges) for key in STEP_KEYS}
+    apply_changes(settings.config, step_numbers | file_steps)  # Validates them, so that an error names step numbers.
     changes |= {key: compute_step_count(step, settings.skipped_ranges) for key, step in file_steps.items()}
     config = apply_changes(settings.config, changes)
     check_config(config)
@@ -75,14 +74,13 @@ async def update_run(
     else:
         report("The file changes nothing.")
     for key, value in changes.items():
-        previous = settings.learning_rate if key == "learning_rate" else settings.config.get_values()[key]
+        previous = settings.learning_rate if key == "learning_rate" else values[key]
         if key in STEP_KEYS:
-            previous, value = compute_step_number(int(previous), settings.skipped_ranges), file_steps[key]
+            previous, value = step_numbers[key], file_steps[key]
         report(f"{key}: {previous} -> {value}" + (", once the next step is saved" if key in PASS_KEYS else ""))
-    for key in [key for key in STEP_KEYS if key in run_file.written_keys and key not in changes]:
-        step = compute_step_number(config.get_values()[key], settings.skipped_ranges)
-        if step != run_file.config.get_values()[key]:
-            report(f"{key} stays {step}, as a restore moved it; the file's value is unchanged.")
+    for key, step in run_file.step_numbers.items():
+        if key not in changes and step != step_numbers[key]:
+            report(f"{key} stays {step_numbers[key]}, as a restore moved it; the file's value is unchanged.")
     if "learning_rate" not in changes and settings.learning_rate != config.optimizer.learning_rate:
         report(f"learning_rate stays {settings.learning_rate:g}, as a command set it; the file's value is unchanged.")
     for record in datasets if is_mix_changed else ():
@@ -91,8 +89,8 @@ async def update_run(
 
 def _find_step_changes(run_file: RunFile, settings: RunSettings) -> dict[str, int]:
     """A restore moves the steps that STEP_KEYS name, so only a value that differs from the previous file's is new."""
-    values, previous = run_file.config.get_values(), settings.config.get_values() | settings.file_steps
-    return {key: values[key] for key in STEP_KEYS if key in run_file.written_keys and values[key] != previous[key]}
+    previous = settings.config.get_values() | settings.file_steps
+    return {key: step for key, step in run_file.step_numbers.items() if step != previous[key]}
 
 
 def check_memory(previous_bytes: float, new_bytes: float) -> None:

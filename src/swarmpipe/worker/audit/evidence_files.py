@@ -72,10 +72,11 @@ class EvidenceFiles:
 
     def __init__(self, directory: Path) -> None:
         self._files = BlobDirectory(directory / RECORDS_DIRECTORY_NAME)
-        self._lock = threading.Lock()
+        self._lock = threading.Condition()
         self._reference_counts: Counter[Path] = Counter()
         self._synced_paths: dict[bytes, Path] = {}  # by the root of a whole blob in the file
         self._synced_roots: dict[Path, list[bytes]] = {}  # the inverse of _synced_paths
+        self._syncing_roots: set[bytes] = set()  # of the blobs that a thread is writing, and that no synced file has
 
     def write_bundle(self, bundle: Bundle, durable: bool = False) -> None:
         """Raises OSError."""
@@ -121,6 +122,26 @@ class EvidenceFiles:
 
         A failed fsync can discard the data, and a second one would then succeed, so a retry writes a new file.
         """
+        with self._reserve_blobs(bundle):
+            self._sync_reserved_bundle(bundle)
+
+    @contextlib.contextmanager
+    def _reserve_blobs(self, bundle: Bundle) -> Iterator[None]:
+        """Wait for the threads that are writing blobs of bundle, or each concurrent pass would store its weights."""
+        is_written = bundle.path and not bundle.has_failed_sync
+        roots = set() if is_written else {blob.root for blob in bundle.list_stored_blobs({})}
+        with self._lock:
+            self._lock.wait_for(lambda: self._syncing_roots.isdisjoint(roots))
+            roots = {root for root in roots if root not in self._synced_paths}
+            self._syncing_roots |= roots
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._syncing_roots -= roots
+                self._lock.notify_all()
+
+    def _sync_reserved_bundle(self, bundle: Bundle) -> None:
         try:
             if bundle.path and not bundle.has_failed_sync:
                 files.sync_file(bundle.path)

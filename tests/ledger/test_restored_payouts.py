@@ -358,7 +358,8 @@ def test_restore_refuses_to_lose_a_command_that_only_the_admin_directory_has(lab
     backup = lab.write_backup()
     (backup / "origin").write_text(str(lab.coordinator_directory))  # as after `admin backup` of one node's directory
     lab.append_entry(entry)
+    (admin_directory := lab.coordinator_directory.with_name("admin")).mkdir()
     for path in lab.coordinator_directory.glob("archive.sqlite*"):
-        shutil.copy(path, path.parents[1] / "admin" / path.name.replace("archive", "log-cache"))
+        shutil.copy(path, admin_directory / path.name.replace("archive", "log-cache"))
     shutil.rmtree(lab.coordinator_directory)
     assert "log-cache.sqlite continues" in get_error(*lab.get_restore_command(backup, "--log", backup))

@@ -180,7 +180,9 @@ def _create_replacements(world: World, generator: SeededRandom) -> dict[object, 
         random: generator,
         secrets: generator,
         gc: SimpleNamespace(collect=int, set_threshold=id, isenabled=bool, disable=int),
-        threading: SimpleNamespace(Thread=create_thread, Lock=threading.Lock, RLock=threading.RLock),
+        threading: SimpleNamespace(
+            Thread=create_thread, Lock=threading.Lock, RLock=threading.RLock, Condition=threading.Condition
+        ),
         queue: SimpleNamespace(PriorityQueue=functools.partial(BlockingQueue, scheduler)),
         open_log: lambda settings, lab: ModelLogClient(world.log, world.get_machine().node.index),
         Endpoint: BoundEndpoint,

@@ -1,4 +1,4 @@
-# After a restore, an update refuses a valid `decay_start_step` (open)
+# After a restore, an update refuses a valid `decay_start_step`
 
 **Found by** an independent test of the fixes for restores.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The file is validated alone, with its unchanged `total_steps`.
 
-**Fix.** None was attempted. Omitting `total_steps` from the file, or setting it to the step that `status` shows, avoids the error.
+**Fix.** `admin update` validates the edited step numbers together with the run's, as `status` shows them. Its errors name those numbers too, instead of the log's step counts.
 
 **Cost.** None.
 
-**Test.** `tests/known_bugs/test_update_after_restore.py` is an expected failure.
+**Test.** The tests of a restore in `tests/cli/test_update_of_unchanged_inputs.py`.

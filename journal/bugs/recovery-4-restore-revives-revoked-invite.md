@@ -2,14 +2,12 @@
 
 **Found by** an independent test of the fixes for restores.
 
-**How it showed.** `admin restore --log backup` needed no confirmation, although the backup's origin had a longer log with a revocation.
+**How it showed.** `admin restore --log backup` needed no confirmation, although the backup's origin had a longer log with a revocation. After a backup of a referee's directory, the surviving `admin/` had no log at all.
 
-**Cause.** The two logs were compared only by final credit.
+**Cause.** The two logs were compared only by final credit. A command updated the log in `admin/` only if it existed, and a restore searched only the backup's origin.
 
-**Fix.** A later flag or revocation also needs `--yes`.
+**Fix.** Every command that commits an entry creates or updates that log. A restore also searches the `admin/` beside the origin, and needs `--yes` to lose any later flag or command.
 
-**What remains.** If every backup read a referee's directory, `admin/` may have no copy of the log, and a command creates none, since that downloads the whole log. No later log then survives the lab.
+**Cost.** The first such command from an admin directory downloads the whole log, after its entry has committed. In a new run, that is the first invite.
 
-**Cost.** None.
-
-**Test.** `test_restore_refuses_to_lose_a_revocation_that_another_log_has` in `tests/ledger/test_restored_payouts.py`.
+**Test.** `tests/cli/test_log_cache.py`, and `test_restore_refuses_to_lose_*` in `tests/ledger/test_restored_payouts.py`.

@@ -101,7 +101,7 @@ async def pass_every_tile(original, context, task):
     return None
 
 
-def pass_unjudged_audit(original, table, check, outcome, reason):
+def pass_unjudged_audit(original, table, check, outcome, kind, reason):
     table._pass_check(check, Verdict("passed"))
 
 
@@ -125,7 +125,7 @@ def expire_during_outage(original, table, check):
     """The deadline then counts the time for which the referee delays a check."""
     original(table, check)
     if check.progress.was_delayed:
-        table._close_unserved(check, "expired", "the deadline passed")
+        table._close_unserved(check, "expired", "deadline", "the deadline passed")
 
 
 def restart_sequences(original, worker, welcome):

@@ -10,8 +10,7 @@
 
 `check` also reports credit that a deposed supervisor's result voided (history-5). `test_credit_that_a_deposed_supervisor_has_voided` shows that on a synthetic run; no real run of 0.4.0 was checked.
 
-**What remains.** No rule was attempted for ledger-2, ledger-7 or stress-1. Credit that an outage voided shows only in the supervisor's events, so `check` needs every coordinator's directory to report it. Beyond 250,000
-updates it still compares sums.
+**What remains.** Beyond 250,000 updates it still compares sums. [Void credit](K52-check-trusts-causes.md) has its own entry.
 
 **Cost.** Each `check` of a long run reads all stage records. This is not measured.
 

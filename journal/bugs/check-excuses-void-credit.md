@@ -14,4 +14,4 @@ coordinators' events, which depends on their clocks.
 
 **Cost.** None.
 
-**Test.** `test_honest_credit_that_expires[crash]` in `tests/testbed/test_checker_boundary.py`. `tests/known_bugs/test_upgrade_and_checker.py` shows that a real run's check depends on its events.
+**Test.** `test_honest_credit_that_expires[crash]` in `tests/testbed/test_checker_boundary.py`. [A later fix](K52-check-trusts-causes.md) logs each cause.

@@ -8,7 +8,7 @@ It reported a violation if only a coordinator had the file, or a referee of `run
 **Cause.** It read only the referees' directories under `RUN`, and counted only the referees that the log adds.
 
 **Fix.** It reads the directories of all lab nodes. From a live lab, it downloads the evidence of each contestable flag that they lack. Missing evidence is a violation if it has read every referee's directory,
-or if a referee answers and no lab node supplies the file. Otherwise it cannot tell, and warns that the flag was not verified. Release 0.4.0 reported a violation then if `RUN` had any referee's directory.
+or if a referee answers and no lab node supplies the file. Otherwise it cannot tell, and says that the flag was not verified. That was at first a warning, and [now exits 3](K52-check-trusts-causes.md). Release 0.4.0 reported a violation then if `RUN` had any referee's directory.
 
 **Cost.** One download for each such flag, which is over 3 GB at `20b`, into a temporary file in the admin directory; not measured.
 

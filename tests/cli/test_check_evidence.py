@@ -35,4 +35,5 @@ def test_check_without_the_referee_directories_finds_lost_evidence(tmp_path, dat
             assert exit_status == 1 and "has no evidence: no lab node supplied" in output
 
         run.stop_process("remote")
-        assert "RUN has only 1 of 2 referee directories" in run_command("check", run.lab)
+        exit_status, output, _ = capture_command("check", run.lab)
+        assert exit_status == 3 and "RUN has only 1 of 2 referee directories" in output

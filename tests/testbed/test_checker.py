@@ -226,7 +226,8 @@ def test_deferred_batches_are_counted_and_cause_a_warning(run, capsys, deferred_
     run.log.append(entries.BatchesLeased([6], b"", {}, deferred_count))
     run.write_files()
     assert main(["check", str(run.directory)]) == expected_status
-    assert "unsaved batches were not reissued" in capsys.readouterr().out
+    expected_text = "skips batch 4" if expected_status else "unsaved batches were not reissued"
+    assert expected_text in capsys.readouterr().out
 
 
 # Credit and exclusion

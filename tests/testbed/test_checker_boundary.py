@@ -487,13 +487,13 @@ def test_log_of_a_real_run(run, capsys):
 def test_flag_without_evidence(run, capsys):
     run.flag_node(run.cheater_id)
     status, output = check_lab(run, capsys)
-    assert status == 0 and "was not verified" in output
+    assert status == 3 and "4. credit and exclusion: NOT VERIFIED" in output
     shutil.copytree(run.directory / "lab/coordinator-0", run.directory / "lab/referee")
     status, output = check_lab(run, capsys)
     assert status == 1 and "has no evidence" in output
     run.log.append(entries.RefereeAdded(Contact(REFEREE_IDS[1], "127.0.0.1", 7451)))
     status, output = check_lab(run, capsys)
-    assert status == 0 and "1 of 2 referee directories" in output
+    assert status == 3 and "1 of 2 referee directories" in output
 
 
 def write_minimal_evidence(directory, node_id):

@@ -86,3 +86,17 @@ def test_idle_node_can_be_flagged_overturned_and_paid_again(run):
 def test_wrong_balance_of_folded_updates(run, monkeypatch, change_row, expected):
     monkeypatch.setattr(check, "compute_node_rows", lambda *arguments: map(change_row, compute_node_rows(*arguments)))
     assert expected in examine(run).list_violations()[0]
+
+
+def test_one_void_update_does_not_excuse_other_void_credit(run, monkeypatch):
+    def void_pending_credit(*arguments):
+        rows = compute_node_rows(*arguments)
+        return [replace(row, pending=0, void=row.void + row.pending) if row.void else row for row in rows]
+
+    (work,) = run.records[run.step, 0].work
+    opened = entries.CheckOpened(b"check", work.node_id, run.step, -1, b"")
+    closed = entries.CheckClosed(b"check", work.node_id, "cancelled", void_sequence=work.resolved_sequence)
+    run.log.append(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=[opened, closed]), False))
+    assert examine(run).list_violations() == []
+    monkeypatch.setattr(check, "compute_node_rows", void_pending_credit)
+    assert "without a flag" in examine(run).list_violations()[0]

@@ -39,7 +39,7 @@ def submit_entry(simulation, entry):
 
 
 def list_mapping_violations(log_entries):
-    rules = MappingRules(findings := Findings())
+    rules = MappingRules(log_entries[0], findings := Findings())
     for entry in log_entries[1:]:
         rules.check_entry(entry, changes_shape=False)
     return findings.list_violations()
@@ -79,7 +79,8 @@ def test_check_finds_a_batch_that_was_issued_without_its_mix():
     def create_log(known_count, batch_id):
         change = entries.SettingsChanged({}, [DatasetRecord("", b"", 1.0)])
         leases = [entries.BatchesLeased([0, 1], b""), entries.BatchesLeased([2, 3], b"")]
-        return [None, leases[0], change, leases[1], entries.BatchesLeased([4], b"", {known_count: batch_id})]
+        creation = entries.RunCreated(entries.LOG_FORMAT_VERSION, None, 4, b"")
+        return [creation, leases[0], change, leases[1], entries.BatchesLeased([4], b"", {known_count: batch_id})]
 
     assert list_mapping_violations(create_log(2, 1)) == list_mapping_violations(create_log(3, 2)) == []
     assert "batch 2 was issued without entry 2" in list_mapping_violations(create_log(2, 2))[0]

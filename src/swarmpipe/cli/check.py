@@ -9,9 +9,11 @@ from swarmpipe.cli.arguments import Subparsers, add_command, add_run_arguments, 
 if TYPE_CHECKING:
     from swarmpipe.testbed.checker.findings import Findings
 
+UNVERIFIED_EXIT_STATUS = 3
+
 
 def add_commands(subparsers: Subparsers) -> None:
-    parser = add_command(subparsers, "check", "check the five promises in a run; exit 1 on a violation")
+    parser = add_command(subparsers, "check", "check the five promises in a run; exit 1 on a violation, 3 if undecided")
     add_run_arguments(parser)
     parser.add_argument(
         "--full", action="store_true", help="read all of a long log again, not only the entries since the last check"
@@ -24,14 +26,16 @@ def run_check(arguments: argparse.Namespace) -> int:
 
     findings = _examine_location(arguments)
     print("Examined " + ", ".join(f"{count:,} {name}" for name, count in findings.coverage.items()) + ".")
+    results = dict.fromkeys(findings.unverified, "NOT VERIFIED")
+    results.update({requirement: f"VIOLATED (count={count:,})" for requirement, count in findings.counts.items()})
     for promise in Promise:
-        count = findings.counts[promise]
-        print(f"{promise.value}. {promise.label}: " + (f"VIOLATED (count={count:,})" if count else "kept"))
-    for rule in filter(findings.counts.__getitem__, Rule):
-        print(f"Trust boundary, {rule}: VIOLATED (count={findings.counts[rule]:,})")
-    for line in (*findings.list_violations(), *(f"warning: {warning}" for warning in findings.warnings)):
+        print(f"{promise.value}. {promise.label}: {results.get(promise, 'kept')}")
+    for rule in filter(results.__contains__, Rule):
+        print(f"Trust boundary, {rule}: {results[rule]}")
+    warnings = (f"warning: {warning}" for warning in findings.warnings)
+    for line in (*findings.list_violations(), *findings.list_unverified(), *warnings):
         print(line)
-    return 1 if findings.counts else 0
+    return 1 if findings.counts else UNVERIFIED_EXIT_STATUS if findings.unverified else 0
 
 
 def _examine_location(arguments: argparse.Namespace) -> "Findings":

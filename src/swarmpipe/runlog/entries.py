@@ -24,6 +24,8 @@ RefusalReason = Literal[
 ]
 # "expired": the node did not serve the evidence. "unverified": the lab cannot judge it. Both void the node's escrow.
 CheckOutcome = Literal["passed", "cancelled", "expired", "unverified"]
+# A verdict of the referee, the end of audit_deadline_s or of the settlement, or the absence from a routine check.
+VoidKind = Literal["withheld", "missing_step", "deadline", "settlement", "absence"]
 Duty = Literal["aggregate", "hold", "audit", "wire"]
 
 
@@ -101,6 +103,13 @@ class CheckProgress(Record, frozen=True, tag=1):
     needs_review: bool = True  # The check is disputed, or waits for its subject; see Balance. 0.4.0 did not store it.
 
 
+class VoidCause(Record, frozen=True):
+    """For `check`, since a supervisor's events can be rotated, lost or on another machine."""
+
+    kind: VoidKind
+    reached_count: int  # of the stage's workers: the connected ones, and those that have left since training ended
+
+
 class CheckClosed(Record, frozen=True, tag=2):
     """Counts only while its check is open. A failed check has no such record: the flag closes it."""
 
@@ -113,6 +122,7 @@ class CheckClosed(Record, frozen=True, tag=2):
     suspicion_step: int = -1  # A dispute ends without a verdict, so its subject stays a suspect up to this saved step.
     needs_review: bool = True  # This applied to one of the node's open checks; see CheckProgress.
     void_sequence: int = -1  # The subject never served a sampled pass of this update, which becomes unverified.
+    cause: VoidCause | None = None  # Only if it voids credit. 0.4.0 did not store it.
 
 
 CheckEvent = CheckOpened | CheckProgress | CheckClosed
@@ -251,8 +261,9 @@ class BatchesLeased(BaseEntry, frozen=True):
     nonce: bytes  # distinguishes the appends of two coordinators
     # For `check`: the highest id that the supervisor has issued since its last lease, by the length of its log then.
     max_issued_ids: dict[int, int] = {}
-    deferred_count: int = 0  # for `check`: the unsaved batches that wait, because their dataset fails or has weight 0
+    deferred_count: int = 0  # The unsaved batches that wait. `check` reads it only if failed_indices is None.
     omitted_indices: list[int] = []  # If they differ from the last DataPhase's, a phase begins at the first new id.
+    failed_indices: list[int] | None = None  # For `check`: the datasets that the supervisor could not read lately.
 
 
 class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}):

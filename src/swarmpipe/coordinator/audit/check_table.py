@@ -37,7 +37,15 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader, get_checked_steps
 from swarmpipe.runlog.credit.balance import OpenCheck
-from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckOutcome, CheckProgress
+from swarmpipe.runlog.entries import (
+    CheckClosed,
+    CheckEvent,
+    CheckOpened,
+    CheckOutcome,
+    CheckProgress,
+    VoidCause,
+    VoidKind,
+)
 from swarmpipe.runlog.penalties import FORGIVENESS_STEPS
 
 PEER_ATTEMPT_COUNT = 2  # More attempts would let a subject refuse auditors until its partner is chosen.
@@ -367,9 +375,9 @@ class CheckTable:
         if verdict.outcome == "passed":
             self._pass_check(check, verdict)
         elif verdict.outcome == "withheld":
-            self._close_unserved(check, "expired", verdict.reason)
+            self._close_unserved(check, "expired", "withheld", verdict.reason)
         elif check.referee_outcomes.count("missing_step") >= MISSING_STEP_ATTEMPT_COUNT:
-            self._close_unserved(check, "unverified", verdict.reason)
+            self._close_unserved(check, "unverified", "missing_step", verdict.reason)
         else:
             max_count = SETTLEMENT_RETRY_DOUBLINGS if self._stage.state.has_training_ended else MAX_RETRY_DOUBLINGS
             doubling_count = min(len(check.referee_outcomes) - 1, max_count)
@@ -436,12 +444,13 @@ class CheckTable:
             progress.unanswered_s += elapsed_s
             progress.settlement_s += elapsed_s if can_end_settlement and state.has_training_ended else 0.0
             if progress.unanswered_s > state.config.verification.audit_deadline_s:
-                self._close_unserved(check, "unverified" if progress.was_delayed else "expired", "the deadline passed")
+                outcome: CheckOutcome = "unverified" if progress.was_delayed else "expired"
+                self._close_unserved(check, outcome, "deadline", "the deadline passed")
             elif progress.settlement_s > get_settlement_deadline_s(state.step_interval_s):
-                is_evasion = progress.is_disputed and self._is_subject_connected(check)
-                self._close_unserved(check, "expired" if is_evasion else "unverified", "the settlement has ended")
+                outcome = "expired" if progress.is_disputed and self._is_subject_connected(check) else "unverified"
+                self._close_unserved(check, outcome, "settlement", "the settlement has ended")
             elif is_old and not (check.is_durable or self._is_subject_connected(check)):
-                self._close_unserved(check, "expired", "its subject has not returned")
+                self._close_unserved(check, "expired", "absence", "its subject has not returned")
 
     def _update_exclusions(self) -> None:
         """Overdue nodes and those on probation are excluded only while they are few, or the stage would stall."""
@@ -504,7 +513,7 @@ class CheckTable:
         amount = 0 if is_provoked else _count_paid_hops(check) * hop_price
         self._close_check(check, CheckClosed(check.check_id, check.node_id, "passed", auditor_ids, amount))
 
-    def _close_unserved(self, check: Check, outcome: CheckOutcome, reason: str) -> None:
+    def _close_unserved(self, check: Check, outcome: CheckOutcome, kind: VoidKind, reason: str) -> None:
         """Apply the consequence of evidence that was not served, whatever the statement and whoever asked.
 
         A node that never returns keeps its credit, unless an update of it was sampled. A sampled pass costs it only the
@@ -514,28 +523,33 @@ class CheckTable:
         stage, node_id, member = self._stage, check.node_id, self._stage.get_subject(check.node_id)
         if check.origin.is_last_update and not check.is_durable and "withheld" not in check.referee_outcomes:
             return self._cancel_check(check, is_lost=False)
-        origin = check.origin
+        reached_ids = stage.departed_ids.union(stage.members, stage.detached_subjects)
+        origin, cause = check.origin, VoidCause(kind, len(reached_ids))
         has_evidence = member is not None and (member.incarnation == origin.incarnation or origin.survives_restart)
         if origin.incarnation is not None and not has_evidence:
             void_sequence = origin.update_sequence if origin.is_sampled else -1
-            return self._cancel_check(check, is_lost=outcome == "expired", void_sequence=void_sequence)
+            return self._cancel_check(check, outcome == "expired", void_sequence, cause if void_sequence >= 0 else None)
         if outcome == "expired":
             stage.offenses.suspend_node("serving_evidence", node_id, reason)
-        stage.emit("audit_forfeited" if outcome == "expired" else "audit_unverified", subject_id=node_id, reason=reason)
+        event = "audit_forfeited" if outcome == "expired" else "audit_unverified"
+        stage.emit(event, subject_id=node_id, check_id=check.check_id, reason=reason)
         needs_review = any(other.needs_review for other in self._checks_by_node[node_id])
         last_sequence = max([self.admitted_sequences.get(node_id, -1), *(member.submitted if member else ())])
         for other in [other for other in self._checks_by_node[node_id] if other is not check]:
             self._close_check(other, CheckClosed(other.check_id, node_id, "cancelled"))
             last_sequence = max(last_sequence, other.opened.sequence)
         closed = CheckClosed(check.check_id, node_id, outcome, last_sequence=last_sequence, needs_review=needs_review)
-        return self._close_check(check, closed)
+        return self._close_check(check, replace(closed, cause=cause))
 
-    def _cancel_check(self, check: Check, is_lost: bool, void_sequence: int = -1) -> None:
+    def _cancel_check(
+        self, check: Check, is_lost: bool, void_sequence: int = -1, cause: VoidCause | None = None
+    ) -> None:
         if is_lost:
             self._lost_steps[check.node_id] = self._stage.state.step
         if is_lost and isinstance(check.task, TileTask):
             self._stage.offenses.suspend_node("keeping_tiles", check.node_id, "it lost the evidence of a checked tile")
-        self._close_check(check, CheckClosed(check.check_id, check.node_id, "cancelled", void_sequence=void_sequence))
+        closed = CheckClosed(check.check_id, check.node_id, "cancelled", void_sequence=void_sequence, cause=cause)
+        self._close_check(check, closed)
         self._suspend_returned_nodes()
 
     def _suspend_returned_nodes(self) -> None:

@@ -158,14 +158,14 @@ class LeaderService:
             nonlocal lease
             if self._state.has_training_ended:  # its leases are closed, although their steps are still recent
                 raise UnavailableError(f"training ended at step {self._state.step}")
-            failed_indices = status.dataset_errors if (status := self._statuses.get(0)) else ()
+            failed_indices = sorted(status.dataset_errors) if (status := self._statuses.get(0)) else []
             count = min(message.count, MAX_POOL_SIZE)
             omitted_indices = self._selector.select_omitted_indices(count, failed_indices)
             batch_ids, deferred_count = self._selector.select_batches(count, failed_indices, omitted_indices)
             starts_phase = omitted_indices != self._state.data_phases[-1].omitted_indices
             lease = BatchLease(self._state.step, batch_ids, self._state.entry_count + starts_phase)
-            nonce = secrets.token_bytes(8)
-            return entries.BatchesLeased(batch_ids, nonce, message.max_issued_ids, deferred_count, omitted_indices), []
+            nonce, indices = secrets.token_bytes(8), (omitted_indices, failed_indices)
+            return entries.BatchesLeased(batch_ids, nonce, message.max_issued_ids, deferred_count, *indices), []
 
         await self._append(propose)
         return lease

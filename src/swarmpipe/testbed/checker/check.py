@@ -77,8 +77,8 @@ def _examine_steps(directory: Path) -> Findings:
         names = truth.coordinator_names
         exempt_names = [name for name in names if truth.wipe_times[name] or not truth.is_recorded(name)]
         log_entries = iterate_log(archives, findings, coordinator_names=names, exempt_names=exempt_names)
-        config, observations = require_creation(directory, log_entries).config, Observations(directory, truth)
-        log = LogRules(config, truth.host_ids, findings)
+        creation, observations = require_creation(directory, log_entries), Observations(directory, truth)
+        config, log = creation.config, LogRules(creation, truth.host_ids, findings)
         rule_sets = (
             EventRules(log, observations, truth, findings),
             BoundaryRules(config, observations, truth, findings),

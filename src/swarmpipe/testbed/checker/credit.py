@@ -64,7 +64,7 @@ class NodeHistory(msgspec.Struct, array_like=True):
     max_folded_sequence: int = -1
     releasable_credit: int = 0
     flagged_credit: int = 0  # An overturn makes it releasable.
-    has_void_update: bool = False
+    voidable_credit: int = 0
 
     def list_open_sequences(self) -> list[int]:
         return [self.checked_sequences[key] for key in self.open_steps]
@@ -195,12 +195,22 @@ class CreditRules:
                 self._report(f"node {node_id} has final_hops={row.final_hops}, but only {max_final} are verified")
             if row.pending and (node.flag_step is not None or self._is_settled):
                 self._report(f"node {node_id} has pending={row.pending} after its flag or the settlement")
-            has_cause = node.has_void_update or node.flag_step is not None or node.expiry_step >= 0
-            void_states = (self._may_have_state(node, sequence, "void") for sequence in node.updates)
-            if row.void and not (has_cause or self._has_forfeited_all or any(void_states)):
-                self._report(f"node {node_id} has void={row.void} without a flag or an expired audit")
+            is_migrated = node.optional_amount or any(work.is_migrated for work in node.updates.values())
+            if node.flag_step is None and node.expiry_step < 0 and not (self._has_forfeited_all or is_migrated):
+                self._check_void_total(row, node, node.voidable_credit)
+            else:  # A folded update may still have been pending.
+                folded_credit = node.hop_amount // PRICE_SCALE - sum(work.credit for work in node.updates.values())
+                self._check_void_total(row, node, folded_credit + node.audit_amount // PRICE_SCALE)
         for node_id in sorted(missing_ids):
             self._check_total(node_id, self._nodes.read_node(node_id), 0)
+
+    def _check_void_total(self, row: NodeRow, node: NodeHistory, other_credit: int) -> None:
+        """other_credit may be void beside that of node.updates."""
+        credits = [work.credit for key, work in node.updates.items() if self._may_have_state(node, key, "void")]
+        if (excess := row.void - other_credit - sum(credits)) > 0:
+            self._report(
+                f"node {row.node_id} has void={row.void}, of which {excess} without a flag or an expired audit"
+            )
 
     def _check_total(self, node_id: int, node: NodeHistory, total: int) -> None:
         earned = node.hop_amount // PRICE_SCALE + node.audit_amount // PRICE_SCALE
@@ -231,7 +241,7 @@ class CreditRules:
             node.releasable_credit += work.credit * may_be_final
             node.flagged_credit += work.credit * (node.flag_step is not None and not may_be_final)
             node.optional_amount += work.credit * PRICE_SCALE * work.is_migrated
-            node.has_void_update |= may_be_void
+            node.voidable_credit += work.credit * may_be_void
             node.folded_count, node.max_folded_sequence = node.folded_count + 1, sequence
             del node.updates[sequence]
         oldest_sequence = min(node.max_folded_sequence + 1, max(node.passed_sequences, default=0))
@@ -290,6 +300,8 @@ class CreditRules:
         full_share = FULL_PRICE_RATIO * shares[len(shares) // 2] if shares and not record.audits.is_migrated else 0.0
         for work in record.work:
             price = record.audits.hop_price
+            if work.has_slow_uplink and work.updates and not work.delivered_share:
+                self._report(f"step {record.step} has has_slow_uplink for node {work.node_id}, which delivered no tile")
             if (paid_share := work.delivered_share + work.excused_share) < full_share:
                 price = math.floor(price * paid_share / full_share)
             node = self._nodes[work.node_id]

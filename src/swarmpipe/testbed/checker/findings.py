@@ -38,18 +38,24 @@ class Findings:
     """Keeps the first messages of each requirement and counts the rest. `coverage` counts what was examined.
 
     A warning is a finding that an overloaded machine or chance can also cause, so it does not fail a check.
+    `unverified` has the reasons for which a requirement could be neither confirmed nor refuted.
     """
 
     def __init__(self) -> None:
         self.counts: Counter[Requirement] = Counter()
         self.coverage: Counter[str] = Counter()
         self.warnings: list[str] = []
+        self.unverified: dict[Requirement, list[str]] = {}
         self._messages: dict[Requirement, list[str]] = {}
 
     def add_violation(self, requirement: Requirement, message: str) -> None:
         self.counts[requirement] += 1
         if self.counts[requirement] <= MAX_FINDINGS_PER_PROMISE:
             self._messages.setdefault(requirement, []).append(message)
+
+    def add_unverified(self, requirement: Requirement, message: str) -> None:
+        if len(messages := self.unverified.setdefault(requirement, [])) < MAX_FINDINGS_PER_PROMISE:
+            messages.append(message)
 
     def add_warning(self, message: str) -> None:
         if len(self.warnings) < MAX_FINDINGS_PER_PROMISE:
@@ -59,8 +65,14 @@ class Findings:
         self.counts.update(other.counts)
         self.coverage.update(other.coverage)
         self.warnings += other.warnings
+        for requirement, messages in other.unverified.items():
+            for message in messages:
+                self.add_unverified(requirement, message)
         for requirement, messages in other._messages.items():
             self._messages[requirement] = (self._messages.get(requirement, []) + messages)[:MAX_FINDINGS_PER_PROMISE]
+
+    def list_unverified(self) -> list[str]:
+        return [f"not verified: {key}: {message}" for key, messages in self.unverified.items() for message in messages]
 
     def list_violations(self) -> list[str]:
         lines = []

@@ -49,16 +49,23 @@ def check_lab_failures(directories: Iterable[Path], log: LogRules, findings: Fin
                     f"the credit of node {event.subject_id} became void while the lab reached no worker of stage "
                     f"{event.stage_index}",
                 )
-    for node_id, supervisor_id in sorted(log.voiding_supervisor_ids.items()):
-        times = {event.node_id: event.time for event in voiding_events[node_id]}
+    for check_id, (node_id, supervisor_id, has_cause) in log.voids.forfeitures.items():
+        times = {event.node_id: event.time for event in voiding_events[node_id] if event.check_id in (check_id, "")}
+        if not (times or has_cause):
+            findings.add_unverified(
+                Rule.LAB_FAILURES_COST_NO_PAY,
+                f"an earlier release voided the credit of node {node_id} without logging the cause, and RUN lacks "
+                f"that event of its supervisor, node {supervisor_id}; repeat `check` with that node's directory",
+            )
         if times and supervisor_id not in times and start_times.get(supervisor_id, math.inf) < min(times.values()):
             findings.add_violation(
                 Rule.LAB_FAILURES_COST_NO_PAY,
                 f"the credit of node {node_id} became void by a result of the deposed supervisor {min(times)}, while "
                 f"node {supervisor_id} supervised its stage",
             )
+    escalated_ids = log.voids.escalated_check_ids
     for node_id in sorted(disputes.keys() - log.flagged_ids) if log.is_finished else ():
-        if events := [event for event in disputes[node_id].values() if event.check_id not in log.escalated_check_ids]:
+        if events := [event for event in disputes[node_id].values() if event.check_id not in escalated_ids]:
             findings.add_violation(
                 Rule.LAB_FAILURES_COST_NO_PAY,
                 f"the run paid node {node_id}, although no referee judged the replay that failed at node "

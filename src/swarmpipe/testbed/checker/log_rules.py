@@ -4,8 +4,6 @@ import ipaddress
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
-from swarmpipe.config.run import RunConfig
-from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
@@ -14,6 +12,7 @@ from swarmpipe.testbed.checker.lifecycle_rules import LifecycleRules
 from swarmpipe.testbed.checker.log_position import LogPosition
 from swarmpipe.testbed.checker.mapping_rules import MappingRules
 from swarmpipe.testbed.checker.optimizer_rules import OptimizerRules
+from swarmpipe.testbed.checker.void_rules import VoidRules
 
 REQUIRED_HOST_COUNT = 3
 IPV6_PREFIX_LENGTH = 64
@@ -34,17 +33,15 @@ def get_network(host_id: str) -> str:
 class LogRules(LogPosition):
     """Unlike the coordinator, this remembers of every batch of the run whether it is saved."""
 
-    def __init__(self, config: RunConfig, host_ids: Mapping[int, str], findings: Findings) -> None:
-        super().__init__(config, findings)
+    def __init__(self, creation: entries.RunCreated, host_ids: Mapping[int, str], findings: Findings) -> None:
+        super().__init__(config := creation.config, findings)
         self.worker_ids: dict[int, list[int]] = {}  # by stage, of its latest step with work
         self.is_finished = False
-        self.escalated_check_ids: set[str] = set()  # Unless a supervisor closes these, the ledger voids their escrow.
-        self.voiding_supervisor_ids: dict[int, int] = {}  # by node id: its stage's supervisor at its latest forfeiture
-        self._supervisor_indices: list[int] = []
+        self.voids = VoidRules(config, self.flagged_ids, findings)
         self._host_ids = host_ids
-        self._has_deferred = False
+        self._reported_indices: set[int] = set()  # of the datasets whose failure has caused a warning
         self._lifecycle = LifecycleRules(config.optimizer.total_steps, findings)
-        self._mapping = MappingRules(findings)
+        self._mapping = MappingRules(creation, findings)
         self._optimizer = OptimizerRules(findings)
         self._trusted_invite_ids: set[bytes] = set()
         self._owners: dict[int, str | int] = {}  # the account, or the node id if the operator vouches for its host
@@ -57,19 +54,7 @@ class LogRules(LogPosition):
         self._lifecycle.check_entry(entry, records)
         self._optimizer.follow_entry(entry)
         self.is_finished |= isinstance(entry, entries.RunFinished)
-        if isinstance(entry, entries.RolesAssigned):
-            self._supervisor_indices = entry.supervisor_indices
-        elif isinstance(entry, entries.RunRestored):  # The events of those forfeitures are in the former lab.
-            self.voiding_supervisor_ids.clear()
-        for record in [entry] if isinstance(entry, entries.AuditsRecorded) else records:
-            for event in record.audits.checks:
-                if isinstance(event, entries.CheckProgress):
-                    self.escalated_check_ids.add(event.check_id.hex())
-                elif isinstance(event, entries.CheckClosed):
-                    self.escalated_check_ids.discard(event.check_id.hex())
-                    if event.outcome in ("expired", "unverified") and self._supervisor_indices:
-                        supervisor_index = self._supervisor_indices[record.stage_index]
-                        self.voiding_supervisor_ids[event.node_id] = FIRST_COORDINATOR_ID + supervisor_index
+        self.voids.check_entry(entry, records)
         if isinstance(entry, entries.InviteCreated) and entry.invite.is_trusted:
             self._trusted_invite_ids.add(entry.invite.invite_id)
         elif isinstance(entry, entries.NodesAdmitted):
@@ -80,7 +65,7 @@ class LogRules(LogPosition):
         elif isinstance(entry, entries.InviteChanged) and entry.invite_id in self._trusted_invite_ids:
             self._owners[entry.node_id] = entry.node_id  # No node may change back to an untrusted invite.
         elif isinstance(entry, entries.BatchesLeased):
-            self._check_lease(entry.batch_ids, entry.deferred_count)
+            self._check_lease(entry)
         batch_shape = self.config.pipeline.microbatch_size, self.config.model.sequence_length
         self.follow_entry(entry)
         if isinstance(entry, entries.StepSaved):
@@ -90,29 +75,42 @@ class LogRules(LogPosition):
         if changes_shape:
             self._unsaved_steps.clear()  # batches of the former shape cannot be reissued
 
-    def _check_lease(self, batch_ids: Sequence[int], deferred_count: int) -> None:
+    def _check_lease(self, lease: entries.BatchesLeased) -> None:
         def report(message: str) -> None:
             self._findings.add_violation(Promise.AT_MOST_ONCE, f"a lease at step {self.step} {message}")
 
         oldest_fresh_step = max(self.step - self.config.pipeline.max_staleness, self.closing_step)
-        has_new_batch = False
-        for batch_id in batch_ids:
+        new_count = 0
+        for batch_id in lease.batch_ids:
             earlier_step = self.lease_steps.get(batch_id)
             if batch_id in self._stage_masks or self._is_old_batch(batch_id):
                 report(f"reissues batch {batch_id}, which a stage has saved")
             elif earlier_step is not None and earlier_step >= oldest_fresh_step:
                 report(f"reissues batch {batch_id} while its lease of step {earlier_step} can still be saved")
-            has_new_batch |= earlier_step is None
+            new_count += earlier_step is None
             self.lease_steps[batch_id] = self._unsaved_steps[batch_id] = self.step
-        if deferred_count and not self._has_deferred:  # Only the leader knows that a dataset could not be read.
-            self._has_deferred = True
-            self._findings.add_warning(
-                f"from step {self.step}, unsaved batches were not reissued, as their dataset failed or had weight 0, "
-                "or to keep the mix"
-            )
-        if has_new_batch and sum(step < oldest_fresh_step for step in self._unsaved_steps.values()) > deferred_count:
-            skipped_id = min(self._unsaved_steps, key=self._unsaved_steps.__getitem__)
+        skipped_ids = [batch_id for batch_id, step in self._unsaved_steps.items() if step < oldest_fresh_step]
+        if new_count and (skipped_id := self._find_unexcused_batch(lease, new_count, skipped_ids)) is not None:
             report(f"issues new batches and skips batch {skipped_id}, which no stage saved")
+
+    def _find_unexcused_batch(self, lease: entries.BatchesLeased, new_count: int, skipped_ids: list[int]) -> int | None:
+        """A batch may wait while its dataset has weight 0 or fails, or while half of a mix's lease is reissued."""
+        datasets, failed_indices = self._mapping.datasets, lease.failed_indices
+        if failed_indices is None:
+            failed_indices = list(range(len(datasets))) if len(skipped_ids) <= lease.deferred_count else []
+        is_half_reissued = len(datasets) > 1 and 2 * new_count <= len(lease.batch_ids) + 1
+        for batch_id, index in self._mapping.get_dataset_indices(skipped_ids).items():
+            if not datasets[index].weight:
+                continue
+            if index not in failed_indices and index not in lease.omitted_indices:
+                if not is_half_reissued:
+                    return batch_id
+            elif index not in self._reported_indices:
+                self._reported_indices.add(index)
+                self._findings.add_warning(
+                    f"from step {self.step}, unsaved batches were not reissued, as dataset {index} could not be read"
+                )
+        return None
 
     def _check_step(self, step: int, records: Sequence[StageRecord]) -> None:
         self._findings.coverage["saved steps"] += 1

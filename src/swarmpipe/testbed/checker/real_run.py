@@ -24,7 +24,7 @@ class LogExamination:
         self.findings = Findings()
         self._holder_host_ids: dict[int, str] = {}  # of the latest step
         self._admitted_host_ids: dict[int, str] = {}  # an audit does not record the addresses that it was assigned by
-        self.log = LogRules(creation.config, self._holder_host_ids, self.findings)
+        self.log = LogRules(creation, self._holder_host_ids, self.findings)
         self.credit = CreditRules(creation, self._admitted_host_ids, self.findings)
 
     def check_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:

@@ -95,10 +95,11 @@ def _check_evidence(
                 Promise.CREDIT_AND_EXCLUSION, f"the flag of node {flag.node_id} has no evidence: {reason}"
             )
         else:
-            findings.add_warning(
-                f"the flag of node {flag.node_id} was not verified: {reason}, but RUN has only "
+            findings.add_unverified(
+                Promise.CREDIT_AND_EXCLUSION,
+                f"the flag of node {flag.node_id} was not replayed: {reason}, but RUN has only "
                 f"{len(referee_directories)} of {referee_count} referee directories; repeat `check` with all of them, "
-                "or with the admin directory while the lab runs"
+                "or with the admin directory while the lab runs",
             )
 
 
@@ -134,6 +135,7 @@ def _replay_flag(path: Path, flag: Flag, findings: Findings) -> None:
         replay = replay_evidence(path)
     except EarlierEvidenceError:
         findings.coverage["flags of earlier releases"] += 1
+        findings.add_warning(f"only an earlier release can replay the evidence against node {flag.node_id}")
     except UserError as error:
         findings.add_violation(
             Promise.CREDIT_AND_EXCLUSION, f"the flag of node {flag.node_id} has no evidence: {error}"

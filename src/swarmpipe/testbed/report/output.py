@@ -24,7 +24,8 @@ def write_report(directory: Path, collect_activity: Callable[[], Activity]) -> R
         builder = ReportBuilder(directory, read_history(directory), activity)
         print("Checking the promises...", flush=True)
         findings = wait_for_findings()
-        report = builder.build_report(findings.list_violations()) | {"warnings": findings.warnings}
+        warnings = findings.list_unverified() + findings.warnings
+        report = builder.build_report(findings.list_violations()) | {"warnings": warnings}
     write_durably(directory / REPORT_FILE_NAME, [msgspec.json.format(msgspec.json.encode(report)), b"\n"])
     print_ledger(builder.state)
     print_summary(report)

@@ -2,8 +2,12 @@
 
 import json
 
+import pytest
+
+from swarmpipe.data import documents
 from swarmpipe.data.documents import InputOptions, parse_segment, read_segments
 from swarmpipe.data.input_files import list_input_files
+from swarmpipe.runtime.errors import UserError
 
 
 def read_documents(*paths):
@@ -20,3 +24,15 @@ def test_file_that_several_arguments_cover_is_read_once(tmp_path):
 def test_byte_order_mark_at_the_start_of_a_text_field_is_ignored(tmp_path):
     (tmp_path / "a.jsonl").write_text(json.dumps({"text": "\ufefffirst"}))
     assert read_documents(tmp_path) == ["first"]
+
+
+@pytest.mark.parametrize("character", ["a", "\u4e2d", "\U0001f600"])
+def test_json_escapes_do_not_count_towards_the_document_length(tmp_path, monkeypatch, character):
+    monkeypatch.setattr(documents, "MAX_DOCUMENT_LENGTH", 1000)
+    monkeypatch.setattr(documents, "SEGMENT_LENGTH", 10)
+    (path := tmp_path / "a.jsonl").write_text(json.dumps({"text": character * 1000}))
+    assert read_documents(path) == [character * 1000]
+    for length, message in [(1001, "document exceeds 1000"), (20_000, "JSON record exceeds 16000")]:
+        path.write_text(json.dumps({"text": character * length}))
+        with pytest.raises(UserError, match=f"line 1: the {message} characters"):
+            read_documents(path)

@@ -17,6 +17,7 @@ from swarmpipe.data.input_files import InputFile
 from swarmpipe.runtime.errors import UserError
 
 MAX_DOCUMENT_LENGTH = 1 << 24  # characters; bounds memory
+MAX_JSON_LENGTH_RATIO = 16  # of a line to MAX_DOCUMENT_LENGTH; an escaped character takes up to 12
 SEGMENT_LENGTH = 1 << 20  # characters; a tokenizer needs about 100 bytes of memory for each
 PARQUET_BATCH_ROWS = 256
 
@@ -72,8 +73,8 @@ def parse_segment(segment: Segment, options: InputOptions) -> list[str | None]:
             if file.format == "parquet":
                 texts.append(_validate_text(record, options))
             elif file.format != "jsonl":
-                texts.append(_validate_line(record, options))
-            elif (line := _validate_line(record, options)).strip():
+                texts.append(_validate_line(record, file.format, options))
+            elif (line := _validate_line(record, file.format, options)).strip():
                 texts.append(_parse_json(line, options))
             record_number += 1
         if file.format == "files":
@@ -88,8 +89,9 @@ def parse_segment(segment: Segment, options: InputOptions) -> list[str | None]:
 def _read_text(file: InputFile, stream: BinaryIO, options: InputOptions) -> Iterator[tuple[str, int]]:
     # surrogateescape defers a decoding error from the buffer that contains it to its line.
     text_stream = io.TextIOWrapper(stream, options.encoding, errors="surrogateescape")
+    read_rest = text_stream.read if file.format == "files" else text_stream.readline
     while text := text_stream.read(SEGMENT_LENGTH):
-        text += (text_stream.read if file.format == "files" else text_stream.readline)(MAX_DOCUMENT_LENGTH + 1)
+        text += read_rest(_get_max_length(file.format) + 1)
         yield text, len(text)
 
 
@@ -112,8 +114,8 @@ def _read_parquet(file: InputFile, stream: BinaryIO, options: InputOptions) -> I
             raise OSError(error) from error
 
 
-def _validate_line(line: str, options: InputOptions) -> str:
-    _check_length(line)
+def _validate_line(line: str, file_format: str, options: InputOptions) -> str:
+    _check_length(line, file_format)
     if "\0" in line or not _is_valid_unicode(line):
         raise _RecordError(f"not valid {options.encoding} text; specify --encoding, for example cp1252 or utf-16")
     return line.lstrip("\ufeff")  # A byte order mark can start any line of concatenated files.
@@ -147,9 +149,14 @@ def _check_field(field_names: Collection[str], options: InputOptions) -> None:
         raise _RecordError(f"no field {options.text_field!r} among {list(field_names)[:20]}; specify --text-field")
 
 
-def _check_length(text: Collection[str]) -> None:
-    if len(text) > MAX_DOCUMENT_LENGTH:
-        raise _RecordError(f"the document exceeds {MAX_DOCUMENT_LENGTH} characters; split it")
+def _get_max_length(file_format: str) -> int:
+    return MAX_DOCUMENT_LENGTH * (MAX_JSON_LENGTH_RATIO if file_format == "jsonl" else 1)
+
+
+def _check_length(text: Collection[str], file_format: str = "files") -> None:
+    if len(text) > (max_length := _get_max_length(file_format)):
+        name = "JSON record" if file_format == "jsonl" else "document"
+        raise _RecordError(f"the {name} exceeds {max_length} characters; split it")
 
 
 def _is_valid_unicode(text: str) -> bool:

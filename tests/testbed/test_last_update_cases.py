@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmpipe.coordinator.settlement_status import describe_absent_subjects
 from swarmpipe.runlog.entries import FinishRequested, PauseChanged, RollbackRequested
 from tests.testbed.honest_cases import start_honest_case
 
@@ -23,13 +24,22 @@ def test_latest_updates_are_checked_if_their_supervisor_is_down_when_training_en
     assert case.list_losses() == []
 
 
-def assert_latest_updates_checked_after_outage(tmp_path, remaining_outage_s):
+@pytest.mark.parametrize(
+    ("elapsed_outage_s", "remaining_outage_s", "has_restart"),
+    [(6.0, 0.0, False), (6.0, 20.0, False), (6.0, 80.0, True), (0.0, 80.0, False)],
+)
+def test_latest_updates_are_checked_if_training_ends_during_an_outage_of_the_lab(
+    tmp_path, elapsed_outage_s, remaining_outage_s, has_restart
+):
     with start_honest_case(tmp_path, {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "screening": False}) as case:
         case.wait_for_steps(3)
         case.operate_run(PauseChanged(True))
         case.advance_time(6.0)
         restore_links = case.faults.cut_links(case.world.workers, case.world.coordinators)
-        case.advance_time(6.0)
+        for machine in case.world.coordinators if has_restart else ():
+            case.world.kill_machine(machine, is_silent=False)
+            case.world.start_machine(machine)
+        case.advance_time(elapsed_outage_s)
         case.operate_run(FinishRequested())
         case.wait_until(lambda: case.state.has_training_ended, lambda: "the end of training")
         case.advance_time(remaining_outage_s)
@@ -40,8 +50,26 @@ def assert_latest_updates_checked_after_outage(tmp_path, remaining_outage_s):
     assert case.list_losses() == []
 
 
-def test_latest_updates_are_checked_if_training_ends_during_a_short_outage_of_the_lab(tmp_path):
-    assert_latest_updates_checked_after_outage(tmp_path, 0.0)
+@pytest.mark.parametrize("has_left", [False, True])
+def test_finish_without_workers_waits_for_the_operator_unless_they_have_left(tmp_path, has_left):
+    with start_honest_case(tmp_path, {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "screening": False}) as case:
+        case.wait_for_steps(3)
+        case.operate_run(PauseChanged(True))
+        case.advance_time(6.0)
+        for machine in case.world.workers:
+            machine.has_departed = True
+            if has_left:
+                machine.process.call_soon(machine.worker.leave, True)
+            else:
+                case.world.kill_machine(machine, is_silent=False)
+        case.advance_time(20.0)
+        case.operate_run(FinishRequested())
+        case.advance_time(30.0)
+        if not has_left:
+            assert "admin finish --force" in describe_absent_subjects(case.state, [])
+            case.operate_run(FinishRequested(True))
+            case.advance_time(5.0)
+    assert case.state.phase == "finished" and case.list_losses() == []
 
 
 @pytest.mark.parametrize("event", ["coordinator restart", "worker restart", "rollback"])

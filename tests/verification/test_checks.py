@@ -40,6 +40,17 @@ def test_auditors_have_another_host_and_account_whatever_reachability_the_subjec
     assert verifier_ids == {103, 104, 105}
 
 
+@pytest.mark.parametrize(("name", "value"), [("is_isolated", True), ("is_accepting", False)])
+def test_minority_that_works_alone_audits_itself_only_if_the_referee_cannot(name, value):
+    harness = Harness(node_count=9, audit_rate=1.0)
+    for node_id in (101, 102, 106, 107, 108):
+        setattr(harness.stage.members[node_id], name, value)
+    harness.submit()
+    assert harness.report("deferred")[0] == REFEREE_ID
+    harness.advance(2)
+    assert harness.pop_task()[0] != REFEREE_ID
+
+
 def test_pass_counts_only_after_its_sampled_second_replay_and_keeps_the_evidence_until_it_is_logged(harness):
     update = harness.submit(hop_count=3)
     first_id, _ = harness.report("passed")
@@ -151,16 +162,22 @@ def open_tile_check(harness):
     publish_tile(harness, SUBJECT_ID, {})
 
 
-def open_contribution_check(harness, round_ids=(b"round",), delay_steps=1):
-    """Pass the replay of a tile to which SUBJECT_ID has contributed, and save delay_steps."""
+def start_tile_replay(harness, round_ids=(b"round",)):
+    """Assign the replay of a tile of node 103, and return the statements of SUBJECT_ID's contribution to it."""
     update, members = harness.submit(), harness.stage.members
     harness.report_all("passed")
     plan = mock.Mock(contributors={SUBJECT_ID: [(update.update_id, 1)]}, schedule=mock.Mock(timeout_s=1.0))
+    harness.audits.on_round_started(b"round", {SUBJECT_ID: [update]})
     harness.audits.follow_replays(replays := TileReplays(harness.stage, plan, members, 1e6))
     tile = AggregateStatement(b"round", 1, 0, pack_ids([SUBJECT_ID]), b"inputs", b"", b"state", b"payload")
     replays.start_replay(members[103], [harness.signers[103].sign(tile)])
     statements = [ContributionStatement(round_id, 0, [update.update_id], b"payload") for round_id in round_ids]
-    harness.report("passed", contributions=list(map(harness.signers[SUBJECT_ID].sign, statements)))
+    return list(map(harness.signers[SUBJECT_ID].sign, statements))
+
+
+def open_contribution_check(harness, round_ids=(b"round",), delay_steps=1):
+    """Pass the replay of a tile to which SUBJECT_ID has contributed, and save delay_steps."""
+    harness.report("passed", contributions=start_tile_replay(harness, round_ids))
     assert list(harness.get_retention().checked_tiles.values()) == [0]
     harness.save_step(delay_steps)
 
@@ -207,6 +224,9 @@ def test_aggregator_that_restarts_without_the_evidence_of_a_failed_tile_loses_it
     open_tile_check(harness)
     harness.report("failed")
     harness.restart_member()
+    harness.report_all("withheld")
+    harness.report_missing_copies()
+    harness.advance(2)
     harness.report_all("withheld")
     harness.save_step()
     assert harness.get_credit().void
@@ -434,6 +454,7 @@ def test_node_that_leaves_is_never_paid_and_is_listed_only_if_the_referee_delaye
     harness.save_step()
     del harness.stage.members[SUBJECT_ID]
     harness.start_scheduler()
+    harness.report_missing_copies()
     harness.advance(1001)
     harness.save_step()
     unverified_credit = harness.stage.state.ledger.get_unverified_credit(SUBJECT_ID)
@@ -703,6 +724,7 @@ def test_earlier_delay_of_the_referee_does_not_excuse_later_silence(harness):
         harness.report(outcome)
         harness.advance(5)
     del harness.stage.members[SUBJECT_ID]
+    harness.report_missing_copies()
     harness.advance(1001)
     assert harness.list_outcomes() == ["expired"]
 

@@ -6,7 +6,7 @@ from swarmpipe.ledger.unverified import list_review_ids
 from swarmpipe.protocol.audit_messages import AuditAssignment, ReceiptTask, UpdateTask
 from swarmpipe.runlog.entries import NodesMoved, RunFinished, RunRestored, TrainingEnded
 from tests.verification.audit_harness import SUBJECT_ID, Harness
-from tests.verification.test_checks import open_receipt_check, open_tile_check, open_update_check
+from tests.verification.test_checks import open_receipt_check, open_tile_check, open_update_check, start_tile_replay
 
 RARE_SAMPLES = {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "audit_deadline_s": 1000.0}
 
@@ -79,7 +79,7 @@ def test_node_that_leaves_during_the_check_of_its_latest_update_is_paid():
 def open_paid_pass_check(source):
     harness = Harness(screening=source == "screen", screen_interval_hops=1, **RARE_SAMPLES)
     if source == "sample":
-        harness.audits.sampler.sample_receipt = lambda _, records: records[0].backward
+        sample_every_pass(harness)
     update = harness.submit()
     if source == "screen":
         harness.report("withheld", errors={"screen_gradient": 9.0})
@@ -112,6 +112,7 @@ def outlast_check(harness, has_training_ended):
         end_training(harness)
     harness.record_outcomes()
     harness.start_scheduler()
+    harness.report_missing_copies()
     if not (has_training_ended and harness.audits.is_settled()):
         harness.advance(61 if has_training_ended else 1001)
     harness.record_outcomes()
@@ -171,19 +172,98 @@ def test_accuser_that_serves_no_evidence_costs_the_returned_subject_nothing(outc
     assert harness.list_outcomes() == ["passed"]
 
 
+def move_subject(harness):
+    del harness.stage.members[SUBJECT_ID]
+    harness.stage.state.apply_entry(NodesMoved({SUBJECT_ID: 2}))
+    harness.audits.follow_log()
+
+
 @pytest.mark.parametrize("is_reported_first", [False, True])
-def test_move_drops_the_screens_and_unlogged_checks_whose_evidence_the_new_supervisor_releases(is_reported_first):
+def test_move_drops_the_open_screens_and_keeps_the_unlogged_checks(is_reported_first):
     harness = Harness(screening=True, screen_interval_hops=1, **RARE_SAMPLES)
     harness.submit()
     assignment = harness.pop_task()
     if is_reported_first:
         harness.report("withheld", assignment)
-    harness.stage.state.apply_entry(NodesMoved({SUBJECT_ID: 2}))
-    harness.audits.follow_log()
+    move_subject(harness)
     harness.report("withheld", assignment)
     harness.advance(100)
     harness.record_outcomes()
-    assert harness.get_credit().open_audit_count == 0
+    assert harness.get_credit().open_audit_count == int(is_reported_first)
+
+
+def sample_every_pass(harness):
+    harness.audits.sampler.sample_receipt = lambda _, records: records[0].backward
+
+
+def list_concerned_sequences(harness):
+    harness.record_outcomes()
+    return [check.opened.concerned_sequence for check in harness.stage.state.ledger.iterate_open_checks()]
+
+
+def test_sampled_pass_keeps_its_unlogged_check_after_a_move():
+    sample_every_pass(harness := Harness(**RARE_SAMPLES))
+    update = harness.submit()
+    move_subject(harness)
+    assert list_concerned_sequences(harness) == [update.header.sequence]
+
+
+def test_passes_are_drawn_again_after_a_failover_that_can_have_lost_their_check():
+    sample_every_pass(harness := Harness(**RARE_SAMPLES))
+    update = harness.submit()
+    harness.start_scheduler()
+    sample_every_pass(harness)
+    for _ in range(2):  # A second session with the same supervisor causes no further draw.
+        harness.stage.members[SUBJECT_ID].submitted = {}
+        harness.resubmit(update.admission)
+        assert list_concerned_sequences(harness) == [update.header.sequence]
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_earlier_check_of_a_sampled_pass_does_not_let_an_absent_node_keep_its_update(is_cancelled):
+    harness = Harness(screening=True, screen_interval_hops=1, **RARE_SAMPLES)
+    harness.save_step()
+    harness.consume_receipt(receipt := harness.sign_receipt())
+    harness.report("withheld")
+    harness.report("passed")  # The referee repeats the screen, and the check of the receipt stays open.
+    if is_cancelled:
+        member = harness.stage.members.pop(SUBJECT_ID)
+        harness.advance(1001)
+        harness.stage.members[SUBJECT_ID] = member
+    harness.stage.state.config = Harness(**RARE_SAMPLES).stage.config
+    sample_every_pass(harness)
+    harness.submit(receipts=[receipt])
+    harness.save_step()
+    assert outlast_check(harness, has_training_ended=False) == (0, 1)
+
+
+def test_update_with_the_check_of_a_screen_is_not_marked_as_sampled_without_a_check_of_its_sequence():
+    harness = Harness(screening=True, screen_interval_hops=1, **RARE_SAMPLES)
+    harness.submit()
+    harness.report("withheld")
+    harness.stage.state.config = Harness(audit_rate=1.0).stage.config
+    harness.stage.members[SUBJECT_ID].submitted = {}
+    update = harness.resubmit(None)
+    harness.record_outcomes()
+    sequences = [check.opened.sequence for check in harness.stage.state.ledger.iterate_open_checks()]
+    assert update.is_sampled == (update.header.sequence in sequences)
+
+
+def test_sampled_contribution_of_a_node_that_has_moved_during_the_round_is_checked():
+    harness = Harness(audit_rate=1.0)
+    contributions = start_tile_replay(harness)
+    move_subject(harness)
+    harness.report("passed", contributions=contributions)
+    assert list_concerned_sequences(harness) == [-1] and harness.get_credit().open_audit_count == 1
+
+
+def test_failed_tile_of_an_aggregator_that_has_moved_during_the_round_is_checked():
+    start_tile_replay(harness := Harness(audit_rate=1.0))
+    harness.stage.state.apply_entry(NodesMoved({103: 2}))
+    harness.audits.follow_log()
+    harness.report("failed")
+    harness.record_outcomes()
+    assert harness.get_credit(103).open_audit_count == 1
 
 
 def test_restarts_of_the_lab_do_not_prolong_the_routine_check_of_a_departed_node():

@@ -1,20 +1,34 @@
 """Tells the operator which absent workers a settlement waits for."""
 
+from collections import Counter
 from collections.abc import Iterable
 
+from swarmpipe.coordinator.stage_context import count_saved_workers
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 
 
 def describe_absent_subjects(state: RunState, statuses: Iterable[StageStatus]) -> str:
-    """Return "" unless training has ended and a node without a session has a check that outlasts its absence."""
+    """Return "" unless training has ended and the settlement waits for a node without a session."""
     if state.phase != "settling":
         return ""
     connected_ids = {replica.contact.node_id for status in statuses for replica in status.replicas}
     checks = (check for check in state.ledger.iterate_open_checks() if check.state or not check.opened.is_routine)
     if not (absent_ids := {check.opened.node_id for check in checks} - connected_ids):
-        return ""
+        return _describe_absent_majority(state, connected_ids)
     return (
         f"{len(absent_ids)} workers with open audits are not connected, such as node {min(absent_ids)}; their deadline "
         "runs only while a referee and most workers are connected, because the lab may be the one that is cut off"
     )
+
+
+def _describe_absent_majority(state: RunState, connected_ids: set[int]) -> str:
+    connected_counts = Counter(state.nodes[key].stage_index for key in connected_ids if key in state.nodes)
+    for index, saved_count in enumerate(count_saved_workers(state)):
+        if index not in state.settled_stages and 2 * connected_counts[index] <= saved_count:
+            return (
+                f"only {connected_counts[index]} of the {saved_count} workers of stage {index} are "
+                "connected, so the lab may be cut off and cannot audit their last updates; if they will not return, "
+                "use `swarmpipe admin finish --force`"
+            )
+    return ""

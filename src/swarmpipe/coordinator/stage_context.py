@@ -2,7 +2,7 @@
 
 import random
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -18,6 +18,7 @@ from swarmpipe.protocol.session_messages import MAX_REPORTED_FAILURES, PipelineR
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.entries import RefusalReason
+from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.averages import MovingAverage
 
@@ -80,6 +81,11 @@ class Member:
         return self.host_id, self.holder_account
 
 
+def count_saved_workers(state: RunState) -> list[int]:
+    """Return by stage index how many nodes have work in the latest step, or hold it."""
+    return [max(saved.worker_count, len(saved.holders)) for saved in state.stages]
+
+
 @dataclass(kw_only=True)
 class StageContext:
     state: RunState
@@ -96,6 +102,7 @@ class StageContext:
     max_tick_interval_s: float = 2.0  # Beyond this, the process was paused or starved, and no subject could reach it.
     typical_service_s: float = 0.0  # the members' median at the latest status, or 0
     timeout_count: int = 0  # the rounds since the latest saved step that have failed after their timeout
+    statuses: Mapping[int, StageStatus] = field(default_factory=dict)  # the latest of each stage
     swarm_member_count: int = 0  # of all stages, by their latest statuses
     departed_ids: set[int] = field(default_factory=set)  # the members that have sent Leave since training ended
     # In the last stage, these are the node id and the batch id of the claims that a duplicate on another path has won.
@@ -116,6 +123,14 @@ class StageContext:
     def get_subject(self, node_id: int) -> Member | None:
         """Return the node if it is connected, and can therefore serve the evidence of a check."""
         return self.members.get(node_id) or self.detached_subjects.get(node_id)
+
+    def find_contact(self, node_id: int) -> Contact | None:
+        """Return the contact of a node that is connected to the supervisor of any stage."""
+        if subject := self.get_subject(node_id):
+            return subject.contact
+        status = self.statuses.get(self.state.nodes[node_id].stage_index)
+        contacts = (replica.contact for replica in (status.replicas if status else ()))
+        return next((contact for contact in contacts if contact.node_id == node_id), None)
 
     def is_synced(self, member: Member) -> bool:
         """Return whether member can store the next step. Heartbeats may lag the latest commit by one step."""

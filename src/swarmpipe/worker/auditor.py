@@ -61,6 +61,8 @@ class FailedReplay(NamedTuple):
 
     subject_id: int
     fetcher: ChunkFetcher
+    stage_index: int
+    steps: list[int]  # The replay has read these saved steps.
 
 
 class WorkerReplayer:
@@ -76,6 +78,9 @@ class WorkerReplayer:
         self._copies: dict[int, TileReader] = {}
         self._lock = asyncio.Lock()
         self._urgency, self._kind = (Urgency.SCREEN, "screen") if is_screen else (Urgency.PASS, "audit")
+
+    def list_opened_steps(self) -> list[int]:
+        return list(self._copies)
 
     async def open_step(self, step: int) -> TileReader:
         """An audit holds the step, since its downloads may outlast several steps."""
@@ -161,12 +166,12 @@ class Auditor:
             if index != context.stage_index
             and (directory := get_checkpoint_directory(context.directory.parent, index)).parent.exists()
         ]
-        self._pin_steps()
         self._trainer = trainer
         self._has_new_pins = asyncio.Event()
         self._replay_lock = asyncio.Lock()
         self._accusations: deque[AuditReport] = deque(maxlen=MAX_OPEN_TASKS)
         self._failed_replays: deque[FailedReplay] = deque(maxlen=MAX_OPEN_TASKS)
+        self._pin_steps()
         self.handlers: Handlers = {
             AuditAssignment: (self.handle_task, COORDINATORS),
             RetainEvidence: (self.handle_retention, COORDINATORS),
@@ -193,6 +198,13 @@ class Auditor:
             evidence.sync_unanswered_bundles()
             raise
 
+    def inherit_state(self, previous: "Auditor") -> None:
+        """Continue the checks of the replica that a move or new settings have replaced."""
+        self._accusations, self._failed_replays = previous._accusations, previous._failed_replays
+        if previous.context.stage_index != self.context.stage_index:
+            self.context.evidence.hold_bundles(self.context.saved_step)
+        self._pin_steps()
+
     def find_replayed_blob(self, root: bytes, index: int) -> Blob | None:
         """Return the evidence of another node's false statement, with at least the chunk at index."""
         return next(filter(None, (item.fetcher.find_partial_blob(root, index) for item in self._failed_replays)), None)
@@ -214,10 +226,12 @@ class Auditor:
         self._former_checkpoints = [item for item in self._former_checkpoints if item.pinned_steps]
 
     def _pin_steps(self) -> None:
-        """A referee that was down downloads the steps that it missed from the node that it audits."""
+        """A referee that was down downloads the steps that it missed from the subject or its accuser."""
         evidence, step_span = self.context.evidence, get_step_span(self.context.config)
         for checkpoints in (self._checkpoints, *self._former_checkpoints):
-            checkpoints.pinned_steps = evidence.list_pinned_steps(checkpoints.layout.stage_index, step_span)
+            stage_index = checkpoints.layout.stage_index
+            replayed_steps = (item.steps for item in self._failed_replays if item.stage_index == stage_index)
+            checkpoints.pinned_steps = evidence.list_pinned_steps(stage_index, step_span).union(*replayed_steps)
 
     def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
         context = self.context
@@ -261,10 +275,11 @@ class Auditor:
         requester = create_requester(context.endpoint, assignment.contact, (extension_count + 1) * assignment.timeout_s)
         budget = context.evidence.heap_budget
         replayer_class = TileReplayer if isinstance(assignment.task, TileTask) else WorkerReplayer
+        replayer = replayer_class(context, self._trainer, is_screen, self._replay_lock)
         materials = Materials(
             context.layout,
             ChunkFetcher(requester, context.config, context.spill_directory, not assignment.is_urgent, budget),
-            replayer_class(context, self._trainer, is_screen, self._replay_lock),
+            replayer,
             assignment.public_keys,
             context.grant_public_key,
             context.precision,
@@ -275,7 +290,8 @@ class Auditor:
             while True:
                 verdict = await verify_task(assignment.task, assignment.seed, materials, assignment.timeout_s)
                 if verdict.outcome == "failed" and not is_screen:
-                    self._failed_replays.append(FailedReplay(assignment.task.node_id, materials.fetcher))
+                    task, steps = assignment.task, replayer.list_opened_steps()
+                    self._failed_replays.append(FailedReplay(task.node_id, materials.fetcher, task.stage_index, steps))
                 if not (verdict.has_progress and extension_count):
                     return verdict
                 extension_count -= 1

@@ -305,9 +305,10 @@ class Worker:
         )
         budget_bytes = get_heap_budget_bytes(context.layout, context.precision, settings.max_memory_bytes)
         self._evidence.heap_budget.max_bytes = budget_bytes
-        is_first_replica = self.replica is None
-        self.replica = self.replica_class(context, self._sequences)
-        if is_first_replica:
+        previous, self.replica = self.replica, self.replica_class(context, self._sequences)
+        if previous:
+            self.replica.auditor.inherit_state(previous.auditor)
+        else:
             for message_type, (_, roles) in self.replica.handlers.items():
                 priority = REPLY_PRIORITIES.get(message_type, Priority.CONTROL)
                 self.endpoint.register(message_type, self._dispatch, roles, priority)

@@ -19,7 +19,7 @@ from swarmpipe.coordinator.audit.edges import EdgeTable
 from swarmpipe.coordinator.audit.fallback_replays import FallbackReplays
 from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers, verify_attestation
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.stage_context import StageContext, count_saved_workers
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.audit_messages import (
     MAX_EXTENSION_COUNT,
@@ -113,6 +113,14 @@ class CheckTable:
             self._open_dispute(check)
             if isinstance(check.phase, WithPeer):
                 self._end_attempt(check, None)
+
+    def has_other_check(self, statement: Signed, sequence: int) -> bool:
+        """Return whether statement has a closed check, or an open one on which the pay for sequence does not depend."""
+        check_id, node_id = statement.compute_id(), statement.signer_id
+        if check := self.checks.get(check_id):
+            return check.opened.concerned_sequence != sequence
+        closed_ids = self._stage.state.ledger.get_balance(node_id).closed_checks
+        return check_id in closed_ids or check_id in self._results.get(node_id, ())
 
     def set_screen_unresolved(self, check_id: bytes, is_unresolved: bool, is_repeated: bool = False) -> None:
         """Start or end the suspicion that a screen without a result causes. It also ends if the check passes."""
@@ -240,8 +248,6 @@ class CheckTable:
             # The new supervisor of a moved node reads its checks from the log.
             if self._is_closed_in_log(check) or (has_moved and not any(self._iterate_open_events(check))):
                 self._remove_check(check)
-            elif has_moved and not check.is_durable:  # That supervisor can release its evidence before the log has it.
-                self._cancel_check(check, is_lost=False)
         for logged in state.ledger.iterate_open_checks():
             check_id, node_id = logged.opened.check_id, logged.opened.node_id
             is_known = check_id in self.checks or check_id in self._results.get(node_id, ())
@@ -409,7 +415,7 @@ class CheckTable:
     def _count_elapsed_time(self, elapsed_s: float) -> None:
         """The loss of most workers may be a partial outage of the lab, so no deadline runs then."""
         stage, previous_waiting_s, self._waiting_s = self._stage, self._waiting_s, {}
-        if not (self.checks and stage.is_referee_available and self._reaches_majority()):
+        if not (self.checks and stage.is_referee_available and self.reaches_majority(stage.departed_ids)):
             return
         for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
             checks = self._checks_by_node[node_id]
@@ -419,15 +425,15 @@ class CheckTable:
             elif any(check.is_overdue or isinstance(check.phase, WithReferee) for check in checks):
                 self._waiting_s[node_id] = previous_waiting_s.get(node_id, 0.0) + elapsed_s
 
-    def _reaches_majority(self) -> bool:
-        """Return whether most workers of the latest step answer the lab.
+    def reaches_majority(self, departed_ids: set[int]) -> bool:
+        """Return whether most workers of the latest step answer the lab, or are in departed_ids.
 
         After the last save, a stage can shrink for good, so most of the swarm suffices.
         """
         stage, overdue_ids = self._stage, {check.node_id for check in self.checks.values() if check.is_overdue}
         connected_count = sum(not (member.is_silent or key in overdue_ids) for key, member in stage.members.items())
-        connected_count += len(stage.departed_ids - stage.members.keys())  # No further save would subtract them.
-        saved_counts = [max(saved.worker_count, len(saved.holders)) for saved in stage.state.stages]
+        connected_count += len(departed_ids - stage.members.keys())  # No further save would subtract them.
+        saved_counts = count_saved_workers(stage.state)
         if stage.state.has_training_ended and connected_count and 2 * stage.swarm_member_count > sum(saved_counts):
             return True
         return 2 * connected_count > saved_counts[stage.stage_index]
@@ -521,6 +527,9 @@ class CheckTable:
         A restart is an excuse only without survives_restart.
         """
         stage, node_id, member = self._stage, check.node_id, self._stage.get_subject(check.node_id)
+        if any(map(self.fallbacks.awaits_accuser, self._checks_by_node[node_id])):  # A forfeiture closes all of them.
+            check.phase = Queued(stage.now + RETRY_DELAY_S) if isinstance(check.phase, Queued) else check.phase
+            return None
         if check.origin.is_last_update and not check.is_durable and "withheld" not in check.referee_outcomes:
             return self._cancel_check(check, is_lost=False)
         reached_ids = stage.departed_ids.union(stage.members, stage.detached_subjects)

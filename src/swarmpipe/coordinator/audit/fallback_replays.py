@@ -18,27 +18,39 @@ from swarmpipe.protocol.work import get_checked_steps
 
 FIRST_RETRY_DELAY_S = 2.0
 RETRY_DELAY_FACTOR = 3  # A node that has left for good gets about ten attempts in 72 hours.
+DEFERRED_RETRY_DELAY_S = 10.0  # A failure of the referee says nothing about the source, so this delay does not grow.
 
 
 @dataclass
 class Source:
-    """One node that may serve the checks of one subject, one at a time."""
+    """The accuser in one check, or a subject, which serves its checks one at a time."""
 
     check: Check | None = None  # The referee is replaying it.
     due_s: float = 0.0  # of that report, or else of the next attempt
     failure_count: int = 0
+    deferral_count: int = 0
+
+
+def _get_source_key(check: Check, contact: Contact) -> tuple[int, bytes]:
+    """An accuser can lack the copy for one check, and have that for a later one."""
+    return contact.node_id, b"" if contact.node_id == check.node_id else check.check_id
 
 
 class FallbackReplays:
     def __init__(self, stage: StageContext, verifiers: Verifiers) -> None:
         self._stage = stage
         self._verifiers = verifiers
-        self._sources: dict[tuple[int, int], Source] = {}  # by the subject's id and the source's
+        self._sources: dict[tuple[int, bytes], Source] = {}  # by _get_source_key
         self._running: dict[bytes, Source] = {}  # by task id
         self._contacts: dict[int, Contact] = {}  # the latest of each subject
 
     def has_task(self, task_id: bytes) -> bool:
         return task_id in self._running
+
+    def awaits_accuser(self, check: Check) -> bool:
+        """Return whether the referee has yet to judge check from the copy of a connected accuser."""
+        sources = (self._sources.get(_get_source_key(check, contact)) for contact in self._iterate_accusers(check))
+        return any(source is None or not source.failure_count for source in sources)
 
     def record_contact(self, node_id: int) -> None:
         if subject := self._stage.get_subject(node_id):
@@ -46,14 +58,14 @@ class FallbackReplays:
 
     def tick(self, checks: Iterable[Check]) -> None:
         """checks are all open checks, oldest first."""
-        stage, sources, subject_ids = self._stage, dict[tuple[int, int], Source](), set[int]()
+        stage, sources, subject_ids = self._stage, dict[tuple[int, bytes], Source](), set[int]()
         for task_id in [key for key, source in self._running.items() if source.due_s <= stage.now]:
             self._end_attempt(task_id, Verdict("deferred"))
         for check in checks:
             subject_ids.add(check.node_id)
             self.record_contact(check.node_id)
             for contact in self._iterate_contacts(check):
-                key = check.node_id, contact.node_id
+                key = _get_source_key(check, contact)
                 delay_s = FIRST_RETRY_DELAY_S if contact.node_id == check.node_id else 0.0  # It may be reconnecting.
                 source = sources.setdefault(key, self._sources.get(key) or Source(due_s=stage.now + delay_s))
                 if stage.is_referee_available and source.check is None and source.due_s <= stage.now:
@@ -65,13 +77,15 @@ class FallbackReplays:
         """End the attempt that the referee has reported, and return its check."""
         return self._end_attempt(report.task_id, report.verdict)
 
+    def _iterate_accusers(self, check: Check) -> Iterator[Contact]:
+        """After a failure at the referee, the flag is on the way to the log."""
+        witnesses = {} if "failed" in check.referee_outcomes else check.read_witnesses()
+        return filter(None, (self._stage.find_contact(key) for key, witness in witnesses.items() if not witness))
+
     def _iterate_contacts(self, check: Check) -> Iterator[Contact]:
-        stage, is_absent = self._stage, self._stage.get_subject(check.node_id) is None
-        if "failed" in check.referee_outcomes:  # Its flag is on the way to the log.
-            return
+        is_absent = self._stage.get_subject(check.node_id) is None and "failed" not in check.referee_outcomes
         if is_absent or check.referee_outcomes:
-            accusers = (stage.get_subject(key) for key, witness in check.read_witnesses().items() if not witness)
-            yield from (accuser.contact for accuser in accusers if accuser)
+            yield from self._iterate_accusers(check)
         can_void_credit = check.origin.incarnation is None or check.origin.is_sampled
         if is_absent and can_void_credit and check.node_id in self._contacts:
             yield self._contacts[check.node_id]
@@ -82,15 +96,17 @@ class FallbackReplays:
         if (task_id := hash_bytes(encode((check.check_id, contact.node_id)))) in self._running:
             return
         self._running[task_id], source.check = source, check
+        attempt_count = source.failure_count + source.deferral_count
         source.due_s = self._verifiers.start_attempt(
             REFEREE_ID,
             task_id,
             check.task,
             is_urgent=contact.node_id != check.node_id and not source.failure_count,
+            failure_count=source.deferral_count,
             attestations=check.attestations,
             max_step=get_checked_steps(self._stage.config, check.opened.step)[-1],
             update_sequence=check.origin.update_sequence,
-            is_proxied=source.failure_count % 2 == 1 and contact.node_id in self._stage.members,
+            is_proxied=attempt_count % 2 == 1 and contact.node_id in self._stage.members,
             source=contact,
         )
 
@@ -102,7 +118,10 @@ class FallbackReplays:
             REFEREE_ID, check.task, verdict if verdict.outcome in ("passed", "failed") else None
         )
         source.due_s = self._stage.now
-        if verdict.outcome != "passed" and not verdict.has_progress:
+        if verdict.outcome == "deferred":
+            source.due_s += DEFERRED_RETRY_DELAY_S if source.deferral_count else FIRST_RETRY_DELAY_S
+            source.deferral_count += 1
+        elif verdict.outcome != "passed" and not verdict.has_progress:
             source.due_s += FIRST_RETRY_DELAY_S * RETRY_DELAY_FACTOR**source.failure_count
             source.failure_count += 1
         return check

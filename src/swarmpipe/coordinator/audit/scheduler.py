@@ -67,6 +67,7 @@ class Process:
     arrival_step: int  # After this step, the node has worked in no other stage.
     connected_step: int  # This is the latest saved step at which it had a session.
     unchecked_header: Signed | None = None  # Of its latest update, which is checked if training ends while it is fresh.
+    has_left: bool = False  # It ended its latest session with Leave.
 
 
 def _has_all_terms(task: CheckTask, evidence_ids: Collection[bytes]) -> bool:
@@ -89,9 +90,9 @@ class AuditScheduler:
         self._start_step = stage.state.step
         self._processes: dict[int, Process] = {}
         self._reconnect_time = 0.0
-        self._adoption_end_time = 0.0  # The settlement awaits LastUpdateHeld until then.
-        if self._start_step > 0 and stage.config.verification.audit_rate:
-            self._await_last_updates()
+        self._tick_time = stage.now
+        self._adoption_wait_s = 0.0  # The settlement awaits LastUpdateHeld for this much longer.
+        self._await_last_updates()
         self._disclosure_time = stage.now + DISCLOSURE_TIMEOUT_S
         self._round_id = b""
         self._admitted: dict[int, list[SubmittedUpdate]] = {}
@@ -139,6 +140,11 @@ class AuditScheduler:
                     self.sampler.raise_rate(node_id, step_count=1)
 
     def tick(self) -> None:
+        elapsed_s, self._tick_time = self._stage.now - self._tick_time, self._stage.now
+        if self._is_missing_last_updates():
+            self._await_last_updates()
+        else:
+            self._adoption_wait_s -= min(elapsed_s, self._stage.max_tick_interval_s, self._adoption_wait_s)
         if self._stage.now >= self._disclosure_time:
             self._check_unmatched_receipts()
         self._edges.send_consumed()
@@ -156,7 +162,12 @@ class AuditScheduler:
             start_step = step if member.incarnation > 1 else self._start_step
             arrival_step = process.arrival_step if process else step
             self._processes[node_id] = Process(member.incarnation, start_step, arrival_step, step)
+        self._processes[node_id].has_left = False
         self._send_retention(node_id, [update.admission for update in member.submitted.values() if update.admission])
+
+    def on_member_left(self, node_id: int) -> None:
+        if process := self._processes.get(node_id):
+            process.has_left = True
 
     def has_checks(self, node_id: int, incarnation: int) -> bool:
         """Return whether this process of the node may still have to serve evidence, here or after a failover."""
@@ -193,19 +204,26 @@ class AuditScheduler:
         self, update: SubmittedUpdate, signed: Signed, records: Sequence[HopRecord], earlier: Admission | None
     ) -> None:
         """Sample an update, which its signer can no longer change, unless an earlier session has done so."""
-        stage = self._stage
-        update.is_sampled = earlier.is_sampled if earlier else self.sampler.sample_work(signed, len(records))
+        stage, sequence = self._stage, update.header.sequence
+        if earlier or self._checks.has_other_check(signed, sequence):  # A resubmission can omit its admission.
+            update.is_sampled = earlier is not None and earlier.is_sampled
+        else:
+            update.is_sampled = self.sampler.sample_work(signed, len(records))
         update.admission = stage.secret.grant_signer.sign(
             Admission(update.update_id, update.is_sampled, keeps_all_tiles=True)
         )
         process, sequences = self._processes.get(update.node_id), self._checks.admitted_sequences
-        sequences[update.node_id] = max(update.header.sequence, sequences.get(update.node_id, -1))
+        # A failover can lose the check of a sampled pass, so each supervisor draws the passes of its own admissions.
+        is_known = sequence <= sequences.get(update.node_id, -1)
+        sequences[update.node_id] = max(sequence, sequences.get(update.node_id, -1))
         start_step = max(process.start_step, process.arrival_step) if process else stage.state.step
         self._edges.add_update(update, records, start_step)
         if update.is_sampled:
-            self._checks.open_check(Origin(UpdateTask(stage.stage_index, signed), None), update.header.sequence)
-        elif earlier is None and (receipt := self.sampler.sample_receipt(signed, records)):
+            self._checks.open_check(Origin(UpdateTask(stage.stage_index, signed), None), sequence)
+        elif (earlier is None or not is_known) and (receipt := self.sampler.sample_receipt(signed, records)):
             task = select_pass_task(stage, signed, receipt, stage.state.step)
+            if self._checks.has_other_check(task.statement, sequence):  # Its cancellation would not void this update.
+                task = UpdateTask(stage.stage_index, signed)
             incarnation = stage.members[update.node_id].incarnation
             self._checks.open_check(Origin(task, incarnation, update_id=update.update_id, is_sampled=True))
         if earlier is None and process and stage.config.verification.audit_rate:
@@ -222,8 +240,8 @@ class AuditScheduler:
             signed, process.unchecked_header = process.unchecked_header, None
             if signed and node_id in stage.members:
                 self._open_last_update_check(signed)
-            elif signed and not stage.members:  # The lab may be the one that is cut off.
-                self._await_last_updates()
+        if not self._reaches_majority():
+            self._await_last_updates()
         self._notify_subjects()
 
     def on_receipts_rejected(self, receipts: Sequence[Signed]) -> None:
@@ -300,7 +318,8 @@ class AuditScheduler:
         """Return whether nothing remains that could change this stage's credit."""
         stage = self._stage
         node_ids = (key for key, node in stage.state.nodes.items() if node.stage_index == stage.stage_index)
-        if stage.now < self._adoption_end_time and any(stage.state.ledger.get_credit(key).pending for key in node_ids):
+        is_waiting = self._adoption_wait_s or self._is_missing_last_updates()
+        if is_waiting and any(stage.state.ledger.get_credit(key).pending for key in node_ids):
             return False
         checks = self._checks.checks.values()
         has_open_check = any(
@@ -345,13 +364,25 @@ class AuditScheduler:
         is_latest = header.sequence >= self._checks.admitted_sequences.get(node_id, -1)  # or the node releases it
         if is_replayable and is_current and is_latest and self._is_checked_at_end(header):
             process.unchecked_header = signed
-            if stage.state.has_training_ended and stage.now < self._adoption_end_time:
+            if stage.state.has_training_ended and self._adoption_wait_s:
                 self._open_last_update_check(signed)
                 self._notify_subjects()
 
     def _await_last_updates(self) -> None:
-        stage = self._stage
-        self._adoption_end_time = stage.now + stage.config.membership.heartbeat_timeout_s + RECONNECT_INTERVAL_S
+        state = self._stage.state
+        if state.step > state.restored_step and state.config.verification.audit_rate:
+            self._adoption_wait_s = state.config.membership.heartbeat_timeout_s + RECONNECT_INTERVAL_S
+
+    def _is_missing_last_updates(self) -> bool:
+        """Return whether a last update may be unchecked only because the lab is cut off from its node."""
+        is_unchecked = self._adoption_wait_s or not self._stage.state.has_training_ended
+        is_unchecked = is_unchecked or any(check.origin.is_last_update for check in self._checks.checks.values())
+        return bool(is_unchecked) and not self._reaches_majority()
+
+    def _reaches_majority(self) -> bool:
+        state = self._stage.state
+        departed_ids = {key for key, item in self._processes.items() if item.has_left or state.get_rejection(key)}
+        return self._checks.reaches_majority(departed_ids)
 
     def _open_last_update_check(self, signed: Signed) -> None:
         task, incarnation = UpdateTask(self._stage.stage_index, signed), self._processes[signed.signer_id].incarnation
@@ -371,8 +402,8 @@ class AuditScheduler:
 
     def _get_incarnation(self, node_id: int, step: int) -> int:
         """Return the process that made the node's statements at step."""
-        process = self._processes[node_id]
-        return process.incarnation if step > process.start_step else EARLIER_INCARNATION
+        process = self._processes.get(node_id)
+        return process.incarnation if process and step > process.start_step else EARLIER_INCARNATION
 
     def _holds_evidence(self, node_id: int, step: int) -> bool:
         """Return whether that process is connected."""
@@ -386,9 +417,8 @@ class AuditScheduler:
 
     def _open_contribution_check(self, signed: Signed) -> None:
         """The record that saves the contribution logs this check, so a failover keeps it and a drain awaits it."""
-        if signed.signer_id in self._processes:
-            self._open_check(ContributionTask(self._stage.stage_index, signed), self._stage.state.step)
-            self._notify_subjects()
+        self._open_check(ContributionTask(self._stage.stage_index, signed), self._stage.state.step)
+        self._notify_subjects()
 
     def _open_tile_check(self, subject: Member, signed: Signed) -> None:
         admitted = {
@@ -400,9 +430,7 @@ class AuditScheduler:
 
     def _handle_replay_result(self, subject: Member, signed: Signed, attestation: Signed | None) -> None:
         """A failed or unserved tile gets a check. The check of a sampled tile also tests the attestation."""
-        state = self._stage.state
-        is_passed = attestation is not None and attestation.read(Attestation).witness
-        if not is_passed and state.nodes[subject.node_id].stage_index == self._stage.stage_index:
+        if attestation is None or not attestation.read(Attestation).witness:
             self._open_tile_check(subject, signed)
         if attestation:
             self._checks.add_attestation(attestation)

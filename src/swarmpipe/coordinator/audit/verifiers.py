@@ -46,10 +46,13 @@ def is_eligible_verifier(stage: StageContext, subject: Member, node_id: int) -> 
     return (
         member.host_id != subject.host_id
         and stage.state.nodes[node_id].account != stage.state.nodes[subject.node_id].account
-        and (member.is_accepting or stage.state.has_training_ended)
-        and member.step >= max(stage.state.step - 1, 0)
+        and _is_ready(stage, member)
         and stage.offenses.is_allowed(node_id, "audit")
     )
+
+
+def _is_ready(stage: StageContext, member: Member) -> bool:
+    return (member.is_accepting or stage.state.has_training_ended) and member.step >= max(stage.state.step - 1, 0)
 
 
 def verify_attestation(stage: StageContext, auditor_id: int, report: AuditReport, statement: Signed) -> Signed | None:
@@ -86,7 +89,8 @@ class Verifiers:
         def is_slow(node_id: int) -> bool:
             return 0 < SLOW_SERVICE_RATIO * stage.typical_service_s < stage.members[node_id].service_s
 
-        if not (node_ids := list(stage.members)):
+        can_use_referee = stage.is_referee_available and not is_screen and REFEREE_ID not in unusable_ids
+        if not (node_ids := list(stage.members)) or (can_use_referee and self._is_minority_active()):
             return REFEREE_ID
         if sampled_ids := list(filter(is_eligible, stage.random.choices(node_ids, k=RANDOM_ATTEMPT_COUNT))):
             return min(sampled_ids, key=is_slow)
@@ -153,6 +157,11 @@ class Verifiers:
             errors=verdict.errors,
             hop_count=len(task.statement.read(UpdateHeader).batch_ids) if isinstance(task, UpdateTask) else 0,
         )
+
+    def _is_minority_active(self) -> bool:
+        """Return whether most replicas are isolated or paused. The few colluders can then be all of the others."""
+        replicas = [member for member in self._stage.members.values() if member.step >= 0 or member.is_isolated]
+        return 2 * sum(_is_ready(self._stage, item) and not item.is_isolated for item in replicas) < len(replicas)
 
     def _get_timeout_s(self, task: Task) -> float:
         if isinstance(task, ScreenTask):

@@ -83,7 +83,7 @@ class Supervisor:
         publish_status: Callable[[StageStatus], None],
         cutoff_time: float = 0.0,
     ) -> None:
-        self.stage = stage
+        self.stage, stage.statuses = stage, statuses
         self.audits = self.audits_class(stage)
         self.claims = GrantTable(stage, statuses)
         self.admission = AdmissionControl(stage, self.claims, self.audits, statuses)
@@ -167,6 +167,7 @@ class Supervisor:
             self._survey.handle_report(member, message)
         elif isinstance(message, messages.Leave):
             self.remove_member(node_id, "left")
+            self.audits.on_member_left(node_id)
             if self.stage.state.has_training_ended:
                 self.stage.departed_ids.add(node_id)
         elif self.round and message.round_id == self.round.round_id and node_id in self.round.replicas:

@@ -56,6 +56,7 @@ class EvidenceStore:
         self._failed_pass_id = b""  # the evidence id of the latest pass that sync_pass could not store
         self._syncing_passes: set[Bundle] = set()  # sync_pass is writing these, so they are not released
         self._last_header = self._find_last_header()  # of the latest update, unless its admission has sampled it
+        self._held_steps: dict[bytes, int] = {}  # By evidence id, a bundle is not released up to this saved step.
         self._offered_id = b""  # of the update that the latest call of retain_last_update returned
 
     @property
@@ -190,6 +191,11 @@ class EvidenceStore:
             self._offered_id = key.evidence_id
             return self._last_header
 
+    def hold_bundles(self, move_step: int) -> None:
+        """After a move, the new supervisor lists the former one's last checks only once the log has them."""
+        with self._lock:
+            self._held_steps = dict.fromkeys(self._bundles, move_step + FAILOVER_STEPS)
+
     def apply_retention(self, message: RetainEvidence) -> None:
         """Release what message does not list and no supervisor can still select. sync_bundles must follow."""
         with self._lock:
@@ -214,6 +220,7 @@ class EvidenceStore:
                     bundle.needs_sync = True
                 elif (
                     evidence_id not in listed_ids
+                    and message.step > self._held_steps.get(evidence_id, -2)
                     and bundle not in self._syncing_passes
                     and (message.step > bundle.last_step or self._round_ids.get(evidence_id) in abandoned_ids)
                 ):

@@ -11,9 +11,11 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from swarmpipe.dashboard.status import GetStatus
+from swarmpipe.dashboard.text import render_status
 from swarmpipe.operations import service, status_service
 from swarmpipe.runlog.entries import PauseChanged
 from swarmpipe.runlog.replica import apply_entry
+from tests.dashboard.synthetic_run import SyntheticRun
 from tests.promises.test_operator_reads import CREATED, ask_lagging_leader, create_coordinator
 
 
@@ -52,6 +54,13 @@ def test_one_slow_read_makes_the_status_outdated_without_an_alert(monkeypatch):
     monkeypatch.setattr(service, "CATCH_UP_TIMEOUT_S", 0.01)
     status = ask_lagging_leader(GetStatus(), "silent")
     assert not status.is_current and not status.alerts
+
+
+@pytest.mark.parametrize("observed", [{}, {"is_log_unconfirmed": True}, {"stale_stage_indices": {1}}])
+def test_text_says_whenever_it_may_be_out_of_date(tmp_path, observed):
+    run = SyntheticRun(tmp_path, stage_count=2, replica_count=8)
+    run.observed = observed
+    assert ("may be out of date" in render_status(run.get_status(seconds_since_save=1))) == bool(observed)
 
 
 @pytest.mark.parametrize(("behavior", "has_alert"), [("slow", False), ("silent", True), ("restarting", True)])

@@ -4,6 +4,7 @@ from swarmpipe.dashboard.status import DatasetRow, RunStatus
 from swarmpipe.runtime.formatting import escape_text, format_bytes, format_duration, format_table, format_time
 
 MAX_LISTED_ROWS = 5
+OUTDATED_NOTE = "this status may be out of date: the live log or a supervisor did not confirm it"
 
 
 def render_status(status: RunStatus) -> str:
@@ -25,6 +26,7 @@ def render_status(status: RunStatus) -> str:
         ("run", f"{status.model}, {len(status.stages)} stages"),
         ("step", progress),
         ("progress", _describe_progress(status)),
+        *([] if status.is_current else [("NOTE", OUTDATED_NOTE)]),
         *(("ALERT", escape_text(f"{alert.summary}. {alert.action} {alert.detail}")) for alert in status.alerts),
         *(("ENDED" if status.has_ended else "PAUSED", escape_text(reason)) for reason in status.pause_reasons),
         ("loss", ", ".join(losses) or "unknown"),

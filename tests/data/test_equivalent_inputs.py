@@ -36,3 +36,8 @@ def test_json_escapes_do_not_count_towards_the_document_length(tmp_path, monkeyp
         path.write_text(json.dumps({"text": character * length}))
         with pytest.raises(UserError, match=f"line 1: the {message} characters"):
             read_documents(path)
+
+
+def test_line_endings_of_a_file_are_ignored_and_those_in_a_text_field_are_kept(tmp_path):
+    (tmp_path / "a.jsonl").write_text(json.dumps({"text": "first\r\nsecond"}) + "\r\n")
+    assert read_documents(tmp_path) == ["first\r\nsecond"]

@@ -1,4 +1,5 @@
-from collections import Counter
+import random
+from collections import Counter, defaultdict
 
 import msgspec
 import numpy as np
@@ -93,3 +94,20 @@ def test_phases_are_read_with_any_sequence_chunk_count_of_the_run(create_mixture
     for batch_id in (0, 10):
         assert np.array_equal(mixture.read_batch(batch_id), expected.read_batch(batch_id))
         assert mixture.locate_batch(batch_id) == expected.locate_batch(batch_id)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_token_and_no_batch_index_repeats_in_an_epoch_whatever_the_phases(create_mixture, seed):
+    generator, phases, batch_count = random.Random(seed), [], 0
+    for _ in range(20):
+        shape = generator.choice([32, 32, 32, 96, 256]), generator.choice([1, 2, 3, 7, 16])
+        phases.append((batch_count, *shape, generator.choice([[1.0, 0.0], [0.0, 1.0], [1.0, 3.0]])))
+        batch_count += generator.choice([0, 1, 5, 40, 200])
+    mixture, targets, batch_indices = create_mixture(*phases), defaultdict(list), defaultdict(list)
+    for batch_id in range(batch_count):
+        (epoch, batch_index), tokens = mixture.locate_batch(batch_id), mixture.read_batch(batch_id)
+        key = tokens[0, 0] // DATASET_TOKEN_COUNT, epoch
+        targets[key] += tokens[:, 1:].ravel().tolist()
+        batch_indices[key].append(batch_index)
+    assert len(targets) > 2 and all(len(set(items)) == len(items) for items in targets.values())
+    assert all(items == list(range(len(items))) for items in batch_indices.values())

@@ -4,6 +4,7 @@ import bisect
 import functools
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -95,6 +96,16 @@ def get_dataset_index(phases: Sequence[DataPhase], batch_id: int) -> int:
     return next(index for index, count in enumerate(counts) if later_counts[index] > count)
 
 
+class _PhaseStart(NamedTuple):
+    batch_id: int  # the first of a dataset that no earlier phase has used, in the shape of this phase
+    batch_index: int  # the number of earlier batches in its epoch, of any shape
+
+    def locate_batch(self, offset: int, batches_per_epoch: int) -> tuple[int, int]:
+        """Return the epoch and the batch_index of batch_id + offset."""
+        epoch, batch_index = divmod(self.batch_id + offset, batches_per_epoch)
+        return epoch, self.batch_index + offset if epoch == self.batch_id // batches_per_epoch else batch_index
+
+
 class Mixture:
     """phases may grow. Datasets are opened on first use, so one that is unavailable delays only its own batches."""
 
@@ -106,40 +117,40 @@ class Mixture:
         self._phases = phases
         self._cache_directory = cache_directory
         self._datasets = {("", first.digest): first}  # by location and digest
-        self._start_ids: dict[tuple[int, int], int] = {}
+        self._starts: dict[tuple[int, int], _PhaseStart] = {}
 
     def read_batch(self, batch_id: int) -> NDArray[np.uint32]:
-        dataset, config, dataset_batch_id = self._resolve_batch(batch_id)
-        return dataset.read_batch(config, dataset_batch_id)
+        dataset, config, start, offset = self._resolve_batch(batch_id)
+        return dataset.read_batch(config, start.batch_id + offset)
 
     def locate_batch(self, batch_id: int) -> tuple[int, int]:
-        """Return the epoch and the index of the batch within its dataset."""
-        dataset, config, dataset_batch_id = self._resolve_batch(batch_id)
-        return divmod(dataset_batch_id, dataset.count_batches(config))
+        """Return the epoch and the index of the batch within its dataset. The index continues after a new shape."""
+        dataset, config, start, offset = self._resolve_batch(batch_id)
+        return start.locate_batch(offset, dataset.count_batches(config))
 
-    def _resolve_batch(self, batch_id: int) -> tuple[Dataset, RunConfig, int]:
+    def _resolve_batch(self, batch_id: int) -> tuple[Dataset, RunConfig, _PhaseStart, int]:
         phase_index, index = _get_phase_index(self._phases, batch_id), get_dataset_index(self._phases, batch_id)
-        phase = self._phases[phase_index]
-        dataset_batch_id = self._get_start_id(phase_index, index) + _count_batches(phase, batch_id)[index]
-        return self.open_dataset(index), self._get_config(phase), dataset_batch_id
+        phase, start = self._phases[phase_index], self._get_start(phase_index, index)
+        return self.open_dataset(index), self._get_config(phase), start, _count_batches(phase, batch_id)[index]
 
-    def _get_start_id(self, phase_index: int, index: int) -> int:
-        """Return the first batch of a dataset that no earlier phase has used, in the shape of this phase."""
-        if (phase_index, index) not in self._start_ids:
-            start_id, used_phase = 0, None
+    def _get_start(self, phase_index: int, index: int) -> _PhaseStart:
+        if (phase_index, index) not in self._starts:
+            start, used_phase, used_count = _PhaseStart(0, 0), None, 0
             for phase, following in zip(
                 self._phases[: phase_index + 1], [*self._phases[1 : phase_index + 1], None], strict=True
             ):
                 if index >= len(phase.datasets) or not phase.weights[index]:
                     continue
                 if used_phase:
-                    configs = self._get_config(used_phase), self._get_config(phase)
-                    start_id = self.open_dataset(index).convert_position(start_id, *configs)
-                if following:
-                    start_id += _count_batches(phase, following.first_batch_id)[index]
-                used_phase = phase
-            self._start_ids[phase_index, index] = start_id
-        return self._start_ids[phase_index, index]
+                    dataset = self.open_dataset(index)
+                    config, new_config = self._get_config(used_phase), self._get_config(phase)
+                    epoch, batch_index = start.locate_batch(used_count, dataset.count_batches(config))
+                    start_id = dataset.convert_position(start.batch_id + used_count, config, new_config)
+                    is_same_epoch = start_id // dataset.count_batches(new_config) == epoch
+                    start = _PhaseStart(start_id, batch_index if is_same_epoch else 0)
+                used_phase, used_count = phase, _count_batches(phase, (following or phase).first_batch_id)[index]
+            self._starts[phase_index, index] = start
+        return self._starts[phase_index, index]
 
     def _get_config(self, phase: DataPhase) -> RunConfig:
         """A reader uses only the shape and the seed. The run's sequence_chunk_count may not suit the phase."""

@@ -6,10 +6,12 @@
 
 **Cause.** A low rate lowers the loss for as long as it lasts, and that minimum became the reference.
 
-**Fix.** In the reference, a loss of such a warmup counts as the best earlier loss, but at most 0.5 nats higher than it is. The sampling of checks still uses the true minimum.
+**Fix.** The run still pauses, as the manual promises, and the alert says that the best loss is from a warmup. `admin resume` accepts the rise.
+
+**Withdrawn.** The first fix ignored up to 0.5 nats of the warmup's gain. A review showed that this weakened the promise: for 256 evaluations, a real divergence needed up to 0.5 nats more for a pause, and the losses do not show which kind a rise is.
 
 **Rejected.** Omitting the warmup's losses. After a rollback to an early step, nothing would then watch the whole warmup.
 
-**Cost.** For 256 evaluations, a divergence that only undoes the warmup's gain needs up to 0.5 nats more for a pause.
+**Cost.** Such a pause lasts until the operator resumes.
 
-**Test.** `test_low_losses_of_the_warmup_after_a_rollback_are_no_reference` in `tests/coordinator/test_lifecycle.py`.
+**Test.** `test_divergence_from_the_warmup_after_a_rollback_pauses_and_names_the_warmup` in `tests/coordinator/test_lifecycle.py`.

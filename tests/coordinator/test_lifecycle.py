@@ -125,15 +125,15 @@ def test_only_a_lasting_rise_of_the_loss_pauses(losses, has_diverged):
     assert bool(state.find_record_fault(create_record(state, 0))) == has_diverged
 
 
-@pytest.mark.parametrize(("later_loss", "has_diverged"), [(1.75, False), (2.15, True)])
-def test_low_losses_of_the_warmup_after_a_rollback_are_no_reference(later_loss, has_diverged):
+@pytest.mark.parametrize(("later_loss", "has_diverged"), [(1.67, False), (1.75, True), (2.15, True)])
+def test_divergence_from_the_warmup_after_a_rollback_pauses_and_names_the_warmup(later_loss, has_diverged):
     state = create_state(warmup_steps=4)
     measure_losses(state, [1.6] * 6)
     for _ in range(2):
         save_rollback(state, state.step)
         measure_losses(state, [1.3, 1.18, 1.2, 1.45])
     measure_losses(state, [later_loss] * 3)
-    assert ("diverged" in state.stop_reason) == has_diverged
+    assert ("diverged from 1.180" in state.stop_reason) == ("of a warmup" in state.stop_reason) == has_diverged
 
 
 def test_resume_accepts_a_diverged_loss_and_a_rollback_ends_the_pause():

@@ -2,14 +2,22 @@
 
 import contextlib
 import io
+from unittest import mock
 
 from swarmpipe.cli.main import main
 
 
 def capture_command(*arguments):
-    """Return (exit status, stdout, stderr)."""
+    """Return (exit status, stdout, stderr).
+
+    `join` must not lower this process's priority, which the subprocesses of all its later tests would inherit.
+    """
     output, errors = io.StringIO(), io.StringIO()
-    with contextlib.redirect_stdout(output), contextlib.redirect_stderr(errors):
+    with (
+        contextlib.redirect_stdout(output),
+        contextlib.redirect_stderr(errors),
+        mock.patch("swarmpipe.volunteer.yielding.lower_priority"),
+    ):
         try:
             exit_status = main([str(argument) for argument in arguments])
         except SystemExit as error:

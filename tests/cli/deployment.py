@@ -51,6 +51,9 @@ class ForkedCommand:
     def poll(self):
         return self._process.exitcode
 
+    def get_niceness(self):
+        return os.getpriority(os.PRIO_PROCESS, self._process.pid)
+
     def send_signal(self, signal_number):
         os.kill(self._process.pid, signal_number)
 

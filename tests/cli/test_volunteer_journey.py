@@ -11,6 +11,7 @@ import pytest
 
 from swarmpipe.runtime.machine import Memory
 from swarmpipe.volunteer import runner, yielding
+from swarmpipe.volunteer.state_files import VolunteerFiles
 from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.deployment import Deployment
 
@@ -44,13 +45,15 @@ def install_clock(path):
 
 
 def install_battery(path):
-    """Make the machine run on battery while path exists, with ample memory and no other load.
-
-    A yielding worker gets 3.5% of a busy core, so other tests would make all of its hops stale.
-    """
-    yielding.lower_priority = lambda: None
+    """Make the machine run on battery while path exists, with ample memory."""
     yielding.is_on_battery = path.exists
     yielding.read_memory = lambda: Memory(1 << 40, 1 << 40)
+
+
+def install_battery_and_niceness(path):
+    """A yielding worker gets 3.5% of a busy core, so other tests would make all of its hops stale."""
+    install_battery(path)
+    yielding.NICENESS = os.nice(0) + 1
 
 
 def check_caps_and_revocation(run):
@@ -86,6 +89,7 @@ def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
         run.start_lab("coordinator-0")
         run.wait_for_progress("ada", "waiting for enough workers")
         assert "in use by another process" in get_error("join", invite, *directory)
+        assert os.nice(0) == run.processes["ada"].get_niceness()
         run.start_lab_workers()
         wait_for_new_credit(run, "ada")
         run.wait_until(lambda: re.search(r"credit +\d+ final, [1-9]", run.wait_for_progress("ada", "working")))
@@ -106,12 +110,17 @@ def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
         run_command("admin", "pause", run.lab)
         (battery_path := tmp_path / "battery").touch()
         run.start_worker("ada", invite, prepare=partial(install_battery, battery_path), is_yielding=True)
+        run.wait_until(lambda: run.processes["ada"].get_niceness() >= yielding.NICENESS)
+        run.stop_process("ada", signal.SIGKILL)
+        VolunteerFiles(tmp_path / "ada").progress.unlink()
+        run.start_worker("ada", invite, prepare=partial(install_battery_and_niceness, battery_path), is_yielding=True)
         run.wait_for_progress("ada", "suspended: the machine is on battery power")
         battery_path.unlink()
         run.wait_for_progress("ada", "paused by the lab")
         run.wait_for_status(lambda status: get_replica(status, "ada").get("step") == status["step"])
         run_command("admin", "resume", run.lab)
         wait_for_new_credit(run, "ada")
+        assert run.processes["ada"].get_niceness() == min(19, os.nice(0) + 1)
 
         # Draining leaves no audit open, so all pending credit becomes final.
         assert "state    stopped\n" in run_command("volunteer", "drain", *directory)

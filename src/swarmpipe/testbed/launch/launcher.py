@@ -34,6 +34,7 @@ DISPLAY_INTERVAL_S = 0.5
 FINAL_COMMIT_DELAY_S = 2.0
 COORDINATOR_LINGER_S = 4.0
 WORKER_EXIT_TIMEOUT_S = 3.0
+RESUME_TIMEOUT_S = 60.0  # The scenario's faults may prevent every further step.
 WORKER_STARTS_PER_S = 400  # on all machines; each start costs the coordinators two TLS handshakes
 
 
@@ -143,13 +144,22 @@ class Launcher:
         async with asyncio.TaskGroup() as group:
             coroutines = [timeline.run_events(events), self._monitor_resources(machine, timeline)]
             if self._manifest.machine_index == 0:
-                coroutines.append(self._show_progress(observer, end_s))
+                coroutines.append(self._show_progress(observer, lambda: end_s))
             tasks = [group.create_task(coroutine) for coroutine in coroutines]
+            if is_continued:  # As in a new run, the time until the first save does not count.
+                await self._wait_for_save(observer, view.step)
+                end_s += timeline.get_seconds() - start_s
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(end_s - timeline.get_seconds()):
                     await self._wait_for_finish(machine, observer)
             for task in tasks:
                 task.cancel()
+
+    async def _wait_for_save(self, observer: RunObserver, saved_step: int) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(RESUME_TIMEOUT_S):
+                while (view := await observer.fetch_view()).step <= saved_step and not view.is_stopped:
+                    await asyncio.sleep(DISPLAY_INTERVAL_S)
 
     async def _wait_for_finish(self, machine: Machine, observer: RunObserver) -> None:
         """Return when the run has finished, and the workers that it can reach have heard of it and exited."""
@@ -211,9 +221,9 @@ class Launcher:
         client = CoordinatorClient(observer.endpoint, observer.coordinators)
         await client.submit_entry(entry, False, self._start_timeout_s)
 
-    async def _show_progress(self, observer: RunObserver, end_s: float) -> None:
+    async def _show_progress(self, observer: RunObserver, get_end_s: Callable[[], float]) -> None:
         while True:
-            self._display.show_view(await observer.fetch_view(), end_s)
+            self._display.show_view(await observer.fetch_view(), get_end_s())
             await asyncio.sleep(DISPLAY_INTERVAL_S)
 
     async def _monitor_resources(self, machine: Machine, timeline: Timeline) -> None:

@@ -39,6 +39,7 @@ class RunView(msgspec.Struct, frozen=True):
     pause_reasons: list[str] = []
     flags: dict[str, str] = {}  # reasons by name
     is_finished: bool = False
+    is_stopped: bool = False  # The log allows no training step, as during a pause.
     # Only with_details:
     node_ids: dict[str, int] = {}
     stage_indices: dict[str, int] = {}

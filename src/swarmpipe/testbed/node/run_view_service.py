@@ -43,6 +43,7 @@ class RunViewService:
             heldout_losses=[point.loss for point in state.progress.losses],
             pause_reasons=self._coordinator.get_pause_reasons(),
             is_finished=state.phase == "finished",
+            is_stopped=bool(state.stop_reason),
             flags={state.nodes[node_id].account: flag.reason for node_id, flag in state.flags.items()},
         )
 

@@ -10,6 +10,6 @@
 
 **Failed attempt.** The first version applied the memory cap while it answered. The process then [still exited at once](replay-3-memory-cap-leaves-audits-open.md).
 
-**Cost.** Such a worker keeps running, idle, while the lab is unreachable, and can stay above its cap until it has answered.
+**Cost.** Such a worker keeps running, idle, while the lab is unreachable. It [frees its memory](strict-6-stopped-worker-keeps-memory.md) first.
 
 **Test.** `test_volunteer_over_a_cap_still_answers_its_open_audits` in `tests/cli/test_volunteer_journey.py`, on real processes.

@@ -1,5 +1,6 @@
 """What one replica needs of its machine. These are upper estimates, from the sizes of its arrays and files."""
 
+import functools
 from dataclasses import dataclass
 
 from swarmpipe.compression.activations import get_nominal_size
@@ -12,7 +13,7 @@ from swarmpipe.worker.memory import estimate_memory_bytes
 
 RECOMPUTED_PASS_COUNT = 4
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
-HOP_BYTES_PER_S = 40e6 / 8  # A home uplink bounds the rate of hops, whose inputs are as large as their outputs.
+HOP_BYTES_PER_S = 40e6 / 8  # of inputs; a worker under a disk cap exceeds this rate only if the cap leaves room
 
 
 @dataclass(frozen=True)
@@ -68,6 +69,20 @@ def estimate_download_bytes(layout: StageLayout) -> float:
     return 4 * layout.parameter_count + get_published_size(layout)
 
 
+@functools.lru_cache(maxsize=1)
+def count_storable_passes(config: RunConfig, disk_bytes: float) -> int:
+    """Return the passes whose inputs fit within disk_bytes, and at least those that estimate_requirements includes."""
+    spare_bytes = max(0.0, disk_bytes - estimate_requirements(config, "int8").disk_bytes)
+    return int((_estimate_pass_bytes(config) + spare_bytes) // get_activation_size(config))
+
+
+def _estimate_pass_bytes(config: RunConfig) -> float:
+    return min(
+        config.max_unsaved_updates * MAX_UPDATE_HOPS * 2 * get_activation_size(config),
+        (config.pipeline.max_staleness + 2) * config.optimizer.step_interval_s * HOP_BYTES_PER_S,
+    )
+
+
 def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     config = layout.config
     snapshot_bytes, published_bytes = (
@@ -78,13 +93,9 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     update_bytes = get_quantized_size(layout, config.optimizer.update_bits) + get_quantized_size(
         layout, config.optimizer.offset_bits
     )
-    pass_bytes = min(
-        config.max_unsaved_updates * MAX_UPDATE_HOPS * 2 * get_activation_size(config),
-        (config.pipeline.max_staleness + 2) * config.optimizer.step_interval_s * HOP_BYTES_PER_S,
-    )
     # The evidence of a pass keeps the terms of its offset after they are saved.
     update_count = config.max_unsaved_updates + config.revertible_step_count * config.optimizer.local_steps
-    evidence_bytes = update_count * update_bytes + pass_bytes
+    evidence_bytes = update_count * update_bytes + _estimate_pass_bytes(config)
     return Requirements(
         memory_bytes=estimate_memory_bytes(layout, precision),
         disk_bytes=checkpoint_bytes + snapshot_bytes + evidence_bytes + 2 * MAX_FILE_BYTES,

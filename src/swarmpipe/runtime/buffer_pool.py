@@ -45,10 +45,18 @@ class BufferPool:
         is_small = 4 * math.prod(shape) < MIN_POOLED_BYTES
         return np.empty(shape, np.float32) if is_small else self.allocate_array(shape, np.float32)
 
-    def _take_buffer(self, size: int) -> memoryview:
+    def release_free_buffers(self) -> None:
+        with self._lock:
+            self._collect_released()
+            self._free.clear()
+
+    def _collect_released(self) -> None:
         while self._released:
             self._free.append(self._released.popleft())
             self._used_bytes -= len(self._free[-1])
+
+    def _take_buffer(self, size: int) -> memoryview:
+        self._collect_released()
         fits = [
             (len(item), -index) for index, item in enumerate(self._free) if size <= len(item) <= MAX_OVERSIZE * size
         ]

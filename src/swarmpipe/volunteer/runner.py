@@ -4,17 +4,20 @@ import asyncio
 import contextlib
 import dataclasses
 import gc
+import math
 import time
 from collections.abc import Callable
 from datetime import datetime
 
 from wakepy import keep
 
+from swarmpipe.planning.requirements import count_storable_passes
 from swarmpipe.protocol.session_messages import Credit
+from swarmpipe.runtime.buffer_pool import POOL
 from swarmpipe.runtime.clock import get_local_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.formatting import escape_text
-from swarmpipe.runtime.machine import measure_private_memory
+from swarmpipe.runtime.machine import measure_private_memory, release_free_memory
 from swarmpipe.storage.files import write_atomically
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.volunteer.limits import Limits, Suspension
@@ -33,6 +36,13 @@ MAX_END_POLL_INTERVAL_S = 900.0
 END_POLL_BYTES = 10_000  # an upper bound of the traffic of one request_offer
 
 
+def release_worker_memory() -> None:
+    """Return the memory of a worker that has stopped to the system, since this process can continue for days."""
+    gc.collect()
+    POOL.release_free_buffers()
+    release_free_memory()
+
+
 class VolunteerRunner:
     def __init__(
         self, settings: WorkerSettings, limits: Limits, get_local_time: Callable[[], datetime] = get_local_time
@@ -49,7 +59,7 @@ class VolunteerRunner:
         self._join_bytes = 0  # the part of those until it held a step; 0 while no worker is meant to work
         self._is_shutting_down = False
         self._disk_bytes = 0
-        self._usage_error: UserError | None = None  # It ends this process once the open audits are answered.
+        self._usage_error = ""  # It ends this process once the open audits are answered.
         self._end_poll_time = 0.0
         self._end_poll_interval_s = OFFER_RETRY_DELAY_S
         self._is_offer_withdrawn = False  # Training has ended, or the invite is revoked. A session tells which.
@@ -67,9 +77,9 @@ class VolunteerRunner:
                 while not self._is_drain_requested() and not self._is_run_finished:
                     if self._may_have_audits and self._is_audit_only():
                         await self._run_worker(is_audit_only=True)
-                        gc.collect()
+                        release_worker_memory()
                     elif self._usage_error:
-                        raise self._usage_error
+                        raise UserError(self._usage_error)
                     elif suspension := self._find_suspension():
                         notice = "; open audits wait until then" if self._has_unanswered_audits() else ""
                         self._publish_progress(f"suspended: {suspension.reason}{notice}")
@@ -79,7 +89,7 @@ class VolunteerRunner:
                     elif await self._check_admission():
                         with keep.running(on_fail="pass"):  # A server has no idle sleep to prevent.
                             await self._run_worker()
-                        gc.collect()  # A suspended volunteer gets the stage's memory back.
+                        release_worker_memory()
                 if self._has_unanswered_audits() and not (self._is_drained or self._is_run_finished):
                     await self._run_worker(is_audit_only=True)
             except UserError as error:  # A worker that starts at login has no terminal.
@@ -118,7 +128,7 @@ class VolunteerRunner:
         try:
             self.limits.check_usage(measure_private_memory(), self._disk_bytes)
         except UserError as error:
-            self._usage_error = error
+            self._usage_error = str(error)  # Its traceback references the worker, and so its stage.
 
     async def _check_admission(self) -> bool:
         """Return whether the worker may start. An unsuitable machine is refused before its admission."""
@@ -162,6 +172,9 @@ class VolunteerRunner:
                     suspension = Suspension("drain", "it then exits")
                 if worker.replica:
                     self._may_have_audits = self.progress.open_audit_count > 0
+                    if self.limits.disk_bytes is not None:
+                        config = worker.replica.context.config
+                        worker.replica.max_pass_count = count_storable_passes(config, self.limits.disk_bytes)
                 if is_audit_only:
                     # The ledger may have checks of which this process has not been told yet.
                     self._may_have_audits |= self.credit is None or self.credit.open_audit_count > 0
@@ -210,6 +223,8 @@ class VolunteerRunner:
             await asyncio.to_thread(self._traffic.save)
             if self.limits.disk_bytes is not None:
                 self._disk_bytes = await asyncio.to_thread(measure_directory, self.settings.directory)
+            if self._usage_error and measure_private_memory() > (self.limits.memory_bytes or math.inf):
+                release_worker_memory()  # The last job of the previous worker can outlast it.
             await asyncio.sleep(ACCOUNTING_INTERVAL_S)
 
     def _find_suspension(self) -> Suspension | None:
@@ -226,7 +241,7 @@ class VolunteerRunner:
         owner_suspension = (
             None if self.limits.is_dedicated else self._guard.find_suspension(MachineSample.read(), time.monotonic())
         )
-        usage_suspension = Suspension("stop", str(self._usage_error)) if self._usage_error else None
+        usage_suspension = Suspension("stop", self._usage_error) if self._usage_error else None
         return list(filter(None, (usage_suspension, owner_suspension, cap_suspension)))
 
     def _count_traffic(self, worker: Worker) -> None:

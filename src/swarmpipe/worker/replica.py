@@ -53,6 +53,7 @@ class Replica:
         self.auditor = self.auditor_class(context, self.trainer, self.saver.checkpoints, self.averager.store_backup)
         self.is_enabled = True  # False while the volunteer pauses or drains
         self.is_audit_only = False  # it serves evidence, but follows no step
+        self.max_pass_count = MAX_BUNDLE_COUNT  # with stored evidence; the volunteer's disk cap can lower it
         self.base_step = -1  # of the local weights
         self._applied_view: StageView | None = None
         self._loaded_admission_count = 0
@@ -231,7 +232,10 @@ class Replica:
         context, now = self.context, time.monotonic()
         interval_count = (now - context.commit_times.get(context.saved_step, now)) / context.view.step_interval_s
         has_sync_failed = self._has_sync_failed or self.evidence.has_unsynced_pass
-        return not has_sync_failed and self.evidence.bundle_count < MAX_BUNDLE_COUNT + interval_count
+        excess_count = self.evidence.bundle_count - MAX_BUNDLE_COUNT
+        if self.evidence.bundle_count > self.max_pass_count:
+            excess_count = max(excess_count, self.evidence.count_passes() - self.max_pass_count)
+        return not has_sync_failed and excess_count < interval_count
 
     async def _follow_view(self) -> None:
         """Rebase whenever this replica holds the viewed step and the view has changed."""

@@ -78,6 +78,9 @@ class EvidenceStore:
         """Whether sync_pass has failed, and so has every retry by sync_bundles."""
         return (bundle := self._bundles.get(self._failed_pass_id)) is not None and not bundle.is_synced
 
+    def count_passes(self) -> int:
+        return sum(item.key.stage_index is not None and not item.key.tiles_root for item in self._list_bundles())
+
     def list_evidence_ids(self) -> list[bytes]:
         return [bundle.key.evidence_id for bundle in self._list_bundles() if bundle.is_complete]
 

@@ -10,6 +10,7 @@ from swarmpipe.coordinator.leader.rebalancing import Rebalancer
 from swarmpipe.protocol.audit_messages import Verdict
 from swarmpipe.referee.verdicts import VerdictService
 from swarmpipe.runlog.entries import NodesMoved, PauseChanged
+from swarmpipe.worker.audit.evidence import EvidenceStore
 from tests.testbed.trust_cases import start_case
 
 
@@ -19,7 +20,6 @@ def assert_accused_forger_flagged(tmp_path, strategy="label_flip", start_s=0.0, 
     run |= {"screening": False, "audit_rate": 1.0}
     with start_case(tmp_path, strategy, run, replica_count=6, start_s=start_s) as case:
         world, (referee,), (cheater_id,) = case.world, case.world.referees, case.list_cheater_ids()
-        advance_time(case, max(0.0, start_s - 10.0))
         world.kill_machine(referee, is_silent=False)
 
         def list_accuser_ids():
@@ -66,9 +66,10 @@ def test_absent_forger_is_flagged_after_a_move_of_its_accusers(tmp_path):
         case.world.start_machine(case.world.referees[0])
 
 
-def test_absent_forger_is_flagged_by_a_referee_that_has_missed_the_step_of_the_forgery(tmp_path):
-    with assert_accused_forger_flagged(tmp_path, start_s=12.0, snapshot_steps=1) as (case, _):
-        case.wait_for_steps(case.state.config.revertible_step_count + 6)
+def test_absent_forger_is_flagged_by_a_referee_that_has_missed_the_step_of_the_forgery(tmp_path, monkeypatch):
+    with assert_accused_forger_flagged(tmp_path, "random_update", start_s=5.0, snapshot_steps=2) as (case, _):
+        monkeypatch.setattr(EvidenceStore, "list_pinned_steps", lambda *_: set())  # No other check retains that step.
+        case.wait_for_steps(6)
         case.world.start_machine(case.world.referees[0])
 
 

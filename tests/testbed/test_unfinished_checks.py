@@ -61,6 +61,15 @@ def test_update_with_an_unchecked_sampled_pass_is_void(run, ending, sampled_sequ
     assert (row.void > 0) == (sampled_sequence >= 0)
 
 
+@pytest.mark.parametrize("outcome", ["passed", "cancelled"])
+def test_payment_of_an_update_whose_sampled_pass_was_cancelled_is_a_violation(run, outcome):
+    opened = entries.CheckOpened(b"check", node_id := run.path[0], 1, -1, b"", True, 1)
+    checks = [opened, entries.CheckClosed(b"check", node_id, outcome)]
+    run.log += [entries.AuditsRecorded(0, entries.AuditOutcomes(checks=checks), False), *ENDINGS["finish"](node_id)]
+    violations = examine_node(run, node_id)[1]
+    assert ["sampled audit that has not passed" in item for item in violations] == [True] * (outcome == "cancelled")
+
+
 def test_dispute_whose_credit_a_forced_finish_voids_is_no_violation(run):
     node_id = run.path[0]
     checks = [entries.CheckOpened(b"check", node_id, 1, -1, b""), entries.CheckProgress(b"check", node_id, b"state")]

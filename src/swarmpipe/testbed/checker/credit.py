@@ -283,10 +283,10 @@ class CreditRules:
             node.forfeited_sequence = max(node.forfeited_sequence, closed.last_sequence, *node.list_open_sequences())
             node.expiry_step, node.open_steps = step, {}
         node.open_steps.pop(closed.check_id, None)
-        node.sampled_sequences.pop(closed.check_id, None)
         if closed.outcome == "cancelled" and closed.void_sequence >= 0:
             node.dismissed_sequences.add(closed.void_sequence)
         if closed.outcome == "passed":
+            node.sampled_sequences.pop(closed.check_id, None)
             node.passed_sequences.add(node.checked_sequences[closed.check_id])
             for auditor_id in self._host_ids.keys() & closed.auditor_ids:  # the referee is not paid
                 self._nodes[auditor_id].audit_amount += closed.audit_amount

@@ -16,3 +16,15 @@
 | Repaired microbatches | Any later repair satisfied it | Not run. It could stop one step before the save | Only the repairs up to the original end count |
 
 The bounds of the sampled cheats are statistical. On seeds 1 to 6, the three steps of the crashing aggregator and the 10 steps of the original withholder were each exceeded once. The tests keep their seed 1.
+
+## The second review
+
+| Test | The original on today's code | Now |
+|---|---|---|
+| An aggregator that feigns crashes | Its assertions are all kept. The added one on the escrow was also satisfied by forfeited hops | A further case has earlier honest work, all of whose escrow must become void |
+| A relabelled gradient, with the exit of an older copy disabled | Fails. The cheater leaves, and its escrow stays pending for more than 30 s | A further case has the original cheater, which must end the run with no final credit |
+| Two pauses without their last step | Not run, since a pause now saves that step | Both use a pause for divergence. The test of colluders fails without the quorum on a root |
+| Zero gradients, with every update sampled | Fails, since [an unsampled skip](K9-unsampled-forgeries.md) is paid | The original is an expected failure again. The changed test and 13 cases of `test_gradient_dither.py` fail without the dither |
+| A forced settlement that waits for a passed update | Passes | Kept. The wait only ensures what the test asserts of its setup |
+| The volunteer's journey without a low priority | Not run | `join` must reach `nice` 15, and a worker that is one level lower must earn credit. That showed [a cause of failures under load](strict-7-resumed-runs-fail-under-load.md) |
+| `vanish_when_audited` with empty replies | A refusal is [no answer](ledger-7-relay-refusal-voids-credit.md), so it forfeits only at the deadline | A simulated case has the refusing cheater, which must then have no credit |

@@ -13,6 +13,7 @@ from swarmpipe.protocol.blobs import DIGEST_SIZE
 from swarmpipe.protocol.peer_messages import Backward, Chunks
 from swarmpipe.protocol.session_messages import Leave, SubmitUpdate, TilesAggregated
 from swarmpipe.protocol.work import Admission, AggregateStatement
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.cheaters.equivocation import EquivocatedGradient
 from swarmpipe.testbed.cheaters.interception import Interceptor
@@ -70,6 +71,15 @@ class WithholdOnlyFromChecks(WithholdFromTileChecks):
     async def handle_fetch(self, connection, request):
         handler_class = WithholdFromTileChecks if request.is_bulk else Replica
         return await handler_class.handle_fetch(self, connection, request)
+
+
+class RefuseWhenAudited(Dishonest, Replica):
+    """Unlike an empty reply, a refusal is no proof of withheld evidence."""
+
+    async def handle_fetch(self, connection, request):
+        if self.plan.is_active() and self.auditor.open_audit_count:
+            raise UnavailableError("the evidence is lost")
+        return await super().handle_fetch(connection, request)
 
 
 class UnservedUpdates(Interceptor):

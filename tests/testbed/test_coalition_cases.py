@@ -3,6 +3,7 @@
 import pytest
 
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
+from swarmpipe.testbed.cheaters.passes import ScaledActivation
 from swarmpipe.testbed.cheaters.weight_gradients import PartialWeightGradient
 from tests.testbed import coalitions
 from tests.testbed.trust_cases import start_case
@@ -55,6 +56,38 @@ def test_old_version_does_not_hide_an_equivocated_gradient(start_coalition, monk
     with start_coalition((coalitions.RelabelledGradient,), {"screening": False}, start_s=6) as case:
         (cheater_id,) = case.list_cheater_ids()
         case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit", 30)
+
+
+def test_equivocator_that_leaves_after_its_feigned_restart_is_never_paid(start_coalition):
+    with start_coalition((coalitions.RelabelledGradient,), {"screening": False}, start_s=6) as case:
+        (cheater_id,) = case.list_cheater_ids()
+        case.world.scheduler.run_until(case.world.scheduler.now + 30)
+        assert case.list_events("cheated")
+        case.finish_run(timeout_s=120)
+        credit = case.state.ledger.get_credit(cheater_id)
+        assert credit.void and not credit.final
+
+
+def test_cheater_that_refuses_evidence_loses_its_escrow_at_the_deadline(start_coalition):
+    run = {"audit_rate": 0.05, "probation_audit_rate": 0.5, "audit_deadline_s": 30.0}
+    with start_coalition((ScaledActivation, coalitions.RefuseWhenAudited), run, stage=0) as case:
+        (cheater_id,), ledger = case.list_cheater_ids(), case.state.ledger
+        case.wait_until(lambda: ledger.get_balance(cheater_id).needs_pass, lambda: "a forfeiture", 60)
+        assert case.sum_credit([cheater_id]) == 0
+        assert cheater_id in {event["subject_id"] for event in case.list_events("audit_forfeited")}
+
+
+def test_aggregator_that_feigns_crashes_after_honest_work_loses_all_of_its_escrow(start_coalition):
+    components = coalitions.PatternAggregate, coalitions.CrashWhenTileChecked
+    with start_coalition(components, {"audit_rate": 1.0, "learning_rate": 0.004}, start_s=10) as case:
+        (cheater_id,), ledger = case.list_cheater_ids(), case.state.ledger
+        machine = case.world.machines[case.state.nodes[cheater_id].account]
+        case.wait_until(lambda: machine.event_counts["cheated"], lambda: "a forgery")
+        earlier, tiles = ledger.get_credit(cheater_id), record_tiles(case)
+        case.wait_for_steps(4)
+        credit = ledger.get_credit(cheater_id)
+        assert credit.void >= earlier.pending > 0 and credit.final == earlier.final
+        assert tiles and cheater_id not in {tile.aggregator_id for tile in tiles}
 
 
 def test_aggregator_that_feigns_crashes_saves_no_forgery_and_loses_its_escrow(start_coalition):

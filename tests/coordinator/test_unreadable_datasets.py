@@ -130,7 +130,8 @@ def test_omitted_dataset_continues_without_a_gap_or_a_repetition():
     table, phases = BatchTable(), [create_phase(0, 1.0, 3.0)]
     assert all(train_steps(table, phases, 100, [1]) + train_steps(table, phases, 100))
     assert [phase.omitted_indices for phase in phases] == [[], [1], []]
-    datasets = [mock.Mock(convert_position=lambda position, *configs: position) for _ in range(2)]
+    methods = {"convert_position": lambda position, *configs: position, "count_batches": lambda config: 1000}
+    datasets = [mock.Mock(**methods) for _ in range(2)]
     mixture = Mixture(datasets[0], CONFIG, phases)
     mixture.open_dataset, mixture._get_config = datasets.__getitem__, lambda phase: CONFIG
     for batch_id in range(table.next_batch_id):

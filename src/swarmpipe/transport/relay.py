@@ -1,7 +1,6 @@
 """The relay: introduces nodes behind NAT to their peers, and finds them a circuit when no direct path exists."""
 
 import asyncio
-import functools
 import logging
 import random
 import time
@@ -41,6 +40,8 @@ LOG_INTERVAL_S = 60.0
 # The target dials and shakes hands for each introduction, but can charge that time only to the relay.
 INTRODUCTION_COST_S = 0.0025
 INTRODUCTION_LIMIT = TimeLimit(0.05, 0.1)  # of a target's time, for each requester
+# A probe is such a dial too. Each node gets 16 at once and then one in 4 s, and a discovery needs at most 3.
+PROBE_LIMIT = TimeLimit(INTRODUCTION_COST_S / 4, 16 * INTRODUCTION_COST_S)
 # The relay carries one circuit for each CIRCUIT_MBPS of its rate, and gives the others to volunteers.
 CIRCUIT_MBPS = 1.0
 UNCAPPED_RATE_MBPS = 100.0
@@ -66,7 +67,7 @@ class Relay:
         self._own_circuit_count = int((rate_mbps or UNCAPPED_RATE_MBPS) / CIRCUIT_MBPS)
         self.endpoint.register(AccessList, self._apply_access_list, ["coordinator"])
         self.endpoint.register(KeepAttached, self._record_offer, NODE_ROLES)
-        self.endpoint.register(ProbeReachability, functools.partial(probe_reachability, self.endpoint), NODE_ROLES)
+        self.endpoint.register(ProbeReachability, ReachabilityProber(self.endpoint).probe_port, NODE_ROLES)
         self.endpoint.register(RequestIntroduction, self._introduce_nodes, NODE_ROLES)
         self.endpoint.register(CircuitFailed, self._record_failure, NODE_ROLES)
 
@@ -148,15 +149,26 @@ class Relay:
             )
 
 
-async def probe_reachability(endpoint: Endpoint, connection: Connection, request: ProbeReachability) -> ObservedAddress:
-    address = (connection.remote_host, request.listen_port)
-    try:
-        async with asyncio.timeout(PROBE_TIMEOUT_S):
-            probe = await endpoint.open_connection(address, connection.peer.node_id)
-    except (UnavailableError, TimeoutError):
-        return ObservedAddress(connection.remote_host, connection.stream.remote_port, is_dialable=False)
-    probe.retire()
-    return ObservedAddress(connection.remote_host, connection.stream.remote_port, is_dialable=True)
+class ReachabilityProber:
+    """Dials a requester's listening port, at the address that its connection comes from."""
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._endpoint = endpoint
+        self._budgets: dict[int, TimeBudget] = {}  # by node id, so further connections gain nothing
+
+    async def probe_port(self, connection: Connection, request: ProbeReachability) -> ObservedAddress:
+        node_id, now = connection.peer.node_id, time.monotonic()
+        budget = self._budgets.setdefault(node_id, TimeBudget(PROBE_LIMIT))
+        if budget.ready_time > now:
+            raise UnavailableError(f"node {node_id} has requested too many probes of its port")
+        budget.charge_time(now, INTRODUCTION_COST_S)
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                probe = await self._endpoint.open_connection((connection.remote_host, request.listen_port), node_id)
+        except (UnavailableError, TimeoutError):
+            return ObservedAddress(connection.remote_host, connection.stream.remote_port, is_dialable=False)
+        probe.retire()
+        return ObservedAddress(connection.remote_host, connection.stream.remote_port, is_dialable=True)
 
 
 async def run_relay(credentials: Credentials, host: str, port: int, rate_mbps: float | None) -> None:

@@ -55,7 +55,7 @@ from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.certificates import Peer
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
-from swarmpipe.transport.relay import probe_reachability
+from swarmpipe.transport.relay import ReachabilityProber
 from swarmpipe.transport.relay_messages import ProbeWorkerPort
 
 TICK_INTERVAL_S = 0.02
@@ -105,7 +105,7 @@ class SupervisorService:
         self._weights_proxy = WeightsProxy(endpoint, self.referees.monitor)
         endpoint.on_close = self._handle_close
         endpoint.register(messages.Register, self._handle_register, WORKERS)
-        endpoint.register(ProbeWorkerPort, lambda c, request: probe_reachability(endpoint, c, request), WORKERS)
+        endpoint.register(ProbeWorkerPort, ReachabilityProber(endpoint).probe_port, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
         endpoint.register(RequestHandover, self._handle_handover, WORKERS)
         endpoint.register(FetchChunks, self._handle_fetch, WORKERS, Priority.BULK)

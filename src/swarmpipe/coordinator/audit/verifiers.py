@@ -52,7 +52,8 @@ def is_eligible_verifier(stage: StageContext, subject: Member, node_id: int) -> 
 
 
 def _is_ready(stage: StageContext, member: Member) -> bool:
-    return (member.is_accepting or stage.state.has_training_ended) and member.step >= max(stage.state.step - 1, 0)
+    is_active = (member.is_accepting or stage.state.has_training_ended) and not member.is_isolated
+    return is_active and member.step >= max(stage.state.step - 1, 0)
 
 
 def verify_attestation(stage: StageContext, auditor_id: int, report: AuditReport, statement: Signed) -> Signed | None:
@@ -89,8 +90,9 @@ class Verifiers:
         def is_slow(node_id: int) -> bool:
             return 0 < SLOW_SERVICE_RATIO * stage.typical_service_s < stage.members[node_id].service_s
 
-        can_use_referee = stage.is_referee_available and not is_screen and REFEREE_ID not in unusable_ids
-        if not (node_ids := list(stage.members)) or (can_use_referee and self._is_minority_active()):
+        can_use_referee = stage.is_referee_available and REFEREE_ID not in unusable_ids
+        needs_referee = subject.is_isolated or self._is_minority_active(is_screen)
+        if not (node_ids := list(stage.members)) or (can_use_referee and needs_referee):
             return REFEREE_ID
         if sampled_ids := list(filter(is_eligible, stage.random.choices(node_ids, k=RANDOM_ATTEMPT_COUNT))):
             return min(sampled_ids, key=is_slow)
@@ -158,10 +160,14 @@ class Verifiers:
             hop_count=len(task.statement.read(UpdateHeader).batch_ids) if isinstance(task, UpdateTask) else 0,
         )
 
-    def _is_minority_active(self) -> bool:
-        """Return whether most replicas are isolated or paused. The few colluders can then be all of the others."""
+    def _is_minority_active(self, is_screen: bool) -> bool:
+        """Return whether most replicas are isolated or paused. The few colluders can then be all of the others.
+
+        For a screen, only isolation counts, or every pause of the run would send its screens to the referee.
+        """
         replicas = [member for member in self._stage.members.values() if member.step >= 0 or member.is_isolated]
-        return 2 * sum(_is_ready(self._stage, item) and not item.is_isolated for item in replicas) < len(replicas)
+        active_count = sum(not item.is_isolated if is_screen else _is_ready(self._stage, item) for item in replicas)
+        return 2 * active_count < len(replicas)
 
     def _get_timeout_s(self, task: Task) -> float:
         if isinstance(task, ScreenTask):

@@ -116,7 +116,7 @@ class AdmissionControl:
             is_screened = update.arrival_time <= cutoff_time and self._audits.is_screen_running(update)
             return is_screened or depends_on_suspect(update, suspect_ids)
 
-        members = filter(self._is_last_cutoff, stage.members.values())
+        members = (item for item in stage.members.values() if not item.is_isolated and self._is_last_cutoff(item))
         return any(awaits_verdict(update) for member in members for update in self._list_admissible(member))
 
     def list_blocking_suspects(self) -> set[int]:

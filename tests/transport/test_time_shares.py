@@ -14,7 +14,7 @@ from swarmpipe.transport.circuits import READ_BYTES
 from swarmpipe.transport.connection import Connection, NodeState
 from swarmpipe.transport.handshake import open_stream
 from swarmpipe.transport.input_scheduler import ClassLimits, TimeLimit
-from swarmpipe.transport.relay_messages import Introduction, RequestIntroduction
+from swarmpipe.transport.relay_messages import Introduction, ObservedAddress, ProbeReachability, RequestIntroduction
 from swarmpipe.transport.scheduler import Scheduler
 from swarmpipe.transport.stream import Stream
 from tests.transport.network import Echo, Note, add_subflows, wait_until
@@ -209,5 +209,21 @@ def test_relay_limits_the_introductions_of_one_worker_to_another(network, monkey
             for _ in range(20):
                 await flooder.call(relay.contact, request, Introduction, 30)
         assert await other.call(target.contact, Echo(), Echo, 30) == Echo()
+
+    network.run(run_case)
+
+
+def test_port_probes_are_limited_for_each_node(network, monkeypatch):
+    monkeypatch.setattr("swarmpipe.transport.relay.INTRODUCTION_COST_S", 0.01)  # a burst of 4, and then one in 16 s
+
+    async def run_case():
+        relay = await start_relay(network)
+        flooder, other = [await start_hidden_node(network, node_id, relay) for node_id in (100, 101)]
+        probes = (
+            flooder.call(relay.contact, ProbeReachability(flooder.contact.port), ObservedAddress, 30) for _ in range(20)
+        )
+        replies = await asyncio.gather(*probes, return_exceptions=True)
+        assert sum("too many probes" in str(reply) for reply in replies) >= 10
+        await other.call(relay.contact, ProbeReachability(other.contact.port), ObservedAddress, 30)
 
     network.run(run_case)

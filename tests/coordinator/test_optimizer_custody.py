@@ -6,8 +6,10 @@ import pytest
 from swarmpipe.coordinator.leader import rebalancing
 from swarmpipe.coordinator.leader.rebalancing import DRAIN_STEPS, MAX_DRAIN_STEPS
 from swarmpipe.optimization.state import get_state_size
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, StatesHeld
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 from tests.coordinator.scripted_stage import LAYOUT, UPSTREAM_ID, ScriptedMember, ScriptedStage
 
 
@@ -284,3 +286,23 @@ def test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit(
     stage.supervisor.remove_member(record.tiles[0].aggregator_id, "disconnected")
     stage.save_steps(2)
     assert stage.state.stages[1].optimizer.reset_count == 0
+
+
+@pytest.mark.parametrize(("draining_count", "other_count", "delay_s"), [(5, 3, 0.0), (3, 2, rebalancing.MIN_OUTAGE_S)])
+def test_drains_are_cancelled_if_a_stage_needs_their_replicas(stage, draining_count, other_count, delay_s):
+    def create_status(stage_index, conditions):
+        replicas = [
+            ReplicaStatus(Contact(node_id, "", 1), str(node_id), stage.state.step, 1.0, condition)
+            for node_id, condition in enumerate(conditions, 200 - 100 * stage_index)
+        ]
+        return StageStatus(stage_index, replicas, "", 0.0, 0.0)
+
+    stage.state.training_s, node_ids = 1e9, list(range(100, 100 + draining_count))
+    for node_id in node_ids:
+        stage.state.nodes[node_id] = msgspec.structs.replace(stage.state.nodes[100], node_id=node_id)
+    stage.state.apply_entry(entries.NodesDraining(node_ids, stage.state.step + MAX_DRAIN_STEPS))
+    conditions = ["idle"] * draining_count + ["working"] * (5 - draining_count)
+    statuses = {0: create_status(0, ["working"] * other_count), 1: create_status(1, conditions)}
+    rebalancer = rebalancing.Rebalancer(stage.state, statuses, 0.0)
+    stage.state.apply_entry(rebalancer.propose_entry(delay_s))
+    assert stage.state.drain_end_steps == {} and rebalancer.propose_entry(delay_s) is None

@@ -81,7 +81,13 @@ class Rebalancer:
         if not self._move_count and any(status.isolated_count for status in self._statuses.values()):
             self._outage_time = min(self._outage_time, self._commit_time)  # A link survey reports an outage late.
         is_due = now - self._outage_time >= delay_s
-        return entries.NodesMoved(moves) if moves and is_due else None
+        if moves and is_due:
+            return entries.NodesMoved(moves)
+        # Only saved steps end a drain, and its replica neither trains nor lets its stage donate another.
+        supplied_indices = [] if is_due else [load.stage_index for load in loads if load.host_count >= MIN_HOLDER_COUNT]
+        node_ids = [key for key in state.drain_end_steps if state.nodes[key].stage_index in supplied_indices]
+        is_changed = len(node_ids) < len(state.drain_end_steps)
+        return entries.NodesDraining(node_ids, state.step + MAX_DRAIN_STEPS) if is_changed else None
 
     def _find_split_stages(self, loads: list[StageLoad], now: float) -> list[int]:
         """Return the stages that have prepared no work for SPLIT_STEP_COUNT intervals since a failed round."""

@@ -2,12 +2,14 @@
 
 **Found by** an independent test of the operator's tools, by reading.
 
-**How it showed.** In a unit test, the run paused because the new sample's loss was 1 nat higher. A new mix during a pause for divergence also released the step that the alert named for the rollback.
+**How it showed.** With scripted losses, the run paused because the new sample's loss was 1 nat higher. A lower one could hide a rise.
 
-**Cause.** Only a new mix moved the baseline, and the referees retained no best step from before the baseline.
+**Cause.** Losses on different samples were compared directly.
 
-**Fix.** A new `heldout_token_count` starts a baseline at the next step, since an evaluation of a saved step may be running. At either change, one former best step stays retained.
+**Fix.** The first evaluation on a new sample also measures the previous sample. Comparisons add the difference to all earlier losses; the reported curve is unchanged.
 
-**Cost.** One more retained step. A rise that ends before the first loss on the new sample causes no pause.
+**Rejected.** A new baseline at the change, which [hides a divergence](ops-2-new-mix-hides-divergence.md) and releases the best step.
 
-**Test.** `test_new_*` in `tests/referee/test_best_step.py`.
+**Cost.** One more evaluation of the first dataset. No shift applies if that fails, or if the latest loss is from 0.4.0, whose entries do not name their sample.
+
+**Test.** `tests/testbed/test_divergence_baseline.py`.

@@ -121,6 +121,16 @@ def test_pause_for_divergence_ends_only_with_weights_from_before_it(lab, best_st
     assert bool(lab.state.stop_reason) == is_paused
 
 
+@pytest.mark.parametrize("keeps_baseline", [False, True])
+def test_pause_for_divergence_continues_after_a_new_mix(lab, keeps_baseline):
+    lab.append_entry(entries.HeldoutMeasured(2, 2.0))
+    lab.append_entry(entries.HeldoutMeasured(5, 9.0, "the held-out loss diverged"))
+    lab.append_entry(entries.SettingsChanged({}, lab.state.data_phases[-1].datasets, keeps_baseline=keeps_baseline))
+    lab.restore_backup(lab.write_backup())
+    lab.save_step()
+    assert lab.state.stop_reason
+
+
 def test_backup_of_one_referee_has_the_stages_of_the_others(lab):
     lab.archive.close()
     shutil.copy(lab.archive.path, lab.directory / "referee")

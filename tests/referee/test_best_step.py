@@ -5,7 +5,7 @@ import re
 
 from swarmpipe.replication.retention import list_return_steps
 from swarmpipe.runlog.divergence import find_best_loss, find_divergence
-from swarmpipe.runlog.entries import HeldoutMeasured, SettingsChanged
+from swarmpipe.runlog.entries import HeldoutMeasured
 from tests.dashboard.synthetic_run import SyntheticRun
 
 BEST_STEP = 101
@@ -36,36 +36,3 @@ def test_divergence_names_a_retained_recent_step_that_no_later_one_beats(tmp_pat
     for state in iterate_overfitting_states(tmp_path):
         step = int(re.search(r"at step (\d+) to", find_divergence(state, state.evaluated_step + 1, math.inf))[1])
         assert step in list_return_steps(state) and state.evaluated_step - 512 < step <= find_best_loss(state)[0]
-
-
-def record_losses(state, losses):
-    for loss in losses:
-        step = state.evaluated_step + 1
-        state.apply_entry(HeldoutMeasured(step, loss, find_divergence(state, step, loss)))
-
-
-def create_state_with_losses(directory, losses):
-    """Return a state whose latest step has no loss yet, and the step of losses[0]."""
-    run = SyntheticRun(directory, stage_count=2, replica_count=8)
-    run.save_steps(len(losses) + 1)
-    state = run.log.state
-    del state.progress.losses[-len(losses) - 1 :]
-    record_losses(state, losses)
-    return state, state.step - len(losses)
-
-
-def test_new_heldout_token_count_starts_a_baseline_and_retains_the_best_step(tmp_path):
-    state, best_step = create_state_with_losses(tmp_path, [1.0, 1.1])
-    state.apply_entry(SettingsChanged({"heldout_token_count": 4096}))
-    record_losses(state, [1.1, 2.0, 2.1, 2.1, 2.1])  # The first evaluation began before the change.
-    assert not state.divergence and {best_step, state.next_step} <= list_return_steps(state)
-    record_losses(state, [3.0] * 3)
-    assert f"from 2.000 at step {state.next_step}" in state.divergence
-
-
-def test_new_mix_during_a_divergence_retains_the_step_that_the_alert_names(tmp_path):
-    state, best_step = create_state_with_losses(tmp_path, [1.0, 3.0, 3.0, 3.0])
-    record_losses(state, [3.0])
-    for _ in range(2):
-        state.apply_entry(SettingsChanged({}, state.data_phases[-1].datasets))
-        assert f"at step {best_step} to" in state.divergence and best_step in list_return_steps(state)

@@ -69,7 +69,7 @@ async def update_run(
     is_mix_changed = datasets != settings.datasets
     if changes or is_mix_changed:
         await client.commit_entry(
-            SettingsChanged(changes, datasets if is_mix_changed else [], file_steps), is_confirmed
+            SettingsChanged(changes, datasets if is_mix_changed else [], file_steps, keeps_baseline=True), is_confirmed
         )
     else:
         report("The file changes nothing.")

@@ -38,7 +38,7 @@ def estimate_lab_requirements(config: RunConfig, swarm: Swarm, step_count: int, 
     # The open checks of departed nodes keep their steps until the deadline.
     pinned_steps = config.verification.audit_deadline_s / interval_s if swarm.churn_per_hour else 0
     segment_count = RETAINED_SEGMENT_COUNT + max(config.referee_retained_steps, pinned_steps) / snapshot_steps
-    segment_count += len(list_milestones(step_count, snapshot_steps)) + 5  # as in list_return_steps
+    segment_count += len(list_milestones(step_count, snapshot_steps)) + 4  # as in list_return_steps
     segment_count = min(segment_count, step_count / snapshot_steps + 1)
     flag_bytes = 4 * largest.parameter_count + get_quantized_size(largest, config.optimizer.update_bits)
     recent_hour_count = min(hour_count, config.verification.holding_steps * interval_s / 3600)

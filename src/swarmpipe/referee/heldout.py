@@ -10,6 +10,7 @@ from swarmpipe.model.evaluation_size import count_evaluated_sequences, select_ev
 from swarmpipe.protocol.referee_messages import Evaluation
 from swarmpipe.referee.evaluation import Evaluator
 from swarmpipe.runlog.entries import DatasetLoss
+from swarmpipe.runlog.messages import ReportLoss
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.verification.materials import MissingWeightsError
@@ -43,6 +44,18 @@ class HeldoutMeter:
         self._evaluator = evaluator
         self._emit = emit
         self._previous_losses: dict[int, Floats] = {}  # by dataset index
+
+    async def measure_step(self, evaluation: Evaluation) -> ReportLoss | None:
+        """Return None if the first dataset fails. After a change of the sample, this also measures the previous one."""
+        if not (datasets := await self.measure_datasets(evaluation)):
+            return None
+        other_losses = {}
+        if (count := self._state.progress.sequence_count) not in (0, evaluation.sequence_count):
+            try:
+                other_losses[count] = await self._evaluator.compute_loss(replace(evaluation, sequence_count=count))
+            except MissingWeightsError as error:
+                self._emit("evaluation_failed", step=evaluation.step, dataset_index=0, reason=str(error))
+        return ReportLoss(evaluation.step, datasets, evaluation.sequence_count, other_losses)
 
     async def measure_datasets(self, evaluation: Evaluation) -> list[DatasetLoss]:
         """Return the losses of the first dataset and of each readable one in use, or none if the first fails."""

@@ -42,7 +42,7 @@ from swarmpipe.runlog.divergence import is_loss_elevated
 from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runlog.follower import LogFollower
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AddReferee, AnnounceReferee, GetDiskSpace, OperateReply, ReportLoss
+from swarmpipe.runlog.messages import AddReferee, AnnounceReferee, GetDiskSpace, OperateReply
 from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -257,20 +257,20 @@ class Referee:
         while True:
             step = await self._wait_for_step(step + 1)
             start_time, evaluation = time.monotonic(), create_evaluation(state, step)
-            if not (losses := await meter.measure_datasets(evaluation)):
+            if not (report := await meter.measure_step(evaluation)):
                 step -= 1  # a finished or paused run saves no later one
                 await asyncio.sleep(POLL_INTERVAL_S)
                 continue
-            self.events.emit("heldout_loss", step=step, loss=losses[0].loss)
+            self.events.emit("heldout_loss", step=step, loss=(loss := report.datasets[0].loss))
             self._send_report()
-            self._tasks.spawn(self._client.call(ReportLoss(step, losses), type(None), math.inf))
+            self._tasks.spawn(self._client.call(report, type(None), math.inf))
             if self._metrics:
                 has_parent = step > 0 and step not in state.rollbacks
                 count = state.get_config(0).pipeline.microbatch_size
                 evaluation = replace(evaluation, sequence_count=count, has_parent=has_parent)
                 with contextlib.suppress(MissingWeightsError):
                     self._metrics.write_scalars(step, await self._evaluator.measure_norms(evaluation))
-            if not is_loss_elevated(state, losses[0].loss):  # otherwise the next losses decide whether the run pauses
+            if not is_loss_elevated(state, loss):  # otherwise the next losses decide whether the run pauses
                 idle_s = compute_idle_s(time.monotonic() - start_time)
                 await self._changes.wait_until(lambda: state.has_training_ended, idle_s)
 

@@ -12,7 +12,7 @@ CONFIRMATION_COUNT = 3  # a single spike often heals
 
 def find_best_loss(state: RunState) -> tuple[int, float] | None:
     """Return the (step, loss) with the lowest recent loss since the latest rollback or accepted divergence."""
-    best = find_lowest_loss(state.progress.losses[-RECENT_LOSS_COUNT:], state.baseline_step)
+    best = find_lowest_loss(state.progress.list_comparable_losses()[-RECENT_LOSS_COUNT:], state.baseline_step)
     return (best.step, best.loss) if best else None
 
 
@@ -37,7 +37,7 @@ def find_divergence(state: RunState, step: int, loss: float) -> str:
     if step < state.baseline_step or state.has_training_ended or not state.config.optimizer.pause_on_divergence:
         return ""
     best = find_best_loss(state)
-    earlier = [(point.step, point.loss) for point in state.progress.losses[1 - CONFIRMATION_COUNT :]]
+    earlier = [(point.step, point.loss) for point in state.progress.list_comparable_losses()[1 - CONFIRMATION_COUNT :]]
     is_confirmed = best is not None and all(
         later_step > best[0] and is_loss_elevated(state, later_loss)
         for later_step, later_loss in [*earlier, (step, loss)]

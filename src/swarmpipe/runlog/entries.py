@@ -349,6 +349,7 @@ class SettingsChanged(BaseEntry, frozen=True):
     values: dict[str, Any]
     datasets: list[DatasetRecord] = []  # none keeps the mix
     file_steps: dict[str, int] = {}  # The STEP_KEYS of values as step numbers, which the run file has.
+    keeps_baseline: bool = False  # of a divergence. False up to 0.4.0, where a new mix started another.
 
 
 class KeysRetired(BaseEntry, frozen=True):
@@ -370,6 +371,8 @@ class HeldoutMeasured(BaseEntry, frozen=True):
     loss: float
     pause_reason: str = ""  # pauses the run: the loss has diverged
     datasets: list[DatasetLoss] = []  # loss is that of the first
+    sequence_count: int = 0  # of the sample of loss; 0 up to 0.4.0
+    previous_sample_loss: float | None = None  # of this step, if the previous entry had another sequence_count
 
 
 class RollbackRequested(BaseEntry, frozen=True):

@@ -184,6 +184,8 @@ class ReportLoss(Message, frozen=True):
 
     step: int
     datasets: list[DatasetLoss]  # starting with the first dataset
+    sequence_count: int
+    other_losses: dict[int, float]  # of the first dataset, by the sequence count of an earlier sample
 
 
 class RecordAudits(Message, frozen=True):

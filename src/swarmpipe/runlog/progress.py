@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.runlog.entries import DatasetLoss
+from swarmpipe.runlog.entries import DatasetLoss, HeldoutMeasured
 
 MAX_POINT_COUNT = 512
 RECENT_POINT_COUNT = 16
@@ -38,9 +38,25 @@ class Progress(msgspec.Struct):
     # The lowest loss of the previous and of the current block of RECENT_LOSS_COUNT losses, by the index of the block.
     # Unlike the minimum of a sliding window, each is known while its step is new, so the referees can retain it.
     block_minima: dict[int, LossPoint] = {}
+    sequence_count: int = 0  # of the sample of the last of losses
+    sample_shifts: dict[int, float] = {}  # by the first step on each new sample: what that sample added to its loss
+
+    def list_comparable_losses(self) -> list[LossPoint]:
+        """Return losses, shifted to the latest sample. block_minima are shifted too."""
+        points = self.losses
+        for step, shift in self.sample_shifts.items():
+            points = [LossPoint(point.step, point.loss + shift) if point.step < step else point for point in points]
+        return points
+
+    def record_sample(self, entry: HeldoutMeasured) -> None:
+        self.sequence_count = entry.sequence_count
+        if entry.previous_sample_loss is not None and math.isfinite(shift := entry.loss - entry.previous_sample_loss):
+            self.sample_shifts[entry.step] = shift
+            self.block_minima = {i: LossPoint(point.step, point.loss + shift) for i, point in self.block_minima.items()}
 
     def add_loss(self, point: LossPoint, baseline_step: int) -> None:
-        append_point(self.losses, point, RECENT_LOSS_COUNT, find_lowest_loss(self.losses, baseline_step))
+        best = find_lowest_loss(comparable := self.list_comparable_losses(), baseline_step)
+        append_point(self.losses, point, RECENT_LOSS_COUNT, self.losses[comparable.index(best)] if best else None)
         index, self.loss_count = self.loss_count // RECENT_LOSS_COUNT, self.loss_count + 1
         self.block_minima.pop(index - 2, None)
         if lowest := find_lowest_loss([self.block_minima.get(index, point), point], baseline_step):

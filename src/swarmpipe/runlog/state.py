@@ -26,7 +26,7 @@ from swarmpipe.runlog.migration import MigratedLedger, create_ledger
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
 from swarmpipe.runlog.period_ends import PeriodEnds
-from swarmpipe.runlog.progress import LossPoint, Progress, StepPoint, append_point, find_lowest_loss
+from swarmpipe.runlog.progress import LossPoint, Progress, StepPoint, append_point
 from swarmpipe.runlog.step_numbers import STEP_KEYS, SkippedRange
 from swarmpipe.runlog.tables import Table
 
@@ -77,7 +77,6 @@ class RunState(msgspec.Struct):
     is_finish_forced: bool = False
     added_referees: list[Contact] = []
     baseline_step: int = 0  # only losses from this step on count towards a divergence
-    former_best_step: int = 0  # retained from before the latest settings that moved baseline_step
     divergence: str = ""  # why the run paused itself
     rate_changes: list[tuple[int, float]] = []  # (latest saved step, the base_learning_rate that was replaced)
     rollback: entries.RollbackRequested | None = None  # until its step is saved
@@ -404,7 +403,7 @@ class RunState(msgspec.Struct):
                     self.pause_entry_count = self.entry_count + 1
                 self.is_paused = entry.is_paused
                 if self.divergence and not entry.is_paused:
-                    self.divergence, self.baseline_step = "", max(self.baseline_step, self.step)
+                    self.divergence, self.baseline_step = "", self.step
             case entries.LearningRateChanged():
                 self._set_base_rate(entry.learning_rate)
             case entries.SettingsChanged():
@@ -414,6 +413,7 @@ class RunState(msgspec.Struct):
             case entries.RefereeAdded():
                 self.added_referees.append(entry.contact)
             case entries.HeldoutMeasured():
+                self.progress.record_sample(entry)
                 self.progress.add_loss(LossPoint(entry.step, entry.loss), self.baseline_step)
                 self.progress.dataset_losses = entry.datasets
                 self.divergence = self.divergence or entry.pause_reason
@@ -498,17 +498,8 @@ class RunState(msgspec.Struct):
         self.config = apply_changes(self.config, values)
         if entry.datasets:
             self._add_data_phase(self.batches.next_batch_id, entry.datasets)
-        if "heldout_token_count" in values:  # A running evaluation of a saved step still has the previous sample.
-            self._move_baseline(self.next_step)
-        elif entry.datasets:  # the held-out data is that of the first dataset
-            self._move_baseline(self.step)
-
-    def _move_baseline(self, step: int) -> None:
-        """The best step so far stays retained, or during a pause for divergence the one that its reason names."""
-        points = self.progress.block_minima.values() if self.divergence else self.progress.losses
-        if best := find_lowest_loss(points, self.baseline_step):
-            self.former_best_step = best.step
-        self.baseline_step = max(self.baseline_step, step)
+            if not (entry.keeps_baseline or self.divergence):
+                self.baseline_step = max(0, self.step)
 
     def _apply_pending_values(self) -> None:
         previous, self.config = self.config, apply_changes(self.config, self.pending_values)

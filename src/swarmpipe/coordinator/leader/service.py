@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 import time
 from collections import Counter, deque
@@ -290,7 +291,12 @@ class LeaderService:
         def propose(leader: Leader) -> Proposal | None:
             if step <= state.evaluated_step:
                 return None
-            return entries.HeldoutMeasured(step, loss, find_divergence(state, step, loss), message.datasets), []
+            previous_loss = message.other_losses.get(state.progress.sequence_count)
+            reason = find_divergence(
+                state, step, loss if previous_loss is None or not math.isfinite(loss) else previous_loss
+            )
+            sample = message.sequence_count, previous_loss
+            return entries.HeldoutMeasured(step, loss, reason, message.datasets, *sample), []
 
         await self._append(propose)
 

@@ -45,7 +45,7 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
     max_lag = math.ceil(max(0.0, REPORT_DELAY_S - (since_save_s or 0.0)) / state.step_interval_s)
     stages = [_create_stage_row(state, i, statuses.get(i), goodput, max_lag) for i in range(len(state.stages))]
     alerts = list_alerts(state, observations, stages, [value for _, value in goodputs])
-    for index in set(short_indices).union(*(alert.stage_indices for alert in alerts if alert.kind != "goodput")):
+    for index in set(short_indices).union(*(alert.stage_indices for alert in alerts if alert.kind == "saving")):
         stages[index].is_blocking = not state.has_training_ended
     # A stage states a reason whenever its heartbeats lag a commit or a round is repeated, which is no pause.
     is_saving = observations.is_live and points and not (is_stopped or observations.log_error)

@@ -6,22 +6,35 @@ import os
 import shutil
 import tempfile
 import threading
+import time
 import urllib.request
 import zlib
 from array import array
 from collections import OrderedDict
 from pathlib import Path
+from typing import NamedTuple
 
 from swarmpipe.data.manifest import Versioned, compute_digest, decode_manifest
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_atomically
 
 HTTP_TIMEOUT_S = 30.0
+MAX_CORRUPT_RETRY_DELAY_S = 60.0
 MAX_OPEN_FILES = 192
 MAX_CACHED_FILES = 512  # eight shuffle windows; a coordinator's cache shares its disk with the log
 MAX_CACHE_FRACTION = 0.8  # of the space that is free or cached; the rest is reserved for the log
 MAX_FILE_BYTES = 256 << 20  # a manifest of 2.5M shards; a shard has at most 64 MiB
 BLOCK_BYTES = 4096  # zlib keeps the GIL for a checksum of this size
+
+
+class _CorruptFileError(UserError):
+    """The whole file was read, and has another digest."""
+
+
+class _Corruption(NamedTuple):
+    message: str
+    first_time: float
+    retry_time: float
 
 
 class _VerifiedFile:
@@ -55,6 +68,7 @@ class DatasetSource:
         self.location = location
         self._is_remote = location.startswith(("http://", "https://"))
         self._files: OrderedDict[str, _VerifiedFile] = OrderedDict()  # the most recently read is last
+        self._corruptions: dict[str, _Corruption] = {}  # by file name
         self._lock = threading.Lock()
         if self._is_remote and cache_directory is None:
             self._temporary_directory = tempfile.TemporaryDirectory(prefix="swarmpipe-shards-")
@@ -75,7 +89,9 @@ class DatasetSource:
         except (OSError, ValueError, http.client.HTTPException) as error:
             raise UserError(f"cannot read {name} of dataset {self.location}: {error}") from error
         if expected_digest is not None and compute_digest(content) != expected_digest:
-            raise UserError(f"{name} of dataset {self.location} is corrupt: its digest differs from the manifest's")
+            raise _CorruptFileError(
+                f"{name} of dataset {self.location} is corrupt: its digest differs from the manifest's"
+            )
         return content
 
     def read_manifest(self, name: str, expected_digest: str | None = None) -> bytes:
@@ -105,12 +121,27 @@ class DatasetSource:
                     return file.read_range(offset, byte_count)
                 self._files.pop(name).close()
             try:
-                file = self._files[name] = self._open_file(name, expected_digest)
+                file = self._files[name] = self._open_with_backoff(name, expected_digest)
                 if len(self._files) > MAX_OPEN_FILES:
                     self._files.popitem(last=False)[1].close()
                 return file.read_range(offset, byte_count)
             except OSError as error:
                 raise UserError(f"cannot read {name} of dataset {self.location}: {error}") from error
+
+    def _open_with_backoff(self, name: str, expected_digest: str) -> _VerifiedFile:
+        """Each attempt transfers the whole file, so the next one waits for as long as the file has been corrupt."""
+        if (corruption := self._corruptions.get(name)) and time.monotonic() < corruption.retry_time:
+            raise UserError(corruption.message)
+        try:
+            file = self._open_file(name, expected_digest)
+        except _CorruptFileError as error:
+            now = time.monotonic()
+            first_time = corruption.first_time if corruption else now
+            delay_s = min(now - first_time, MAX_CORRUPT_RETRY_DELAY_S)
+            self._corruptions[name] = _Corruption(str(error), first_time, now + delay_s)
+            raise
+        self._corruptions.pop(name, None)
+        return file
 
     def _open_file(self, name: str, expected_digest: str) -> _VerifiedFile:
         path = self._directory / name

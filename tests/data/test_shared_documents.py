@@ -10,6 +10,7 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.data.mixture import create_mix
 from swarmpipe.data.writer import select_split, write_dataset
+from swarmpipe.operations.messages import CheckDataset
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.operations.update import _resolve_mix
 from swarmpipe.runtime.errors import UserError
@@ -84,10 +85,15 @@ def test_documents_that_two_further_datasets_share_are_compared(tmp_path):
         create_mix(Dataset.open(locations[0]), dict.fromkeys(locations, 1.0), config)
 
 
+def create_service(first, records):
+    state = SimpleNamespace(data_phases=[SimpleNamespace(datasets=records)])
+    return SimpleNamespace(_coordinator=SimpleNamespace(mixture=SimpleNamespace(first=first), state=state))
+
+
 def prepare_update(locations, order, is_replacement):
     """Return a coroutine that adds locations[2] to a mix of the other two."""
     first, config = Dataset.open(locations[0]), create_config({"model": "tiny", "stage_count": 2})
-    service = SimpleNamespace(_coordinator=SimpleNamespace(mixture=SimpleNamespace(first=first)))
+    service = create_service(first, create_mix(first, dict.fromkeys(locations[:2], 1.0), config))
 
     async def call_coordinator(contact, request, *arguments):
         assert request.location == locations[2] or not request.other_locations
@@ -113,3 +119,13 @@ def test_update_refuses_a_new_dataset_while_an_active_one_is_unreadable(tmp_path
     (tmp_path / "second").rename(tmp_path / "unmounted")
     with pytest.raises(UserError, match="second"):
         asyncio.run(update)
+
+
+def test_active_dataset_can_move_while_the_first_one_is_unreadable(tmp_path):
+    locations, config = write_overlapping_further_datasets(tmp_path), create_config({"model": "tiny", "stage_count": 2})
+    records = create_mix(Dataset.open(locations[0]), dict.fromkeys(locations[:2], 1.0), config)
+    service = create_service(Dataset.open(locations[0]), records)
+    (tmp_path / "first").rename(tmp_path / "unmounted")
+    location = str((tmp_path / "second").rename(tmp_path / "copy"))
+    assert OperatorService._check_dataset(service, CheckDataset(location, config)).digest == records[1].digest
+    assert "cannot read" in OperatorService._check_dataset(service, CheckDataset(locations[2], config)).rejection

@@ -31,13 +31,25 @@ def create_mix(first: Dataset, weights: Mapping[str, float], config: RunConfig) 
     return records
 
 
-def check_compatibility(first: Dataset, location: str, config: RunConfig, other_locations: Sequence[str] = ()) -> bytes:
-    """Return the digest of the dataset at location, if it can be mixed with first and those at other_locations."""
+def check_compatibility(
+    first: Dataset,
+    location: str,
+    config: RunConfig,
+    other_locations: Sequence[str] = (),
+    active_digests: Sequence[bytes] = (),
+) -> bytes:
+    """Return the digest of the dataset at location, if it can be mixed with first and those at other_locations.
+
+    A dataset with one of active_digests was compared when it was added, so the others need not be readable.
+    """
     dataset = Dataset.open(location)
-    if (dataset.vocabulary_size, dataset.read_tokenizer()) != (first.vocabulary_size, first.read_tokenizer()):
+    encoding, is_active = (dataset.vocabulary_size, dataset.read_tokenizer()), dataset.digest in active_digests
+    if not is_active and encoding != (first.vocabulary_size, first.read_tokenizer()):
         raise UserError(f"dataset {location} has another tokenizer or end token than the run's first dataset")
     dataset.count_batches(config)
     dataset.read_heldout(config, "report", 1)
+    if is_active:
+        return dataset.digest
     report_digests, scoring_digests = _hash_heldout_documents(dataset)
     others = {"the run's first dataset": first} | {f"dataset {name}": Dataset.open(name) for name in other_locations}
     for name, other in others.items():

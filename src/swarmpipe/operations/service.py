@@ -118,10 +118,11 @@ class OperatorService:
 
     def _check_dataset(self, request: CheckDataset) -> DatasetCheck:
         first = self._coordinator.mixture.first
+        digests = [record.digest for record in self._coordinator.state.data_phases[-1].datasets if record.weight]
         try:
             if request.location:
                 return DatasetCheck(
-                    check_compatibility(first, request.location, request.config, request.other_locations)
+                    check_compatibility(first, request.location, request.config, request.other_locations, digests)
                 )
             first.count_batches(request.config)
             first.read_heldout(request.config, "scoring", 1)  # probes have the shape of a batch

@@ -4,6 +4,7 @@ import pytest
 
 from swarmpipe.coordinator.settlement_status import describe_absent_subjects
 from swarmpipe.runlog.entries import FinishRequested, PauseChanged, RollbackRequested
+from tests.testbed.copy_cases import start_copy_case
 from tests.testbed.honest_cases import start_honest_case
 
 
@@ -70,6 +71,28 @@ def test_finish_without_workers_waits_for_the_operator_unless_they_have_left(tmp
             case.operate_run(FinishRequested(True))
             case.advance_time(5.0)
     assert case.state.phase == "finished" and case.list_losses() == []
+
+
+@pytest.mark.parametrize("audit_rate", [1e-9, 1.0])
+def test_finish_ends_although_one_of_three_stages_has_lost_all_its_workers(tmp_path, audit_rate):
+    with start_copy_case(tmp_path, stage_count=3, audit_rate=audit_rate, probation_audit_rate=audit_rate) as case:
+        case.wait_for_steps(2)
+        case.remove_machines(case.list_workers(2))
+        case.finish_run(120.0)
+
+
+@pytest.mark.parametrize("audit_rate", [1e-9, 1.0])
+def test_stage_that_reaches_only_other_coordinators_at_the_finish_is_checked_and_paid(tmp_path, audit_rate):
+    run = {"audit_rate": audit_rate, "probation_audit_rate": audit_rate, "screening": False}
+    with start_copy_case(tmp_path, coordinator_count=3, stage_count=3, **run) as case:
+        case.wait_for_steps(2)
+        case.pause_run()
+        case.faults.cut_links(case.list_workers(2), [case.world.coordinators[case.state.supervisor_indices[2]]])
+        case.finish_run(120.0)
+        verdicts = [item for item in case.list_events("audit_verdict") if item["task"] == "UpdateTask"]
+    credits = {node_id: case.state.ledger.get_credit(node_id) for node_id in case.state.nodes}
+    passed_ids = {item["subject_id"] for item in verdicts if item["outcome"] == "passed"}
+    assert all(not credit.void and (node_id in passed_ids or not credit.final) for node_id, credit in credits.items())
 
 
 @pytest.mark.parametrize("event", ["coordinator restart", "worker restart", "rollback"])

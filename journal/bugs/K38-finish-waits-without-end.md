@@ -7,7 +7,7 @@ audits were in progress.
 
 **Cause.** A new leader waits for every referee, since one that is down may store a flag, and that wait had no bound. An audit's deadline runs only while most workers answer.
 
-**Fix, in part.** The leader waits for a disconnected referee for `audit_deadline_s`, as for an absent worker, and names it meanwhile. A further failover restarts that time.
+**Fix, in part.** `status` names each referee that the leader waits for.
 Some referee must still hash the last step. The end of the run now also waits for a conviction whose evidence is being stored, as a step does.
 `status` and `admin finish` count the absent workers with open audits, and say when their deadline runs.
 
@@ -15,6 +15,6 @@ Some referee must still hash the last step. The end of the run now also waits fo
 left and when its own uplink, firewall or DNS has failed, for any length of time. Ending the wait either voids the escrow behind the open audits, so that the lab's outage costs honest pay,
 or releases it, which pays sampled work without a pass. Both break rule 6, and a finish is final. Only the operator can tell the two cases apart.
 
-**Cost.** A flag that only a referee stores is lost if that referee stays down for `audit_deadline_s` after the last audit.
+**Withdrawn.** The wait for a referee at first ended after `audit_deadline_s`. A review of the promises showed in the simulator that the run then pays a node whose flag only that referee stores, against rule 6. It waits until `--force` again.
 
 **Test.** The tests of a finish in `tests/testbed/test_lifecycle_stalls.py`. The remaining wait is in `tests/known_bugs/test_stalls.py`.

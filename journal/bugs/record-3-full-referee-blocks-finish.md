@@ -6,8 +6,10 @@
 
 **Cause.** The [deadline](K38-finish-waits-without-end.md) ran only while the referee was disconnected. One that cannot follow the log stays connected, but never learns that it must confirm its verdicts.
 
-**Fix.** The deadline runs while the referee gives no status, which it refuses when its log is not current. The same case now finishes in 27 s.
+**Fix.** `status` names every referee that has not confirmed its verdicts. The run finishes once that referee is repaired, or with `--force`.
 
-**Cost.** The leader polls the awaited referees at the end of a run.
+**Withdrawn.** The first fix extended the deadline to such a referee. That deadline [could pay a convicted node](K38-finish-waits-without-end.md), and is gone.
 
-**Test.** `test_finish_ends_after_a_failover_although_one_referee_cannot_follow_the_log` in `tests/testbed/test_lifecycle_stalls.py`.
+**Cost.** The finish needs the operator.
+
+**Test.** `test_finish_after_a_failover_names_a_referee_that_cannot_follow_the_log` in `tests/testbed/test_lifecycle_stalls.py`.

@@ -25,3 +25,15 @@ def test_finish_ends_although_all_workers_have_vanished(tmp_path):
         case.operate_run(FinishRequested())
         case.advance_time(3 * AUDIT_DEADLINE_S)
     assert case.state.phase == "finished"
+
+
+@mark_open_bug("K38: after a failover, a finish waits until --force for a lost referee, which may store a flag")
+def test_finish_ends_after_a_failover_although_one_referee_is_lost(tmp_path):
+    with start_copy_case(tmp_path, referee_count=2, audit_deadline_s=AUDIT_DEADLINE_S) as case:
+        case.wait_for_steps(1)
+        case.remove_machines([case.world.referees[1], *case.world.coordinators])
+        case.restart_machines(case.world.coordinators)
+        case.wait_for_steps(2)
+        case.operate_run(FinishRequested())
+        case.advance_time(1.5 * AUDIT_DEADLINE_S)
+    assert case.state.phase == "finished"

@@ -10,6 +10,7 @@ from swarmpipe.runlog import follower
 from swarmpipe.runlog.entries import FinishRequested, FlagOverturned, RollbackRequested
 from swarmpipe.testbed.scenario import CheaterGroup
 from tests.testbed.copy_cases import start_copy_case
+from tests.testbed.test_lab_failure_cases import store_flag
 
 AUDIT_DEADLINE_S = 100.0
 
@@ -34,18 +35,18 @@ def test_run_saves_after_a_rollback_although_the_workers_reach_no_referee(tmp_pa
     assert list(case.state.rollbacks.values()) == [0]
 
 
-def test_finish_ends_after_a_failover_although_one_referee_is_lost(tmp_path, get_reasons):
+def test_finish_after_a_failover_names_a_lost_referee_and_waits_until_it_is_forced(tmp_path, get_reasons):
     with start_copy_case(tmp_path, referee_count=2, audit_deadline_s=AUDIT_DEADLINE_S) as case:
         case.wait_for_steps(1)
         case.remove_machines([case.world.referees[1], *case.world.coordinators])
         case.restart_machines(case.world.coordinators)
         case.wait_for_steps(2)
         case.operate_run(FinishRequested())
-        case.advance_time(0.9 * AUDIT_DEADLINE_S)
+        case.advance_time(1.5 * AUDIT_DEADLINE_S)
         assert case.state.phase == "settling"
         assert get_reasons().count("may store a flag that the log lacks") == 1
-        case.advance_time(0.6 * AUDIT_DEADLINE_S)
-    assert case.state.phase == "finished"
+        case.operate_run(FinishRequested(is_forced=True))
+        case.wait_until(lambda: case.state.phase == "finished", lambda: "the end of the run", 5.0)
 
 
 def test_finish_without_workers_gives_its_reason_and_ends_when_they_return(tmp_path, get_reasons):
@@ -80,7 +81,7 @@ def test_referee_that_cannot_follow_the_log_delays_no_save_after_an_overturn(tmp
         case.wait_until(lambda: case.state.step > step + 1, lambda: "steps after the overturn", 20.0)
 
 
-def test_finish_ends_after_a_failover_although_one_referee_cannot_follow_the_log(tmp_path, monkeypatch, get_reasons):
+def test_finish_after_a_failover_names_a_referee_that_cannot_follow_the_log(tmp_path, monkeypatch, get_reasons):
     with start_copy_case(tmp_path, referee_count=2, audit_deadline_s=AUDIT_DEADLINE_S) as case:
         fetch_page = follower.fetch_page
 
@@ -95,7 +96,24 @@ def test_finish_ends_after_a_failover_although_one_referee_cannot_follow_the_log
         case.wait_for_steps(2)
         monkeypatch.setattr(follower, "fetch_page", fail_on_second_referee)
         case.operate_run(FinishRequested())
-        case.advance_time(0.9 * AUDIT_DEADLINE_S)
+        case.advance_time(1.5 * AUDIT_DEADLINE_S)
         assert get_reasons().count("may store a flag that the log lacks") == 1
+        monkeypatch.setattr(follower, "fetch_page", fetch_page)
         case.advance_time(0.6 * AUDIT_DEADLINE_S)
     assert case.state.phase == "finished"
+
+
+def test_finish_pays_no_node_whose_flag_is_on_a_referee_that_returns_after_audit_deadline_s(tmp_path):
+    cheaters = [CheaterGroup(strategy="zero_update", stage=1, probability=0.0)]
+    with start_copy_case(tmp_path, 4, 2, cheaters, audit_deadline_s=20.0) as case:
+        (node_id,), referee = case.list_cheater_ids(), case.world.referees[1]
+        case.wait_for_steps(2)
+        case.remove_machines([referee, *case.world.coordinators])
+        store_flag(case, referee, node_id)
+        case.restart_machines(case.world.coordinators)
+        case.wait_for_steps(2)
+        case.operate_run(FinishRequested())
+        case.advance_time(60.0)
+        case.restart_machines([referee])
+        case.wait_until(lambda: case.state.phase == "finished", lambda: "the end of the run")
+    assert node_id in case.state.flags and not case.state.ledger.get_credit(node_id).final

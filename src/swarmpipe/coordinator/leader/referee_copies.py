@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from swarmpipe.coordinator.referee_routes import RefereeRoutes
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeStatus, StoreCandidate, StoreStatus
+from swarmpipe.protocol.referee_messages import StoreCandidate, StoreStatus
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.runlog.entries import Entry, RunFinished, StageRecord, StepSaved
 from swarmpipe.runlog.lab_directories import RunDescription
@@ -82,10 +82,7 @@ class RefereeCopies:
         self._silent_referees: set[Contact] = set()
         self._delay_times: dict[int, tuple[float, float]] = {}  # by convicted node: the first and the latest request
         self._waited_s: defaultdict[tuple[int, int], float] = defaultdict(float)  # in vain, by step and stage index
-        # By the id of each referee that must send ConfirmVerdicts: when the run's end stops waiting for it.
-        self._verdict_deadlines: dict[int, float] = {}
-        self._unavailable_ids: set[int] = set()  # of those referees, by the latest poll
-        self._status_poll: asyncio.Task[None] | None = None
+        self._awaited_ids: set[int] = set()  # These referees must send ConfirmVerdicts before the run ends.
         self._confirmation: asyncio.Task[None] | None = None
         self._confirmation_time = -math.inf
         self._unconfirmed_index = -1  # of the stage whose last step is being verified
@@ -138,32 +135,10 @@ class RefereeCopies:
     def await_verdicts(self) -> None:
         """A failover loses the assignments of checks, and a referee that is down may store a flag from one."""
         referees = list_referees(self._description, self._state)
-        self._verdict_deadlines = {contact.node_id: math.inf for contact in referees}
+        self._awaited_ids = {contact.node_id for contact in referees}
 
     def confirm_verdicts(self, referee_id: int) -> None:
-        self._verdict_deadlines.pop(referee_id, None)
-
-    def _advance_verdict_deadlines(self) -> bool:
-        """Return whether each awaited referee has not followed the log for audit_deadline_s while the end was due."""
-        now, timeout_s = time.monotonic(), self._state.config.verification.audit_deadline_s
-        if self._verdict_deadlines and (self._status_poll is None or self._status_poll.done()):
-            self._status_poll = self.tasks.spawn(self._poll_awaited_referees())
-        self._verdict_deadlines = {
-            node_id: math.inf if node_id not in self._unavailable_ids else min(deadline, now + timeout_s)
-            for node_id, deadline in self._verdict_deadlines.items()
-        }
-        return all(now > deadline for deadline in self._verdict_deadlines.values())
-
-    async def _poll_awaited_referees(self) -> None:
-        """A referee that cannot follow the log, as with a full disk, stays connected but refuses GetRefereeStatus."""
-        for contact in list_referees(self._description, self._state):
-            if contact.node_id in self._verdict_deadlines:
-                try:
-                    await self._endpoint.call(contact, GetRefereeStatus(), RefereeStatus, SILENCE_TIMEOUT_S)
-                    self._unavailable_ids.discard(contact.node_id)
-                except UnavailableError:
-                    self._unavailable_ids.add(contact.node_id)
-        await asyncio.sleep(POLL_INTERVAL_S)
+        self._awaited_ids.discard(referee_id)
 
     def permits_entry(self, entry: Entry, pending_flag_ids: Collection[int]) -> bool:
         """A step waits for the flags whose evidence is being stored. The run's end also waits for the last step."""
@@ -171,7 +146,7 @@ class RefereeCopies:
             return all(node_id in pending_flag_ids for node_id in self._list_delaying_ids())
         if not isinstance(entry, RunFinished) or self._state.is_finish_forced:
             return True
-        return self._advance_verdict_deadlines() and not self._list_delaying_ids() and self._confirm_last_step()
+        return not self._awaited_ids and not self._list_delaying_ids() and self._confirm_last_step()
 
     def _confirm_last_step(self) -> bool:
         """Return whether the referees have just hashed their copies of the latest step. Otherwise, ask them to."""
@@ -194,10 +169,10 @@ class RefereeCopies:
             if self._delay_times[node_id][0] < min_time
         ]
         reasons += [
-            f"the referee at {contact.host}:{contact.port} may store a flag that the log lacks; start or repair it, or "
-            f"the run finishes without it after audit_deadline_s={state.config.verification.audit_deadline_s:g}"
+            f"the referee at {contact.host}:{contact.port} may store a flag that the log lacks; if this lasts, start "
+            "or repair it, or give up its flags with `admin finish --force`"
             for contact in list_referees(self._description, state)
-            if state.awaits_referees and self._verdict_deadlines.get(contact.node_id, math.inf) < math.inf
+            if state.awaits_referees and contact.node_id in self._awaited_ids
         ]
         if self._unconfirmed_index >= 0 and state.phase == "settling":
             reasons.append(f"no referee has verified its copy of step {state.step} of stage {self._unconfirmed_index}")

@@ -10,6 +10,8 @@ A restore and `initial_weights` use the same round.
 **Fix.** A replica whose download fails while it has no connection to a referee also asks its supervisor, which forwards the request. The supervisor serves only the
 round's eight seeds, only the round's weights, and one request of each at a time. If it reaches no referee either, the run still waits, and `status` says so.
 
+That rule was later [widened](load-2-rollback-skips-proxy.md), also [to every step](edge-4-joiners-reach-no-referee.md).
+
 **Rejected.** Cancelling the rollback after a timeout: the run would train on weights that the operator has rejected.
 
 **Cost.** During such an outage, a supervisor carries up to eight copies of its stage. Referees accept `FetchChunks` from coordinators. Speed was not measured.

@@ -3,11 +3,8 @@
 import asyncio
 import contextlib
 
-from swarmpipe.protocol.contact import REFEREE_IDS
 from swarmpipe.protocol.session_messages import (
-    GetSources,
     RestoreWeights,
-    Sources,
     StepStored,
     StorageChallenge,
     StorageProof,
@@ -20,6 +17,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.files import delete_file
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.context import ReplicaContext
+from swarmpipe.worker.step_sources import request_sources
 
 RETRY_DELAY_S = 0.5
 
@@ -57,13 +55,13 @@ class Restorer:
         context = self._context
         try:
             is_stored = await context.compute.run_beside("saving", self._copy_local_weights, request)
-            is_proxied = False
+            is_retry = False
             while not is_stored and request.may_download:
                 try:
-                    await self._download_weights(request, is_proxied)
+                    await self._download_weights(request, is_retry)
                     is_stored = True
                 except UnavailableError:  # the referee may still be rebuilding the step
-                    is_proxied = not any(map(context.endpoint.get_connection, REFEREE_IDS))
+                    is_retry = True
                     await asyncio.sleep(RETRY_DELAY_S)
         except OSError as error:
             context.events.emit("store_failed", step=request.step, reason=str(error))
@@ -81,13 +79,10 @@ class Restorer:
                 return True
         return False
 
-    async def _download_weights(self, request: RestoreWeights, is_proxied: bool) -> None:
-        """If is_proxied, the supervisor is a source too, and forwards each request to a referee."""
+    async def _download_weights(self, request: RestoreWeights, is_retry: bool) -> None:
         context = self._context
-        contacts = (await context.session.call(GetSources(context.stage_index), Sources)).contacts
+        contacts = (await request_sources(context, is_retry)).contacts
         path = self._checkpoints.directory / f"rollback-{request.weights_root.hex()}"
-        if is_proxied and context.session.supervisor:
-            contacts = [*contacts, context.session.supervisor]
         sources = create_sources(contacts)
         download = SnapshotDownload(context.endpoint, sources, context.layout, request.weights_root, path)
         snapshot = await download.fetch_snapshot()

@@ -8,7 +8,6 @@ from swarmpipe.model.layout import Tile
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.session_messages import (
-    GetSources,
     RestoreWeights,
     RoundResult,
     Sources,
@@ -30,6 +29,7 @@ from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.averaging.machine import StoreStep
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.restorer import Restorer
+from swarmpipe.worker.step_sources import request_sources
 
 RETRY_DELAY_S = 0.3
 MAX_RETRY_DELAY_S = 2.0
@@ -143,8 +143,7 @@ class Saver:
             await context.changes.wait_until(lambda: self._finished_result is result, context.view.step_interval_s / 2)
             if self._finished_result is result and (driver := self.averager.find_round(result.round_id)):
                 return Sources(context.view.recent_steps, driver.sources)
-        sources = await context.session.call(GetSources(context.stage_index), Sources)
-        return Sources(sources.history, [contact for contact in sources.contacts if contact.node_id != context.node_id])
+        return await request_sources(context, is_retry=bool(self.error))
 
     def _start_storing(self, effect: StoreStep) -> None:
         if self._store_task:

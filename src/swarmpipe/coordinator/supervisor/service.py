@@ -31,7 +31,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.audit_messages import AuditReport, ReceiptsConsumed, SubjectSeen
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS, Contact
 from swarmpipe.protocol.handover_messages import HandoverStatus, RequestHandover
 from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
@@ -344,9 +344,12 @@ class SupervisorService:
 
     async def _handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
         node = self._get_node(connection)
-        return await self._weights_proxy.fetch_chunks(
-            self._get_supervisor(node.stage_index).round, node.node_id, request
-        )
+        supervisor = self._get_supervisor(node.stage_index)
+        if not self._needs_fallback_sources(
+            node.stage_index, self._list_replica_sources(node.stage_index, node.node_id)
+        ):
+            raise UnavailableError(f"node {node.node_id} may not download from the lab while replicas supply its stage")
+        return await self._weights_proxy.fetch_chunks(supervisor, node.node_id, request)
 
     def _handle_audit_message(self, connection: Connection, message: Any) -> None:
         sender_id = connection.peer.node_id
@@ -360,31 +363,35 @@ class SupervisorService:
             supervisor.audits.on_referee_started(running_ids)
 
     def _handle_sources(self, connection: Connection, message: messages.GetSources) -> messages.Sources:
-        """Referees serve only a run that stalls.
-
-        After a restore they hold the only copies. In a partition, the stages may have saved on different sides.
-        """
         state = self._state
         if not self._is_serving or message.stage_index >= state.config.model.stage_count:
             raise UnavailableError(f"this coordinator cannot list the sources of stage {message.stage_index}")
-        status = self._statuses.get(message.stage_index)
-        contacts = [
-            replica.contact
-            for replica in (status.replicas if status else ())
-            if replica.step >= max(0, state.step - 2) and replica.condition != "suspended"
-        ]
-        contacts = [contact for contact in contacts if contact.node_id != connection.peer.node_id]
+        contacts = self._list_replica_sources(message.stage_index, connection.peer.node_id)
         contacts = random.sample(contacts, min(len(contacts), MAX_SOURCE_COUNT))
-        supervisor = self.supervisors.get(message.stage_index)
-        is_overdue = supervisor and supervisor.partitions.is_stalled
-        is_starved = is_overdue or (message.stage_index and is_step_empty(state, self._statuses))
-        is_stalled = is_starved or (status and status.pause_reason)
-        if not contacts or state.rollback or is_stalled:
+        if self._needs_fallback_sources(message.stage_index, contacts):
             others = list_fallback_sources(self._statuses, message.stage_index, state.step)
             contacts += random.sample(others, min(len(others), MAX_SOURCE_COUNT))
             if connection.peer.role != "referee":
                 contacts += self.referees.monitor.list_owners(message.stage_index)
         return messages.Sources(state.stages[message.stage_index].history, contacts)
+
+    def _list_replica_sources(self, stage_index: int, requester_id: int) -> list[Contact]:
+        status, min_step = self._statuses.get(stage_index), max(0, self._state.step - 2)
+        return [
+            replica.contact
+            for replica in (status.replicas if status else ())
+            if replica.step >= min_step and replica.condition != "suspended" and replica.contact.node_id != requester_id
+        ]
+
+    def _needs_fallback_sources(self, stage_index: int, replica_sources: Collection[Contact]) -> bool:
+        """Referees serve only a run that stalls.
+
+        After a restore they hold the only copies. In a partition, the stages may have saved on different sides.
+        """
+        status, supervisor = self._statuses.get(stage_index), self.supervisors.get(stage_index)
+        is_overdue = supervisor and supervisor.partitions.is_stalled
+        is_starved = is_overdue or (stage_index and is_step_empty(self._state, self._statuses))
+        return bool(not replica_sources or self._state.rollback or is_starved or (status and status.pause_reason))
 
     async def _handle_lease_request(self, connection: Connection, message: messages.RequestLeases) -> messages.Leases:
         node_id = connection.peer.node_id

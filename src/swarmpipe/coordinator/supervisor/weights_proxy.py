@@ -1,9 +1,11 @@
-"""Forwards the weights of a rollback or of initial_weights from a referee to a replica that reaches none."""
+"""Forwards a step from a referee to a replica whose own download has failed."""
 
+import asyncio
 import contextlib
+import weakref
 
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
-from swarmpipe.coordinator.supervisor.round import Round
+from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.replication.download import BASE_TIMEOUT_S, get_max_reply_size
 from swarmpipe.runlog.referees import RefereeMonitor
@@ -12,25 +14,23 @@ from swarmpipe.transport.endpoint import Endpoint
 
 
 class WeightsProxy:
-    """Only the round's seeds are served, each with one request at a time. They verify the chunks' hashes."""
+    """It forwards one request of each replica at a time. The replica verifies the chunks' hashes."""
 
     def __init__(self, endpoint: Endpoint, monitor: RefereeMonitor) -> None:
         self._endpoint = endpoint
         self._monitor = monitor
-        self._requester_ids: set[int] = set()
+        self._locks = weakref.WeakValueDictionary[int, asyncio.Lock]()  # by node id
 
-    async def fetch_chunks(self, current: Round | None, node_id: int, request: FetchChunks) -> Chunks:
-        if not (isinstance(current, RollbackRound) and current.permits_download(node_id, request.root)):
-            raise UnavailableError(f"no round asks node {node_id} to download blob {request.root.hex()[:16]}")
-        if node_id in self._requester_ids:
-            raise UnavailableError(f"node {node_id} already has an open request")
-        self._endpoint.raise_frame_limit(get_max_reply_size(current.stage.config))
-        owners = self._monitor.list_owners(stage_index := current.stage.stage_index)
-        self._requester_ids.add(node_id)
-        try:
-            for owner in sorted(owners, key=lambda contact: contact.node_id not in self._monitor.statuses):
+    async def fetch_chunks(self, supervisor: Supervisor, node_id: int, request: FetchChunks) -> Chunks:
+        stage, current, root = supervisor.stage, supervisor.round, request.root
+        history = stage.state.stages[stage.stage_index].history
+        is_saved = node_id in stage.members and any(root in (item.weights_root, item.update_root) for item in history)
+        if not (is_saved or (isinstance(current, RollbackRound) and current.permits_download(node_id, root))):
+            raise UnavailableError(f"node {node_id} may not download blob {root.hex()[:16]} through its supervisor")
+        self._endpoint.raise_frame_limit(get_max_reply_size(stage.config))
+        async with self._locks.setdefault(node_id, asyncio.Lock()):
+            owners = self._monitor.list_owners(stage.stage_index)
+            for owner in [contact for contact in owners if contact.node_id in self._monitor.statuses] or owners:
                 with contextlib.suppress(UnavailableError):
                     return await self._endpoint.call(owner, request, Chunks, BASE_TIMEOUT_S)
-        finally:
-            self._requester_ids.discard(node_id)
-        raise UnavailableError(f"no referee of stage {stage_index} served blob {request.root.hex()[:16]}")
+        raise UnavailableError(f"no referee of stage {stage.stage_index} served blob {root.hex()[:16]}")

@@ -2,6 +2,7 @@
 
 import bisect
 import functools
+import json
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -43,8 +44,8 @@ def check_compatibility(
     A dataset with one of active_digests was compared when it was added, so the others need not be readable.
     """
     dataset = Dataset.open(location)
-    encoding, is_active = (dataset.vocabulary_size, dataset.read_tokenizer()), dataset.digest in active_digests
-    if not is_active and encoding != (first.vocabulary_size, first.read_tokenizer()):
+    encoding, is_active = _read_encoding(dataset), dataset.digest in active_digests
+    if not is_active and encoding != _read_encoding(first):
         raise UserError(f"dataset {location} has another tokenizer or end token than the run's first dataset")
     dataset.count_batches(config)
     dataset.read_heldout(config, "report", 1)
@@ -60,6 +61,13 @@ def check_compatibility(
                 "get documents of the held-out loss; prepare both with the same --heldout-fraction"
             )
     return dataset.digest
+
+
+def _read_encoding(dataset: Dataset) -> tuple[object, ...]:
+    """Return what determines the token ids. Preparation applies no post_processor, and an export replaces it."""
+    if (tokenizer := dataset.read_tokenizer()) is None:
+        return (dataset.vocabulary_size,)
+    return dataset.vocabulary_size, json.loads(tokenizer.json) | {"post_processor": None}, tokenizer.end_token_id
 
 
 def _hash_heldout_documents(dataset: Dataset) -> tuple[set[str], set[str]]:

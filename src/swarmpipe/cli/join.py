@@ -70,7 +70,7 @@ def add_machine_arguments(parser: argparse.ArgumentParser) -> None:
     add_directory_argument(parser)
     parser.add_argument("--device", default="cpu", help="cpu, cuda or cuda:N (default: cpu)")
     parser.add_argument("--port", type=parse_index, default=0, help="a forwarded inbound port; none is required")
-    parser.add_argument("--listen-host", metavar="HOST", default="0.0.0.0", help="(default: all interfaces)")
+    parser.add_argument("--listen-host", metavar="HOST", default="", help="(default: all interfaces)")
     caps = parser.add_argument_group("caps")
     caps.add_argument(
         "--threads",

@@ -63,6 +63,14 @@ FORWARDING_UPLINK_SHARE = 1 / 3
 MAX_FORWARDED_CIRCUIT_COUNT = 256
 
 
+def select_listen_port(host: str, port: int) -> int:
+    """host="" listens on IPv4 and IPv6, to which port=0 would give different ports."""
+    if host or port or not socket.has_dualstack_ipv6():
+        return port
+    with socket.create_server(("", 0), family=socket.AF_INET6, dualstack_ipv6=True) as probe:
+        return int(probe.getsockname()[1])
+
+
 class Endpoint:
     def __init__(
         self,
@@ -201,7 +209,7 @@ class Endpoint:
         """Return the bound port."""
         try:
             self._server = await asyncio.get_running_loop().create_server(
-                self._accept_socket, host, port, backlog=LISTEN_BACKLOG
+                self._accept_socket, host, select_listen_port(host, port), backlog=LISTEN_BACKLOG
             )
         except (OSError, OverflowError) as error:
             raise UserError(f"cannot listen on {host}:{port}: {error}") from error

@@ -91,7 +91,7 @@ class NatTraversal:
     async def _dial_through_relay(self, contact: Contact) -> Connection:
         own_contact, listen_address = self._attachment.contact, self._endpoint.listen_address
         if contact.node_id == own_contact.node_id and listen_address is not None:
-            host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(listen_address[0], listen_address[0])
+            host = {"": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "::1"}.get(listen_address[0], listen_address[0])
             return await self._endpoint.open_connection((host, listen_address[1]), contact.node_id)
         if contact.relay is None or contact.relay.reachability != "open":
             raise UnavailableError(f"reachability={contact.reachability} requires a relay that is open")

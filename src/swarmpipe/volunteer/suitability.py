@@ -33,6 +33,7 @@ from swarmpipe.runtime.formatting import escape_text, format_bytes, format_durat
 from swarmpipe.runtime.machine import read_memory
 from swarmpipe.runtime.port_probe import probe_port
 from swarmpipe.transport.anonymous import call_anonymously
+from swarmpipe.transport.endpoint import select_listen_port
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.volunteer.limits import Limits
 from swarmpipe.volunteer.state_files import measure_directory
@@ -72,6 +73,7 @@ async def probe_run(settings: WorkerSettings) -> tuple[RunConfig | None, list[Fi
     """Listen where the worker would, and have a coordinator dial back and check the directory's key."""
     listen_host, listen_port = settings.listen_host, settings.listen_port
     try:
+        listen_port = select_listen_port(listen_host, listen_port)
         server = await asyncio.start_server(lambda _, writer: writer.close(), listen_host, listen_port)
     except (OSError, OverflowError) as error:
         raise UserError(f"cannot listen on {listen_host}:{listen_port}: {error}") from error

@@ -6,6 +6,9 @@ from unittest import mock
 
 import pytest
 
+from swarmpipe.config.defaults import create_config
+from swarmpipe.model.layout import create_layout
+from swarmpipe.planning.requirements import estimate_download_bytes
 from swarmpipe.transport.link import WireCounter
 from swarmpipe.volunteer import runner
 from swarmpipe.volunteer.limits import Limits
@@ -15,16 +18,19 @@ from swarmpipe.worker.settings import WorkerSettings
 CAP_BYTES, POLL_BYTES = 31e6, 10_000
 
 
-@pytest.mark.parametrize("condition", ["paused", "working", "connecting"])
+@pytest.mark.parametrize("condition", ["paused", "working", "connecting", "downloading"])
 def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, condition):
     worker = mock.Mock(
         node_id=100, is_run_finished=False, final_credit=None, get_credit=mock.AsyncMock(return_value=None)
     )
+    config = create_config({"model": "tiny", "stage_count": 2})
+    worker.replica.context.layout = create_layout(config, 0)
+    cap_bytes = 1000 * estimate_download_bytes(create_layout(config, 0)) if condition == "downloading" else CAP_BYTES
     worker.endpoint = mock.Mock(wire_counter=WireCounter())
 
     def get_progress():
-        worker.endpoint.wire_counter.byte_count += POLL_BYTES
-        if worker.endpoint.wire_counter.byte_count < 30_000:
+        worker.endpoint.wire_counter.byte_count += round(POLL_BYTES * cap_bytes / CAP_BYTES)
+        if worker.endpoint.wire_counter.byte_count < 30_000 or condition == "downloading":
             return WorkerProgress(condition="downloading")
         return WorkerProgress(condition=condition, step=3)
 
@@ -35,9 +41,9 @@ def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, cond
 
     monkeypatch.setattr(runner, "Worker", lambda _: worker)
     monkeypatch.setattr(runner, "POLL_INTERVAL_S", 0)
-    limits = Limits(is_dedicated=True, monthly_traffic_bytes=CAP_BYTES)
+    limits = Limits(is_dedicated=True, monthly_traffic_bytes=cap_bytes)
     settings = WorkerSettings(directory=tmp_path, invite=None)
     volunteer = runner.VolunteerRunner(settings, limits, lambda: datetime(2027, 1, 1))
     volunteer.files.create_directory()
     asyncio.run(run_worker())
-    assert 0.5 < worker.endpoint.wire_counter.byte_count / (CAP_BYTES / 31) < 1.1
+    assert 0.5 < worker.endpoint.wire_counter.byte_count / (cap_bytes / 31) < 1.1

@@ -47,3 +47,11 @@ def test_suspension_of_the_account_is_not_the_end_of_the_run(tmp_path, monkeypat
 
     asyncio.run(poll_and_join())
     assert volunteer._may_have_audits == bool(end_entry)
+
+
+def test_suspended_worker_without_an_admission_exits_with_the_rejection(tmp_path, monkeypatch):
+    monkeypatch.setattr(runner, "request_offer", mock.AsyncMock(side_effect=UserError("training ended")))
+    volunteer = runner.VolunteerRunner(WorkerSettings(directory=tmp_path, invite=None), Limits())
+    volunteer.files.create_directory()
+    with pytest.raises(UserError, match="training ended"):
+        asyncio.run(volunteer._poll_for_end())

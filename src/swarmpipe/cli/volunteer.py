@@ -78,8 +78,8 @@ def run_drain(arguments: argparse.Namespace) -> None:
     from swarmpipe.volunteer.state_files import VolunteerFiles
 
     files = VolunteerFiles(arguments.directory)
+    files.request_drain()
     if files.is_running():
-        files.drain_request.touch()
         print("Draining; this takes a few steps.", flush=True)
         is_pause_reported = False
         while files.is_running():

@@ -11,7 +11,7 @@ from datetime import datetime
 
 from wakepy import keep
 
-from swarmpipe.planning.requirements import count_storable_passes
+from swarmpipe.planning.requirements import count_storable_passes, estimate_download_bytes
 from swarmpipe.protocol.session_messages import Credit
 from swarmpipe.runtime.buffer_pool import POOL
 from swarmpipe.runtime.clock import get_local_time
@@ -56,7 +56,7 @@ class VolunteerRunner:
         self._traffic = TrafficMeter(self.files.traffic, limits.billing_day)
         self._display = ProgressDisplay()
         self._counted_bytes = 0  # of the current worker
-        self._join_bytes = 0  # the part of those until it held a step; 0 while no worker is meant to work
+        self._join_bytes = 0  # the part of those for one download; 0 while no worker is meant to work
         self._is_shutting_down = False
         self._disk_bytes = 0
         self._usage_error = ""  # It ends this process once the open audits are answered.
@@ -71,7 +71,7 @@ class VolunteerRunner:
     async def run(self) -> None:
         """Return after a drain request. Cancellation forfeits unsaved hops, and waits only for a handover."""
         with self.files.acquire_lock():
-            self.files.drain_request.unlink(missing_ok=True)
+            self.files.discard_earlier_drain()
             failure = ""
             try:
                 while not self._is_drain_requested() and not self._is_run_finished:
@@ -112,7 +112,7 @@ class VolunteerRunner:
 
     async def _poll_for_end(self) -> None:
         """A suspension can last a month, and has no session that would report the end of the run."""
-        if time.monotonic() < self._end_poll_time or not Credentials.is_stored(self.settings.directory):
+        if time.monotonic() < self._end_poll_time:
             return
         self._end_poll_interval_s = min(MAX_END_POLL_INTERVAL_S, 1.25 * self._end_poll_interval_s)
         self._end_poll_time = time.monotonic() + self._end_poll_interval_s
@@ -122,6 +122,8 @@ class VolunteerRunner:
             with contextlib.suppress(UnavailableError):
                 await request_offer(self.settings.invite, is_admitted=True)
         except UserError:
+            if not Credentials.is_stored(self.settings.directory):
+                raise
             self._is_offer_withdrawn = self._may_have_audits = True
 
     def _check_usage(self) -> None:
@@ -162,8 +164,11 @@ class VolunteerRunner:
                     worker.set_paused(is_paused := not is_paused)
                 self.progress = worker.get_progress()
                 is_joining &= self.progress.step < 0
-                if is_paused or is_joining:  # A paused session earns nothing that would repay its download.
-                    self._join_bytes = 0 if is_paused else self._counted_bytes
+                if is_paused:  # A paused session earns nothing that would repay its download.
+                    self._join_bytes = 0
+                elif is_joining and worker.replica and self.limits.monthly_traffic_bytes:  # Nor does a repeated one.
+                    download_bytes = int(estimate_download_bytes(worker.replica.context.layout))
+                    self._join_bytes = min(self._counted_bytes, download_bytes)
                 suspension = self._find_suspension()
                 worker.may_await_resumption = self.files.drain_request.exists() and not (
                     suspension or self._is_shutting_down

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
+import psutil
 
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version, lock_directory, write_durably
@@ -41,6 +42,20 @@ class VolunteerFiles:
             return lock_directory(self.directory)
         time.sleep(LOCK_RETRY_DELAY_S)
         return lock_directory(self.directory)
+
+    def request_drain(self) -> None:
+        """The request has the start time of this process, for a worker that has not acquired its lock yet."""
+        with contextlib.suppress(OSError):  # on a full disk, the empty file suffices for a running worker
+            self.drain_request.write_text(str(psutil.Process().create_time()))
+        if self.is_running():
+            self.drain_request.touch()
+
+    def discard_earlier_drain(self) -> None:
+        """Keep a request only if its command started after this process."""
+        with contextlib.suppress(OSError, ValueError):
+            if psutil.Process().create_time() < float(self.drain_request.read_text()) <= time.time():
+                return
+        self.drain_request.unlink(missing_ok=True)
 
     def is_running(self) -> bool:
         if not self.directory.is_dir():

@@ -16,7 +16,7 @@ from swarmpipe.testbed.simulation.search import create_pool
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_drain_cases import count_resolved_hops, pause_with_unsaved_hops, start_drain, wait_for_exit
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, DEADLINE_S, wait_for_open_check
-from tests.verification.audit_harness import Harness
+from tests.verification.test_audit_pay import CHEATER_ID, PARTNER_ID, count_audits
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 CHEATER_STAGES = range(3, 22, 3)
@@ -86,14 +86,10 @@ def test_each_submitted_hop_is_saved_or_refused_after_its_session_has_ended(tmp_
     assert sum(count_resolved_hops(case, machine)) == sum(len(event["batch_ids"]) for event in updates)
 
 
-@mark_open("K27: one auditor's false report of withheld evidence leaves the next auditor unpaid")
-def test_auditor_is_paid_after_another_has_falsely_reported_withheld_evidence():
-    harness = Harness(audit_rate=1.0)
-    harness.submit()
-    harness.report("withheld")
-    harness.report_all("passed")
-    (result,) = harness.list_results()
-    assert result.audit_amount > 0
+@mark_open("K27: false reports of several auditors about one subject leave its next auditors unpaid")
+def test_auditors_are_paid_after_two_others_have_falsely_reported_the_same_subject():
+    counts = count_audits(lambda _, auditor_id: auditor_id in (CHEATER_ID, PARTNER_ID), subject_ids=[110])
+    assert all(is_paid for _, is_paid in counts)
 
 
 @pytest.mark.known_bug

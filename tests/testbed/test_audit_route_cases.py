@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from swarmpipe.coordinator.audit import verifiers
 from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.runlog.entries import InviteRevoked
@@ -147,3 +148,32 @@ def test_older_copy_that_was_accepted_exits_when_a_pass_that_it_lacks_is_checked
         case.advance_time(1.2 * DEADLINE_S)
     assert case.list_losses() == [] and not list_check_ids(case, machine)
     assert ["older copy" in str(error) for error in errors] == [True]
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_worker_that_reaches_no_coordinator_keeps_its_escrow_across_a_failover(tmp_path, coordinator_count):
+    with start_honest_case(tmp_path, CHECKED_RUN, coordinator_count=coordinator_count) as case:
+        world, machine = case.world, wait_for_open_check(case)
+        case.faults.cut_links([machine], world.coordinators)
+        coordinator = world.coordinators[case.state.supervisor_indices[case.get_node(machine).stage_index]]
+        world.kill_machine(coordinator, is_silent=False)
+        case.advance_time(5.0)
+        world.start_machine(coordinator)
+        case.advance_time(2 * DEADLINE_S)
+    assert case.list_losses() == [] and not case.get_credit(machine).open_audit_count
+
+
+def test_referee_without_a_route_to_a_subject_screens_it_through_its_supervisor(tmp_path):
+    """No peer is eligible, as in a stage with one account."""
+    run = {"screen_interval_hops": 1}
+    with (
+        mock.patch.object(verifiers, "is_eligible_verifier", return_value=False),
+        start_honest_case(tmp_path, run) as case,
+    ):
+        case.wait_for_steps(3)
+        case.faults.cut_links([machine := case.world.workers[0]], case.world.referees)
+        case.wait_for_steps(15)
+        node_id = case.get_node(machine).node_id
+        credit = case.sum_credit([node_id])
+        case.wait_for_steps(5)
+        assert case.list_events("offense_recorded") == [] and case.sum_credit([node_id]) > credit

@@ -747,6 +747,13 @@ def test_second_lost_check_of_a_tile_costs_only_that_unpaid_duty_for_long(harnes
 def test_audit_is_unpaid_if_its_subject_can_have_caused_it_or_chosen_its_auditor(harness, cause):
     if cause == "raised rate":
         harness.audits.sampler.raise_rate(SUBJECT_ID, 1)
+    if cause == "refused auditor":  # A single report may be false, so the subject refuses two different auditors.
+        select_verifier = harness.audits._checks._verifiers.select_verifier
+        harness.submit()
+        first_id, _ = harness.report("withheld")
+        harness.report_all("passed")
+        harness.record_outcomes()
+        harness.audits._checks._verifiers.select_verifier = lambda key, ids: select_verifier(key, ids or {first_id})
     harness.submit()
     if cause == "refused auditor":
         harness.report("withheld")

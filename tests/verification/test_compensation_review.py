@@ -16,6 +16,7 @@ from swarmpipe.runlog.entries import (
     TrainingEnded,
 )
 from tests.verification.audit_harness import SUBJECT_ID, Harness
+from tests.verification.test_routine_checks import open_paid_pass_check
 
 
 @pytest.fixture
@@ -101,4 +102,14 @@ def test_credit_that_0_4_0_left_unverified_needs_a_review(harness):
     (check,) = harness.stage.state.ledger.iterate_open_checks()
     closed = decode(encode([2, check.opened.check_id, SUBJECT_ID, "unverified", [], 0, -1]), CheckClosed)
     harness.stage.state.apply_entry(AuditsRecorded(0, AuditOutcomes(checks=[closed]), False))
+    assert is_under_review(harness)
+
+
+@pytest.mark.parametrize("entry", [RunFinished(), RunRestored(10, covers_payouts=True)], ids=["finish", "restore"])
+def test_update_whose_sampled_pass_an_absent_node_never_served_needs_a_review(entry):
+    harness = open_paid_pass_check("sample")
+    del harness.stage.members[SUBJECT_ID]
+    harness.advance(10)
+    harness.record_outcomes()
+    harness.stage.state.apply_entry(entry)
     assert is_under_review(harness)

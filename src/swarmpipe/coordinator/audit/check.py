@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from swarmpipe.protocol.audit_messages import Attestation, CheckTask, Outcome
-from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog.credit.balance import OpenCheck
@@ -77,6 +77,12 @@ class Origin(msgspec.Struct, frozen=True, array_like=True):
     is_last_update: bool = False  # Every node gets this check when training ends, so no timeout may void its credit.
     is_stored: bool = False  # The subject synced the evidence before it sent the statement.
     is_sampled: bool = False  # The admission of update_id drew this check, so that update is paid only after a pass.
+    contact: Contact | None = None  # With can_void_credit, the subject's, which a new supervisor may never see.
+
+    @property
+    def can_void_credit(self) -> bool:
+        """Whether a subject that never returns loses credit."""
+        return self.incarnation is None or self.is_sampled
 
     @property
     def survives_restart(self) -> bool:

@@ -18,12 +18,12 @@ from swarmpipe.coordinator.audit.check import Check, Origin, Queued, WithPeer, W
 from swarmpipe.coordinator.audit.edges import EdgeTable
 from swarmpipe.coordinator.audit.fallback_replays import FallbackReplays
 from swarmpipe.coordinator.audit.sampling import Sampler
-from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers, verify_attestation
+from swarmpipe.coordinator.audit.unserved_reports import UnservedReports
+from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers, has_route_failed, verify_attestation
 from swarmpipe.coordinator.stage_context import StageContext, count_saved_workers
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.audit_messages import (
     MAX_EXTENSION_COUNT,
-    NO_ROUTE_REASON,
     Attestation,
     AuditReport,
     ContributionTask,
@@ -96,12 +96,16 @@ class CheckTable:
         self._waiting_s: dict[int, float] = {}  # The referee's next verdict on a node attributes this time.
         self._lost_steps: dict[int, int] = {}  # At this step, the check of an absent node was cancelled.
         self._proxied_ids: set[int] = set()  # The referee's latest attempt on its own route to these got no answer.
+        self._unserved_reports = UnservedReports()
         self._tick_time = stage.now
+        self._training_time = stage.now  # of the latest tick before TrainingEnded
 
     def open_check(self, origin: Origin, sequence: int = -1, screener_id: int = 0) -> None:
         """Check a statement, unless it has a result. A screener_id disputes it, even if its check is already open."""
         state = self._stage.state
-        origin = replace(origin, update_sequence=self._edges.find_sequence(origin.task))
+        subject = self._stage.get_subject(origin.task.node_id)
+        contact = subject.contact if subject and origin.can_void_credit else None
+        origin = replace(origin, update_sequence=self._edges.find_sequence(origin.task), contact=contact)
         check = Check.create(origin, state.step, sequence)
         if check.check_id in self._results[check.node_id] or self._is_closed_in_log(check):
             return
@@ -217,6 +221,8 @@ class CheckTable:
     def tick(self) -> None:
         stage = self._stage
         elapsed_s, self._tick_time = stage.now - self._tick_time, stage.now
+        if not stage.state.has_training_ended:
+            self._training_time = stage.now
         self._count_elapsed_time(min(elapsed_s, stage.max_tick_interval_s))
         for check in list(self.checks.values()):
             if check.check_id in self.checks:  # An expired check closes the others of its subject.
@@ -393,8 +399,7 @@ class CheckTable:
             max_due_s = self._stage.now + RETRY_DELAY_S + max(0.0, remaining_s)
             check.phase = Queued(min(start_s + RETRY_DELAY_S * (1 << doubling_count), max_due_s))
             check.is_durable |= not check.origin.is_last_update
-            # A subject with a session is reachable on at least one of the routes.
-            if verdict.reason == NO_ROUTE_REASON or (verdict.outcome == "unanswered" and not verdict.has_progress):
+            if has_route_failed(verdict):
                 (self._proxied_ids.discard if phase.is_proxied else self._proxied_ids.add)(check.node_id)
             if verdict.outcome == "failed":  # The check stays open until the flag is in the log.
                 self._open_dispute(check)
@@ -448,7 +453,8 @@ class CheckTable:
             if check.origin.survives_restart:  # The log has no progress of a routine check, so steps measure its age.
                 is_old &= step_count * state.step_interval_s > state.config.verification.audit_deadline_s
             progress.unanswered_s += elapsed_s
-            progress.settlement_s += elapsed_s if can_end_settlement and state.has_training_ended else 0.0
+            if can_end_settlement and state.has_training_ended:
+                progress.settlement_s += min(elapsed_s, self._stage.now - self._training_time)
             if progress.unanswered_s > state.config.verification.audit_deadline_s:
                 outcome: CheckOutcome = "unverified" if progress.was_delayed else "expired"
                 self._close_unserved(check, outcome, "deadline", "the deadline passed")
@@ -515,8 +521,11 @@ class CheckTable:
         hop_price = compute_hop_price(self._stage.state, check.task.stage_index, check.opened.step)
         # A subject can give its witness to a partner, so it must not gain by raising its rate or refusing auditors.
         refused_ids = {key for key, outcome in check.failures if outcome in UNSERVED_OUTCOMES}.difference(auditor_ids)
-        is_provoked = refused_ids or self._sampler.is_rate_raised(check.node_id)
-        amount = 0 if is_provoked else _count_paid_hops(check) * hop_price
+        amount = 0 if self._sampler.is_rate_raised(check.node_id) else _count_paid_hops(check) * hop_price
+        if amount:
+            self._unserved_reports.add_reports(self._stage.state.step, check.node_id, refused_ids)
+            if any(self._unserved_reports.is_caused_by_subject(check.node_id, key) for key in refused_ids):
+                amount = 0
         self._close_check(check, CheckClosed(check.check_id, check.node_id, "passed", auditor_ids, amount))
 
     def _close_unserved(self, check: Check, outcome: CheckOutcome, kind: VoidKind, reason: str) -> None:

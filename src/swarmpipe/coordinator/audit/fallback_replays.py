@@ -86,9 +86,9 @@ class FallbackReplays:
         is_absent = self._stage.get_subject(check.node_id) is None and "failed" not in check.referee_outcomes
         if is_absent or check.referee_outcomes:
             yield from self._iterate_accusers(check)
-        can_void_credit = check.origin.incarnation is None or check.origin.is_sampled
-        if is_absent and can_void_credit and check.node_id in self._contacts:
-            yield self._contacts[check.node_id]
+        contact = self._contacts.get(check.node_id, check.origin.contact)
+        if is_absent and check.origin.can_void_credit and contact:
+            yield contact
 
     def _start_attempt(self, check: Check, contact: Contact, source: Source) -> None:
         if check.check_id not in self._stage.state.ledger.get_balance(check.node_id).open_checks:

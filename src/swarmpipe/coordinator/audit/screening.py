@@ -10,13 +10,14 @@ from typing import NamedTuple
 from swarmpipe.coordinator.audit.check import Check, Origin
 from swarmpipe.coordinator.audit.check_table import UNSERVED_OUTCOMES, CheckTable
 from swarmpipe.coordinator.audit.sampling import Sampler
-from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers
+from swarmpipe.coordinator.audit.verifiers import NO_REPORT, Verifiers, has_route_failed
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.protocol.audit_messages import AuditReport, CheckTask, ReceiptTask, ScreenTask, UpdateTask, Verdict
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader, get_step_span
+from swarmpipe.runlog.penalties import FORGIVENESS_STEPS
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.tolerances import TOLERANCES
 
@@ -42,6 +43,7 @@ class OpenScreen(NamedTuple):
     is_alarm_repeated: bool = False  # That report was an alarm.
     start_s: float = 0.0
     original_screener_id: int = 0  # This screen duplicates the late one of that node.
+    is_proxied: bool = False  # The referee fetches the evidence through the supervisor.
 
     @property
     def previous_screener_id(self) -> int:
@@ -71,6 +73,7 @@ class ScreenTable:
         self._drifts: deque[tuple[int, int, float]] = deque(maxlen=DRIFT_SAMPLE_COUNT)  # subject, screener and error
         self._durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         self._duplicated: dict[bytes, bool] = {}  # By update id, whether one of its concurrent screens has passed.
+        self._proxy_end_steps: dict[int, int] = {}  # By node id, the referee's screens are proxied until this step.
 
     @property
     def max_usual_s(self) -> float:
@@ -136,6 +139,7 @@ class ScreenTable:
         stage, min_step = self._stage, self._stage.state.step - FALSE_ALARM_STEPS
         self.false_alarms = {key: alarm for key, alarm in self.false_alarms.items() if alarm.step > min_step}
         self._due_steps = {key: step for key, step in self._due_steps.items() if step > stage.state.step}
+        self._proxy_end_steps = {key: step for key, step in self._proxy_end_steps.items() if step > stage.state.step}
         open_ids = {screen.evidence_ids[0] for screen in self.screens.values()}
         self._duplicated = {key: has_passed for key, has_passed in self._duplicated.items() if key in open_ids}
         for task_id in [key for key, screen in self.screens.items() if screen.due_s <= stage.now]:
@@ -173,8 +177,11 @@ class ScreenTable:
         return self._select_screener(screen.task.node_id, screen.screener_id)
 
     def _start_screen(self, task_id: bytes, screen: OpenScreen) -> None:
-        due_s = self._verifiers.start_attempt(screen.screener_id, task_id, screen.task, is_urgent=True)
-        self.screens[task_id] = screen._replace(due_s=due_s, start_s=self._stage.now)
+        is_proxied = screen.screener_id == REFEREE_ID and screen.task.node_id in self._proxy_end_steps
+        due_s = self._verifiers.start_attempt(
+            screen.screener_id, task_id, screen.task, is_urgent=True, is_proxied=is_proxied
+        )
+        self.screens[task_id] = screen._replace(due_s=due_s, start_s=self._stage.now, is_proxied=is_proxied)
         self._screens_by_node[screen.task.node_id].append(self.screens[task_id])
 
     def _remove_screen(self, task_id: bytes, verdict: Verdict | None) -> OpenScreen:
@@ -194,7 +201,10 @@ class ScreenTable:
                 self._duplicated[screen.evidence_ids[0]] = True
         if verdict.outcome == "passed" and error <= TOLERANCES["screen_activation"]:
             self._drifts.append((node_id, screener_id, error))
-        if verdict.outcome in ("passed", *UNSERVED_OUTCOMES):
+        is_route_replaced = screener_id == REFEREE_ID and not screen.is_proxied and node_id in self._proxy_end_steps
+        if screener_id == REFEREE_ID and has_route_failed(verdict):
+            self._switch_route(screen)
+        if verdict.outcome in ("passed", *UNSERVED_OUTCOMES) and not is_route_replaced:
             partner_id = None if screener_id == REFEREE_ID else screener_id
             stage.offenses.record_outcome("serving_screens", node_id, verdict.outcome != "passed", partner_id)
         if screen.reporter_id:  # False reports would otherwise occupy the referee at no cost.
@@ -220,6 +230,13 @@ class ScreenTable:
         else:
             self._checks.open_check(origin)
             self._repeat_screen(task_id, screen._replace(check_id=origin.task.statement.compute_id()), verdict)
+
+    def _switch_route(self, screen: OpenScreen) -> None:
+        """The referee has got no answer on the route of screen, so the subject's next screens use the other one."""
+        if screen.is_proxied:
+            self._proxy_end_steps.pop(screen.task.node_id, None)
+        else:
+            self._proxy_end_steps[screen.task.node_id] = self._stage.state.step + FORGIVENESS_STEPS
 
     def _repeat_screen(self, task_id: bytes, screen: OpenScreen, verdict: Verdict) -> None:
         """Suspect the subject, and request a second screen if possible, which passes long before a check."""

@@ -8,6 +8,7 @@ from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.protocol.audit_messages import (
     MAX_OPEN_TASKS,
+    NO_ROUTE_REASON,
     Attestation,
     AuditAssignment,
     AuditReport,
@@ -54,6 +55,11 @@ def is_eligible_verifier(stage: StageContext, subject: Member, node_id: int) -> 
 def _is_ready(stage: StageContext, member: Member) -> bool:
     is_active = (member.is_accepting or stage.state.has_training_ended) and not member.is_isolated
     return is_active and member.step >= max(stage.state.step - 1, 0)
+
+
+def has_route_failed(verdict: Verdict) -> bool:
+    """Return whether the referee got no answer. A subject with a session is reachable on at least one of its routes."""
+    return verdict.reason == NO_ROUTE_REASON or (verdict.outcome == "unanswered" and not verdict.has_progress)
 
 
 def verify_attestation(stage: StageContext, auditor_id: int, report: AuditReport, statement: Signed) -> Signed | None:

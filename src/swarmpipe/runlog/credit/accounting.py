@@ -205,14 +205,11 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         release_credit(config, balance, step)
 
     def _drop_routine_checks(self, step: int) -> None:
+        """The log does not show whether their subjects answered, so an update that this voids needs a review."""
         for check in list(self.iterate_open_checks()):
             if (opened := check.opened).is_routine and not check.state:
                 closed = CheckClosed(
-                    opened.check_id,
-                    opened.node_id,
-                    "cancelled",
-                    needs_review=False,
-                    void_sequence=opened.sampled_sequence,
+                    opened.check_id, opened.node_id, "cancelled", void_sequence=opened.sampled_sequence
                 )
                 self._apply_check_event(step, 0, closed)
 

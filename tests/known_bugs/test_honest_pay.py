@@ -14,7 +14,14 @@ from swarmpipe.testbed.scenario import CheaterGroup, read_scenario
 from swarmpipe.testbed.simulation.outcomes import MIN_GOODPUT_RATIO
 from swarmpipe.testbed.simulation.search import create_pool
 from tests.testbed.honest_cases import start_honest_case
-from tests.testbed.test_drain_cases import count_resolved_hops, pause_with_unsaved_hops, start_drain, wait_for_exit
+from tests.testbed.test_drain_cases import (
+    count_resolved_hops,
+    count_unresolved_hops,
+    pause_with_unsaved_hops,
+    start_drain,
+    wait_for_exit,
+    wait_for_unsaved_update,
+)
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, DEADLINE_S, wait_for_open_check
 from tests.verification.test_audit_pay import CHEATER_ID, PARTNER_ID, count_audits
 
@@ -75,15 +82,15 @@ def test_drain_during_a_pause_loses_no_hop(tmp_path):
     assert count_resolved_hops(case, machine)[0] == hop_count
 
 
-@mark_open("core-6: a submitted hop of a session that has ended is not counted as refused")
-def test_each_submitted_hop_is_saved_or_refused_after_its_session_has_ended(tmp_path):
+@mark_open("core-6: nobody counts the submitted hops of a worker that crashes together with its supervisor")
+def test_each_submitted_hop_is_saved_or_refused_after_both_ends_of_its_session_have_crashed(tmp_path):
     with start_honest_case(tmp_path) as case:
-        node_id = case.get_node(machine := pause_with_unsaved_hops(case)).node_id
-        start_drain(case, machine)
-        wait_for_exit(case, machine)
-        case.finish_run()
-    updates = [event for event in case.list_events("update_lodged") if event["node_id"] == node_id]
-    assert sum(count_resolved_hops(case, machine)) == sum(len(event["batch_ids"]) for event in updates)
+        machine = wait_for_unsaved_update(case)
+        for target in (machine, *case.world.coordinators):
+            case.world.kill_machine(target, is_silent=False)
+            case.world.start_machine(target)
+        hop_count = count_unresolved_hops(case, machine)
+    assert hop_count == 0
 
 
 @mark_open("K27: false reports of several auditors about one subject leave its next auditors unpaid")

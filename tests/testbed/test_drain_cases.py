@@ -6,6 +6,7 @@ import pytest
 
 from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.coordinator.leader import service
+from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.runlog.entries import FinishRequested, PauseChanged, SettingsChanged
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.worker import process
@@ -167,3 +168,56 @@ def test_finish_waits_for_the_step_in_progress_at_a_pause(tmp_path, commands):
         saved_count = sum(count_resolved_hops(case, machine)[0] for machine in case.world.workers)
     assert case.oracle.step == step + 1
     assert saved_count == sum(len(event["batch_ids"]) for event in case.list_events("update_lodged"))
+
+
+def test_each_submitted_hop_is_saved_or_refused_after_its_session_has_ended(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        node_id = case.get_node(machine := pause_with_unsaved_hops(case)).node_id
+        start_drain(case, machine)
+        wait_for_exit(case, machine)
+        case.finish_run()
+    updates = [event for event in case.list_events("update_lodged") if event["node_id"] == node_id]
+    assert sum(count_resolved_hops(case, machine)) == sum(len(event["batch_ids"]) for event in updates)
+
+
+def wait_for_unsaved_update(case):
+    """Return a worker whose supervisor has admitted all of its updates, of which at least one is unsaved."""
+    case.wait_for_steps(3)
+    machine = case.world.workers[0]
+    with mock.patch.object(Supervisor, "_start_round"):
+        case.advance_time(2.0)
+        machine.process.call_soon(machine.worker.set_paused, True)
+        case.advance_time(3.0)
+    assert machine.worker.replica.trainer.updates
+    return machine
+
+
+def count_unresolved_hops(case, machine):
+    """Finish the run, and return how many submitted hops are neither saved nor refused."""
+    case.wait_for_steps(5)
+    case.operate_run(PauseChanged(True))
+    case.finish_run()
+    updates = [
+        event for event in case.list_events("update_lodged") if event["node_id"] == case.get_node(machine).node_id
+    ]
+    return sum(len(event["batch_ids"]) for event in updates) - sum(count_resolved_hops(case, machine))
+
+
+@pytest.mark.parametrize("fault", ["departure", "departure in a round", "restart", "reconnection", "late reconnection"])
+def test_each_submitted_hop_of_an_ended_session_is_counted_once(tmp_path, fault):
+    with start_honest_case(tmp_path, {"audit_rate": 0}) as case:
+        world, machine = case.world, wait_for_unsaved_update(case)
+        if fault == "departure in a round":
+            case.advance_time(0.2)
+        if "reconnection" in fault:
+            restore_links = case.faults.cut_links(
+                [machine], [item for item in world.machines.values() if item != machine]
+            )
+            case.wait_for_steps(5 if fault == "late reconnection" else 1)
+            restore_links()
+        else:
+            world.kill_machine(machine, is_silent=False)
+        if fault == "restart":
+            world.start_machine(machine)
+        hop_count = count_unresolved_hops(case, machine)
+    assert hop_count == 0

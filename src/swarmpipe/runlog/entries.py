@@ -175,6 +175,7 @@ class StageRecord(Record, frozen=True):
     tiles: list[TileRecord]
     audits: AuditOutcomes
     scores: list[OutcomeScore] = []
+    abandoned_work: list[NodeWork] = []  # These refuse the stale updates of ended sessions.
 
     @property
     def has_work(self) -> bool:

@@ -1,5 +1,7 @@
 """Sends the leader the audit outcomes that cannot wait for a stage record, or that follow the last one."""
 
+from collections.abc import Callable
+
 from swarmpipe.coordinator.audit.check import read_progress
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.stage_context import StageContext
@@ -15,9 +17,12 @@ MAX_PASS_DELAY_STEPS = 2  # If no step is saved for this many intervals, passes 
 
 
 class OutcomeRecorder:
-    def __init__(self, stage: StageContext, audits: AuditScheduler) -> None:
+    def __init__(
+        self, stage: StageContext, audits: AuditScheduler, count_unsaved_hops: Callable[[], dict[int, int]] = dict
+    ) -> None:
         self._stage = stage
         self._audits = audits
+        self._count_unsaved_hops = count_unsaved_hops
         self._send_time = stage.now
         self._logged_time = stage.now  # The log had every open check at this time.
         self._saved_step, self._save_time = stage.state.step, stage.now
@@ -41,16 +46,9 @@ class OutcomeRecorder:
             has_progress = any(map(self._is_urgent, outcomes.checks))
             is_due = has_progress or bool(outcomes.penalties) or stage.now >= self._logged_time + delay_s
         if is_due:
-            entry = AuditsRecorded(stage.stage_index, outcomes, is_settled, self._count_unsaved_hops())
+            hop_counts = self._count_unsaved_hops() if state.has_training_ended else {}
+            entry = AuditsRecorded(stage.stage_index, outcomes, is_settled, hop_counts)
             stage.send(FIRST_COORDINATOR_ID + state.leader_index, RecordAudits(entry, state.entry_count))
-
-    def _count_unsaved_hops(self) -> dict[int, int]:
-        members = self._stage.members.values() if self._stage.state.has_training_ended else ()
-        return {
-            member.node_id: sum(len(update.header.batch_ids) for update in member.submitted.values())
-            for member in members
-            if member.submitted
-        }
 
     def _is_urgent(self, event: CheckEvent) -> bool:
         """The other stages defer updates from the opening of a dispute in the log to its result there."""

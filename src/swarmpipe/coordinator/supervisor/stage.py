@@ -9,6 +9,7 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.supervisor.abandoned_updates import AbandonedUpdates
 from swarmpipe.coordinator.supervisor.admission import AdmissionControl
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.flow_control import FlowController
@@ -89,7 +90,8 @@ class Supervisor:
         self.admission = AdmissionControl(stage, self.claims, self.audits, statuses)
         self.flow = FlowController(stage)
         self.round: Round | None = None
-        self._recorder = OutcomeRecorder(stage, self.audits)
+        self._abandoned = AbandonedUpdates(stage)
+        self._recorder = OutcomeRecorder(stage, self.audits, self._abandoned.count_unsaved_hops)
         self._statuses = statuses
         self._publish_status = publish_status
         self._record: StageRecord | None = None
@@ -137,7 +139,8 @@ class Supervisor:
 
     def remove_member(self, node_id: int, reason: str) -> None:
         self.stage.detached_subjects.pop(node_id, None)
-        if self.stage.members.pop(node_id, None):
+        if member := self.stage.members.pop(node_id, None):
+            self._abandoned.add_session(member)
             self.stage.emit("member_lost", member_id=node_id, reason=reason)
             self._remove_replica(node_id)
 
@@ -181,11 +184,12 @@ class Supervisor:
             record = records[stage.stage_index]
             if state.settings_step == entry.step:
                 stage.layout = create_layout(state.config, stage.stage_index)
-            for work in record.work:
+            for work in record.work + record.abandoned_work:
                 if member := stage.members.get(work.node_id):
                     member.submitted = {
                         s: update for s, update in member.submitted.items() if s > work.resolved_sequence
                     }
+            self._abandoned.handle_step_saved(record)
             self.audits.on_step_saved(record)
             if self.round and self.round.round_id == record.round_id:
                 self.round.attribute_failures()
@@ -449,6 +453,7 @@ class Supervisor:
             self.round = Round(stage, replicas, admissions, assignments)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
+        self._abandoned.handle_round_started()
         self.admission.on_round_started(self.round.admitted)
         self.audits.follow_replays(self.round.replays)
 
@@ -465,7 +470,8 @@ class Supervisor:
         if not isinstance(current.phase, Prepared) or self.admission.awaits_screen():
             return None
         if self._record is None:
-            self._record, self._record_send_time = current.create_record(self.audits.get_outcomes()), 0.0
+            record = current.create_record(self.audits.get_outcomes())
+            self._record, self._record_send_time = replace(record, abandoned_work=self._abandoned.stale_work), 0.0
             self._is_roster_changed |= self._is_record_empty()
             phase_times = {name: round(time_s, 3) for name, time_s in current.phase_times.items()}
             stage.emit("round_prepared", step=current.step, **phase_times)

@@ -76,6 +76,8 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         for record in records:
             for work, price in list_hop_prices(record):
                 self._apply_work(step, record.stage_index, price, work)
+            for work in record.abandoned_work:
+                self._apply_work(step, record.stage_index, 0, work)
 
     def release_escrow(self, config: RunConfig, step: int) -> None:
         """Call this after each apply_step."""

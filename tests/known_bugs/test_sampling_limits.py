@@ -21,8 +21,10 @@ from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.pipeline.trainer import Trainer
 from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
 from tests.testbed.copy_cases import start_copy_case
+from tests.testbed.test_minority_roots import forge_weights, start_minority_side
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.miniature import Miniature
+from tests.verification.test_offset_tiles import create_forged_task
 
 REPLACED_STRATEGY = "zero_update"  # A scenario accepts only known names, and this one suits every stage.
 
@@ -157,6 +159,26 @@ def test_passes_on_forged_local_weights_convict_their_signer(start_coalition):
         case.wait_for_steps(8)
         assert case.list_events("cheated")
     assert list(case.state.flags) == case.list_cheater_ids()
+
+
+@expect_failure("K15: a check compares only a sample of an offset's tiles", strict=True)
+def test_every_check_finds_a_forged_tile_of_an_offset(tmp_path):
+    task = create_forged_task(swarm := Miniature(tmp_path, tile_rows=8), 1e-6)
+    assert all(swarm.verify(task, seed=bytes([index])).outcome == "failed" for index in range(12))
+
+
+@expect_failure("K48: no referee computes a weights root that a majority has chosen, or while none is available", True)
+@pytest.mark.parametrize("has_referee", [True, False])
+def test_three_colluders_cannot_save_other_weights(tmp_path, has_referee):
+    with contextlib.ExitStack() as stack:
+        if has_referee:
+            case = stack.enter_context(start_copy_case(tmp_path, 4))
+        else:
+            case, _, _ = stack.enter_context(start_minority_side(tmp_path))
+            case.remove_machines(case.world.referees)
+        forged_steps = forge_weights(case, case.list_workers(1)[:3])
+        case.advance_time(15.0)
+    assert not forged_steps
 
 
 @expect_failure("K9: a forged contribution is saved until it is sampled")

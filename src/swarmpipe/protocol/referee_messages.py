@@ -8,7 +8,7 @@ from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.work import Count
 
-StoreOutcome = Literal["stored", "pending", "declined"]
+StoreOutcome = Literal["stored", "pending", "declined", "rejected"]
 
 
 class PathLoss(Message, frozen=True):
@@ -85,6 +85,16 @@ class StoreCandidate(Message, frozen=True):
     summary: StepSummary
     sources: list[Contact]
     timeout_s: float  # from the first request for this round
+    # If set, the referee downloads through this supervisor, and rejects a step that is unserved or has another root.
+    supervisor_id: int = 0
+
+
+class CandidateRejected(Message, frozen=True):
+    """From a referee to StoreCandidate.supervisor_id, which repeats the round."""
+
+    stage_index: int
+    round_id: bytes
+    reason: str
 
 
 class StoreStatus(Message, frozen=True):

@@ -2,32 +2,40 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+import functools
+from collections.abc import Awaitable, Sequence
 from dataclasses import dataclass
 
-from swarmpipe.protocol.referee_messages import StoreCandidate, StoreOutcome, StoreStatus
+from swarmpipe.protocol.audit_messages import ProxyFetch
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.referee_messages import CandidateRejected, StoreCandidate, StoreOutcome, StoreStatus
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.referee.stages import StageCopy
+from swarmpipe.referee.subjects import call_proxy
+from swarmpipe.replication.download import Source, create_sources
 from swarmpipe.runlog.referees import REPLY_INTERVAL_S
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
-from swarmpipe.transport.endpoint import Connection
+from swarmpipe.transport.endpoint import Connection, Endpoint
 
 RETRY_DELAY_S = 0.25
 
 
 @dataclass
 class Attempt:
-    key: tuple[bytes, StepSummary]  # with the round id
-    task: asyncio.Task[bool]  # The result is whether the step was stored within its timeout.
+    key: tuple[bytes, StepSummary, int]  # with the round id and the supervisor id of its StoreCandidate
+    task: asyncio.Task[StoreOutcome]
 
 
 class CandidateStore:
     """After a step has missed its timeout, later steps are declined until the stage has caught up with that step."""
 
-    def __init__(self, stages: Sequence[StageCopy], tasks: TaskSet, events: EventLog, changes: Notifier) -> None:
+    def __init__(
+        self, stages: Sequence[StageCopy], endpoint: Endpoint, tasks: TaskSet, events: EventLog, changes: Notifier
+    ) -> None:
         self._stages = stages
+        self._endpoint = endpoint
         self._tasks = tasks
         self._events = events
         self._changes = changes
@@ -44,7 +52,7 @@ class CandidateStore:
             self._missed_steps[index] = attempt.key[1].step  # It was saved without this referee.
         if self._stages[index].step < self._missed_steps[index] < request.summary.step:
             return "declined"
-        self._requests[index], key = request, (request.round_id, request.summary)
+        self._requests[index], key = request, (request.round_id, request.summary, request.supervisor_id)
         if attempt is None or attempt.key != key:
             if attempt:
                 attempt.task.cancel()
@@ -52,25 +60,51 @@ class CandidateStore:
         await asyncio.wait([attempt.task], timeout=REPLY_INTERVAL_S)
         if not attempt.task.done() or attempt.task.cancelled():
             return "pending"
-        if not attempt.task.result():
-            return "declined"
-        if self._attempts.get(index) is attempt:
+        if attempt.task.result() != "declined" and self._attempts.get(index) is attempt:
             del self._attempts[index]  # A repeated request reads the disk again.
-        return "stored"
+        return attempt.task.result()
 
-    async def _store_step(self, request: StoreCandidate) -> bool:
+    async def _store_step(self, request: StoreCandidate) -> StoreOutcome:
         index, summary, reason = request.stage_index, request.summary, f"timeout_s={request.timeout_s:.3g} has passed"
+        stage, awaits_holders = self._stages[index], bool(request.supervisor_id)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(request.timeout_s):
+            async with asyncio.timeout(request.timeout_s) as timeout:
                 while True:
                     try:
-                        await self._stages[index].store_candidate(summary, self._requests[index].sources, self._changes)
+                        await stage.fetch_candidate(summary, self._create_sources(self._requests[index]))
+                        if awaits_holders:  # A late upload must not leave too little time for the root.
+                            timeout.reschedule(asyncio.get_running_loop().time() + request.timeout_s)
+                            awaits_holders = False
+                        await stage.verify_candidate(summary, self._changes)
+                        if request.supervisor_id:
+                            root = await asyncio.to_thread(stage.compute_candidate_root, summary)
+                            if root != summary.weights_root:
+                                return self._reject_step(request, "reported a false weights root")
                     except (UnavailableError, OSError) as error:
-                        reason = str(error)
+                        reason, awaits_holders = str(error), awaits_holders and not isinstance(error, OSError)
                         await asyncio.sleep(RETRY_DELAY_S)
                     else:
                         self._missed_steps[index] = -1
-                        return True
+                        return "stored"
+        if awaits_holders and self._endpoint.get_connection(request.supervisor_id):
+            return self._reject_step(request, f"did not serve its update to the referee: {reason}")
         self._missed_steps[index] = summary.step
         self._events.emit("store_failed", stage_index=index, step=summary.step, reason=reason)
-        return False
+        return "declined"
+
+    def _create_sources(self, request: StoreCandidate) -> list[Source]:
+        """Every holder has a session with its supervisor, so no broken link excuses a failure on that route."""
+
+        def request_chunks(node_id: int, message: FetchChunks, timeout_s: float) -> Awaitable[Chunks]:
+            return call_proxy(self._endpoint, request.supervisor_id, ProxyFetch(node_id, message), timeout_s)
+
+        if not request.supervisor_id:
+            return create_sources(request.sources)
+        return [Source(contact, functools.partial(request_chunks, contact.node_id)) for contact in request.sources]
+
+    def _reject_step(self, request: StoreCandidate, failure: str) -> StoreOutcome:
+        reason = f"the minority of the replicas that prepared step {request.summary.step} {failure}"
+        if connection := self._endpoint.get_connection(request.supervisor_id):
+            with contextlib.suppress(UnavailableError):
+                connection.send(CandidateRejected(request.stage_index, request.round_id, reason))
+        return "rejected"

@@ -11,13 +11,15 @@ from typing import TypeVar
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
+from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.protocol.work import get_checked_steps
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, HashedFiles, get_checkpoint_directory
 from swarmpipe.replication.download import Source, create_sources
-from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.replication.snapshot_download import SnapshotDownload
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.replica import read_summaries
@@ -111,13 +113,16 @@ class StageCopy:
         """See StageFollower.verify_files."""
         return await self._follower.verify_files()
 
-    async def store_candidate(self, summary: StepSummary, sources: Sequence[Contact], changes: Notifier) -> None:
+    async def fetch_candidate(self, summary: StepSummary, sources: Sequence[Source]) -> None:
+        if summary.update_root:
+            await self._follower.fetch_update(summary, sources)
+
+    async def verify_candidate(self, summary: StepSummary, changes: Notifier) -> None:
         """Return once intact files rebuild a step that is not saved yet. changes announces each new self.step."""
         if not summary.update_root:  # prepare_rollback writes this snapshot
             if not await asyncio.to_thread(self.checkpoints.get_snapshot, summary):
                 raise UnavailableError(f"the weights of the rollback to step {summary.step} are not rebuilt yet")
             return
-        await self._follower.fetch_update(summary, create_sources(sources))
         await changes.wait_until(lambda: self.step >= summary.step - 1)
         try:
             await self.verify_files()
@@ -125,6 +130,13 @@ class StageCopy:
             changes.notify()
         if not await asyncio.to_thread(self.checkpoints.get_update, summary):
             raise UnavailableError(f"the update of step {summary.step} cannot be read back")
+
+    def compute_candidate_root(self, summary: StepSummary) -> bytes:
+        """Return the weights root that follows from the update that fetch_candidate has stored. Blocking."""
+        if (update := self.checkpoints.get_update(summary)) is None:
+            raise UnavailableError(f"the update of step {summary.step} cannot be read back")
+        read_tile = self.saved.open_step(summary.step - 1, [(summary.learning_rate, update)])
+        return hash_bytes(b"".join(hash_weight_tile(view_bytes(read_tile(tile))) for tile in self.layout.tiles))
 
     async def repair_step(self, step: int, referees: Sequence[Contact]) -> None:
         """Replace the missing or damaged files of step: from earlier steps, the stage's replicas or referees."""

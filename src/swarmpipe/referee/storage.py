@@ -65,7 +65,7 @@ class StageStorage:
     def start_services(
         self, tasks: TaskSet, coordinators: Sequence[Contact], is_log_current: Callable[[], bool]
     ) -> None:
-        candidates = CandidateStore(self._stages, tasks, self._events, self._changes)
+        candidates = CandidateStore(self._stages, self._endpoint, tasks, self._events, self._changes)
         self._endpoint.register(StoreCandidate, candidates.handle_request, ["coordinator"])
         for stage in self._stages:
             tasks.spawn_service(self._follow_stage(stage, is_log_current))

@@ -19,6 +19,7 @@ from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication.download import Source, create_sources
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.errors import CallTimeoutError
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.transport.relay_messages import KeepAttached
@@ -31,6 +32,12 @@ MIN_UPLOAD_BYTES_PER_S = 20_000  # A slower subject counts as silent, or it coul
 MIN_DOWNLINK_SHARE = 0.25  # of the mean upload. It suffices if all uploads, which share the downlink, reach that rate.
 MAX_FETCHER_COUNT = 32  # of undecided checks, between their attempts
 PROBE_REQUEST = FetchChunks(b"", 0, 0, False)
+
+
+async def call_proxy(endpoint: Endpoint, supervisor_id: int, message: ProxyFetch, timeout_s: float) -> Chunks:
+    if (connection := endpoint.get_connection(supervisor_id)) is None:
+        raise UnavailableError(f"supervisor {supervisor_id} is not connected")
+    return await connection.call(message, Chunks, timeout_s)
 
 
 @dataclass
@@ -111,10 +118,8 @@ class SubjectClient:
         """Every request of an attempt to assignment.contact takes the route that the supervisor has selected."""
         if not assignment.proxy_id:
             return await create_requester(self._client.endpoint, assignment.contact, timeout_s)(request)
-        if (connection := self._client.endpoint.get_connection(assignment.proxy_id)) is None:
-            raise UnavailableError(f"supervisor {assignment.proxy_id} is not connected")
         message = ProxyFetch(assignment.contact.node_id, replace(request, is_evidence=True))
-        return await connection.call(message, Chunks, timeout_s)
+        return await call_proxy(self._client.endpoint, assignment.proxy_id, message, timeout_s)
 
     async def _confirm_missing_step(self, assignment: AuditAssignment, verdict: Verdict) -> Verdict:
         """The subject holds the steps of its open checks, so a step is missing only if the subject answers."""

@@ -138,6 +138,7 @@ class StagePrepared(Message, frozen=True):
     stage_index: int
     record: StageRecord | None
     entry_count: int = 0  # of the sender's log
+    has_minority_root: bool = False  # A minority of the stage has reported the weights root, so a referee computes it.
 
 
 class LeaseBatches(Message, frozen=True):

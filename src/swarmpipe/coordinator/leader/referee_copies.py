@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
 from swarmpipe.coordinator.referee_routes import RefereeRoutes
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
 from swarmpipe.protocol.referee_messages import StoreCandidate, StoreStatus
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.runlog.entries import Entry, RunFinished, StageRecord, StepSaved
@@ -55,6 +55,8 @@ class HeldRecord:
     arrival_time: float  # of its latest repetition
     start_time: float = 0.0  # of task
     task: asyncio.Task[None] | None = None
+    has_minority_root: bool = False
+    is_rejected: bool = False  # by a referee
 
 
 class RefereeCopies:
@@ -98,7 +100,7 @@ class RefereeCopies:
             self._release_record(StagePrepared(index, None), now)
         if record is None or record.step == 0 or record.step <= self._state.step:  # The lab can create step 0.
             return self._release_record(message, now)
-        held = self._records.setdefault(index, HeldRecord(record, now))
+        held = self._records.setdefault(index, HeldRecord(record, now, has_minority_root=message.has_minority_root))
         held.record, held.arrival_time = record, now
         if held.task is None:
             held.start_time, held.task = now, self.tasks.spawn(self._wait_for_copy(held))
@@ -183,19 +185,27 @@ class RefereeCopies:
         owners = list_owners(list_referees(self._description, state), len(state.stages), index)
         self._waited_s = defaultdict(float, {key: item for key, item in self._waited_s.items() if key[0] > state.step})
         is_overdue = self._waited_s[held.record.step, index] > MAX_COPY_TIMEOUT_COUNT * get_copy_timeout_s(state)
+        is_overdue &= not held.has_minority_root
         available = [contact for contact in owners if not (is_overdue or contact in self._silent_referees)]
-        if available and not await is_confirmed_by_any(available, lambda item: self._request_copy(item, held.record)):
-            self._events.emit("referee_copy_missed", stage_index=index, step=held.record.step)
+        is_missed = available and not await is_confirmed_by_any(available, lambda item: self._request_copy(item, held))
         held.task = None
+        if held.is_rejected and (is_missed or not available):
+            return
+        if is_missed:
+            self._events.emit("referee_copy_missed", stage_index=index, step=held.record.step)
         self._release_record(StagePrepared(index, held.record), held.arrival_time)
 
-    async def _request_copy(self, contact: Contact, record: StageRecord) -> bool:
+    async def _request_copy(self, contact: Contact, held: HeldRecord) -> bool:
+        record, supervisor_id = held.record, 0
+        if held.has_minority_root:
+            supervisor_id = FIRST_COORDINATOR_ID + self._state.supervisor_indices[record.stage_index]
         summary = StepSummary(record.step, self._state.next_learning_rate, record.update_root, record.weights_root)
         timeout_s, answer_time = get_copy_timeout_s(self._state), time.monotonic()
-        deadline = answer_time + timeout_s + SILENCE_TIMEOUT_S  # in case the referee keeps restarting
+        timeout_count = 2 if supervisor_id else 1  # The download and the root each have one.
+        deadline = answer_time + timeout_count * timeout_s + SILENCE_TIMEOUT_S  # in case the referee keeps restarting
         while time.monotonic() < deadline:
             sources = self._list_sources(record)
-            request = StoreCandidate(record.stage_index, record.round_id, summary, sources, timeout_s)
+            request = StoreCandidate(record.stage_index, record.round_id, summary, sources, timeout_s, supervisor_id)
             try:
                 outcome = (await self._routes.call(contact, request, StoreStatus, SILENCE_TIMEOUT_S)).outcome
             except UnavailableError:
@@ -204,6 +214,7 @@ class RefereeCopies:
                     break
                 await asyncio.sleep(POLL_INTERVAL_S)
             else:
+                held.is_rejected |= outcome == "rejected"
                 if outcome != "pending":
                     return outcome == "stored"
                 answer_time = time.monotonic()

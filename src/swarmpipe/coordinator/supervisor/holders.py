@@ -76,6 +76,7 @@ class HolderTally:
         self.weights_root = weights_root
         self.voter_ids = set(replicas)
         self._ready_ids = {key for key, item in stage.members.items() if stage.is_synced(item) and item.is_reachable}
+        self._is_root_known = bool(weights_root)
         self._stage = stage
         self._round_id = round_id
         self._replicas = replicas  # the round removes those that leave
@@ -92,6 +93,12 @@ class HolderTally:
     @property
     def min_vote_count(self) -> int:
         return max(MIN_HOLDER_COUNT, math.ceil(MIN_SIDE_FRACTION * len(self._ready_ids & self._stage.members.keys())))
+
+    def has_minority_root(self) -> bool:
+        """Return whether fewer than half of the stage's replicas, isolated or not, have chosen weights_root."""
+        stage = self._stage
+        replica_count = sum(stage.is_synced(member) or member.is_isolated for member in stage.members.values())
+        return not self._is_root_known and 2 * len(self._list_reporters(self.weights_root)) < replica_count
 
     def list_holders(self) -> list[Holder]:
         return [Holder(member.node_id, member.host_id) for member in self._list_proven()]

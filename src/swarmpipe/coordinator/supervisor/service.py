@@ -35,7 +35,7 @@ from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, RE
 from swarmpipe.protocol.handover_messages import HandoverStatus, RequestHandover
 from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.referee_messages import RefereeStarted
+from swarmpipe.protocol.referee_messages import CandidateRejected, RefereeStarted
 from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens, redact_accounts
 from swarmpipe.runlog import entries
@@ -113,6 +113,7 @@ class SupervisorService:
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
         endpoint.register(RefereeStarted, lambda c, _: self.referees.handle_loss(c.peer.node_id), ["referee"])
+        endpoint.register(CandidateRejected, self._handle_rejection, ["referee"])
         endpoint.register(SubjectSeen, self._handle_subject, ["coordinator"])
         register_evidence_proxy(endpoint, state)
         for message_type in MEMBER_MESSAGE_TYPES:
@@ -357,6 +358,9 @@ class SupervisorService:
             self._get_supervisor(self._get_node(connection).stage_index).audits.handle(sender_id, message)
         elif not isinstance(message, AuditReport) or self.referees.accept_report(sender_id, message):
             self._get_supervisor(message.stage_index).audits.handle(REFEREE_ID, message)
+
+    def _handle_rejection(self, connection: Connection, message: CandidateRejected) -> None:
+        self._get_supervisor(message.stage_index).handle_rejection(message)
 
     def _retry_referee_tasks(self, running_ids: Collection[bytes]) -> None:
         for supervisor in self.supervisors.values():

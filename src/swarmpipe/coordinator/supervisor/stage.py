@@ -33,6 +33,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.referee_messages import CandidateRejected
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import StagePrepared, StageStatus
@@ -176,6 +177,13 @@ class Supervisor:
         elif self.round and message.round_id == self.round.round_id and node_id in self.round.replicas:
             self._handle_round_message(self.round, node_id, message)
         return None
+
+    def handle_rejection(self, message: CandidateRejected) -> None:
+        if self._record and self._record.round_id == message.round_id:
+            for holder in self._record.holders:
+                self.stage.offenses.suspend_node("aggregating", holder.node_id, message.reason)
+            self._failure = message.reason
+            self._abandon_round(self._failure)
 
     def handle_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         """React to an entry that stage.state already includes."""
@@ -492,7 +500,10 @@ class Supervisor:
 
     def _send_prepared(self) -> None:
         leader_id = FIRST_COORDINATOR_ID + self.stage.state.leader_index
-        self.stage.send(leader_id, StagePrepared(self.stage.stage_index, self._record, self.stage.state.entry_count))
+        phase = self.round.phase if self.round else None
+        has_minority_root = isinstance(phase, Prepared) and phase.tally.has_minority_root()
+        message = StagePrepared(self.stage.stage_index, self._record, self.stage.state.entry_count, has_minority_root)
+        self.stage.send(leader_id, message)
 
     def _create_view(self, node_id: int, flagged_ids: bytes) -> messages.StageView:
         stage, state, status = self.stage, self.stage.state, self._statuses.get(self.stage.stage_index)

@@ -20,6 +20,8 @@ A forfeiture that the log repeated after a failover was also blamed on a deposed
 
 **Cause.** The checker had only two results, and accepted the coordinator's summaries. The cause of a forfeiture was only in events, which are rotated.
 
+**Failed attempt.** The first version reopened a closed check whose opening a stage record repeated, and then reported a correct finish. Seed 122 showed that.
+
 **What remains.** The lab's data cannot refute a wrong verdict of `withheld` (ledger-7), or an absence that the lab caused while it reached other workers (ledger-2): a cheater leaves the same log and events.
 The rule on deadlines counts an outage as elapsed time, so it misses stress-1. A dataset's failure is the supervisor's report, and causes a warning.
 

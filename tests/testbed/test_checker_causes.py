@@ -134,3 +134,18 @@ def test_slow_uplink_does_not_excuse_the_full_price(run, capsys, monkeypatch):
     run.edit_record(1, 0, work=[replace(work, delivered_share=0.1, has_slow_uplink=True)])
     monkeypatch.setattr("swarmpipe.runlog.credit.accounting.list_hop_prices", list_full_prices)
     assert "but its saved work earns 0" in check_lab(run, capsys)[1]
+
+
+@pytest.mark.parametrize("cause", ["pass", "forfeiture", "overturned flag"])
+def test_repeated_opening_does_not_reopen_a_closed_check(run, capsys, cause):
+    record_checks(run, opened := entries.CheckOpened(b"repeated", node_id := run.path[0], 1, -1, b""))
+    if cause == "pass":
+        record_checks(run, entries.CheckClosed(opened.check_id, node_id, "passed"))
+    elif cause == "forfeiture":
+        forfeit_credit(run, VoidCause("withheld", 4))
+    else:
+        run.flag_node(node_id)
+        run.log.append(entries.FlagOverturned(node_id, 1.0))
+    record_checks(run, opened)
+    run.log += [entries.TrainingEnded(), entries.RunFinished(ends_period=True)]
+    assert check_lab(run, capsys)[0] == 0

@@ -13,6 +13,7 @@ from swarmpipe.runlog.entries import CheckClosed, CheckOpened, StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
 
 MIN_DEADLINE_RATIO = 0.9  # The times of two steps can come from the clocks of different leaders.
+CLOSED_CHECK_RETENTION_STEPS = 32
 
 
 class Forfeiture(NamedTuple):
@@ -34,6 +35,7 @@ class VoidRules:
         self._supervisor_indices: list[int] = []
         self._save_times: dict[int, float] = {}
         self._open_checks: defaultdict[int, dict[bytes, CheckOpened]] = defaultdict(dict)  # by node id
+        self._closed_check_steps: dict[bytes, int] = {}  # by check id
         self._expired_checks: list[CheckOpened] = []  # by audit_deadline_s, since the latest step
         self._closing_steps: dict[int, int] = {}  # by node id, of its latest check result or flag
         self._empty_steps: list[entries.StepSaved] = []  # The log has no check of their suspects yet.
@@ -47,11 +49,14 @@ class VoidRules:
                 self._step, self._save_times[entry.step] = entry.step, entry.unix_time
                 self._check_deadlines(entry)
                 self._check_suspects(entry)
+                if entry.step % CLOSED_CHECK_RETENTION_STEPS == 0:
+                    min_step, items = entry.step - CLOSED_CHECK_RETENTION_STEPS, self._closed_check_steps.items()
+                    self._closed_check_steps = {check_id: step for check_id, step in items if step >= min_step}
             case entries.RolesAssigned():  # A supervisor that fails can lose the checks that it has not logged.
                 self._supervisor_indices, self._empty_steps = entry.supervisor_indices, []
             case entries.NodesFlagged():
                 for flag in entry.flags:
-                    self._open_checks.pop(flag.node_id, None)
+                    self._close_checks(self._open_checks.pop(flag.node_id, {}))
                     self._closing_steps[flag.node_id] = self._step
             case entries.RunRestored():  # The events of the earlier forfeitures are in the former lab.
                 self.forfeitures.clear()
@@ -71,20 +76,25 @@ class VoidRules:
         if isinstance(event, entries.CheckProgress):
             self.escalated_check_ids.add(key)
         elif isinstance(event, CheckOpened):
-            if key not in self.forfeitures and event.node_id not in self._flagged_ids:
+            if event.check_id not in self._closed_check_steps and event.node_id not in self._flagged_ids:
                 checks.setdefault(event.check_id, replace(event, task=b""))
         else:
             self.escalated_check_ids.discard(key)
             self._closing_steps[event.node_id] = self._step
             if opened := checks.pop(event.check_id, None):
+                self._closed_check_steps[event.check_id] = self._step
                 self._check_cause(opened, event)
                 if event.outcome in ("expired", "unverified"):
                     supervisor_index = self._supervisor_indices[stage_index] if self._supervisor_indices else 0
                     supervisor_id = FIRST_COORDINATOR_ID + supervisor_index
                     self.forfeitures[key] = Forfeiture(event.node_id, supervisor_id, event.cause is not None)
-                    checks.clear()
+                    self._close_checks(checks)
         if not checks:
             del self._open_checks[event.node_id]
+
+    def _close_checks(self, checks: dict[bytes, CheckOpened]) -> None:
+        self._closed_check_steps.update(dict.fromkeys(checks, self._step))
+        checks.clear()
 
     def _check_cause(self, opened: CheckOpened, closed: CheckClosed) -> None:
         if (cause := closed.cause) is None or cause.kind in ("withheld", "missing_step"):

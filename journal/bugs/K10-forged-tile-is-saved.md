@@ -11,7 +11,11 @@ passed. An overdue auditor is joined by a second one, and then by the referee. I
 one of them gets a logged check. The replays are not logged, since a failover discards their round. The earlier sample remains as a second replay, which tests the first one's attestation.
 
 **What remains.** A partner that is drawn as the auditor can pass a forgery. With 5% colluders, a forger that serves only partners succeeds in about one round of ten, and is otherwise suspended and
-checked (arithmetic). More auditors lower that share, at one more upload each, but no number of peers makes it zero. The referees would have to download every contribution, which is 870 GB a step at `20b`.
+checked (arithmetic). More auditors lower that share, at one more upload each, but no number of peers makes it zero.
+
+**Attempt with the referee.** It replayed every tile in a simulation of `20b` with 3 stages of 8 replicas and an unlimited link at the lab. That worked: 4,070 tokens a second instead of 4,198 (one seed).
+It does not scale, because the referees download every contribution. With 4,000 workers that is 870 GB a step, or 1.9 hours at 1 Gbps, in which a quarter of the workers leave with unsaved and unpaid work (arithmetic).
+Promise 5 also needs saves without a referee. It was not adopted. A referee's sample of the tiles would leave the others, like any [unsampled forgery](K9-unsampled-contributions.md).
 
 **Later repairs.** The replays shifted the checks of a settlement without a referee, and showed that a check went to that referee whenever all auditors were busy. It now stays queued.
 At first, each attempt had half a second more. An auditor that ignored its tasks then delayed 7 of 46 rounds by 1.1 s, and one seed's loss was 0.028 nats above its control's. That margin now precedes only the omission,

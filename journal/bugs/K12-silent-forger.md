@@ -16,8 +16,9 @@ In `strategies_deep.toml`, simulated with 8% of the workers leaving in each step
 a suspect only if it has ignored the referee, or once it returns. That gave 5.4%, and in a second seed 3.8% against 5.5%.
 
 **Open.** A forger that goes offline during its screen gets the values saved that it has already sent.
-Nothing becomes stale during the first timeout. That was not built: the supervisor cannot tell a silent subject from a slow screener, so 5% of the screeners could make suspects of 5% of the nodes,
-and in 24 stages nearly every update depends on one of those.
+Nothing becomes stale during the first timeout. The supervisor cannot tell a silent subject from a silent screener.
+An attempt made each subject a suspect after half of that timeout. In a simulation of 8 stages and 40 workers, two of which answered no screen, 1,137 honest hops then became stale in 60 s instead of none,
+and the saved tokens fell from 8,288 to 4,192 (one seed). That breaks rules 1 and 3, so it was not adopted.
 
 **Cost.** A cutoff is [up to a step later](K12-busy-uplinks-become-suspects.md). Without churn, `strategies_deep.toml` has 0.3% unpaid hops with and without these suspects.
 The calm `strategies.toml` had a goodput of 4,833 before and 5,049 after (simulated, one run each).

@@ -13,4 +13,7 @@ Only a verifier of the lab excludes partners, and audits take at least 2% of the
 A referee replays one such stage at a time. By that figure, 4,000 keys would queue for 38 hours, and the 300 new keys an hour that `plan` assumes would occupy 2.8 referees.
 With fewer, the queue grows without bound. A waiting node cannot drain, and loses its escrow if it leaves for good, so this would void far more honest credit than the forgers gain.
 
+**Second failed attempt.** The referee gave a new key's second audit only while it had no other check of that stage, which bounds the queue. In a simulation of `20b`, it audited the first update of 11 of 24 keys,
+and the test below still failed. Partners can also keep it busy by serving one check slowly.
+
 **Test.** `test_partners_cannot_pass_each_others_forged_updates` in `tests/known_bugs/test_sampling_limits.py`, an expected failure.

@@ -12,6 +12,6 @@ tiles, and after three failed rounds the step is prepared without them.
 That rule alone stopped a real partition's side with under a quarter of a stage, against promise 5. Replicas that a [link survey](K39-partition-recovery.md) isolates are therefore not counted either.
 Colluders cannot isolate the others, which report that they reach each other and form the larger side.
 
-**Cost.** Three colluders still suffice in a stage of up to 12 replicas, and if theirs is the only side with three hosts in every stage.
+**Cost.** Three colluders still suffice in a stage of up to 12 replicas, and if theirs is the only side with three hosts in every stage. [A referee then computes the root](side-1-colluders-train-alone.md).
 
 **Test.** The three tests with `COLLUDER_IDS` in `tests/coordinator/test_round_phases.py`, those with colluders in `tests/coordinator/test_sides.py`, and `tests/testbed/test_partition_sides.py`.

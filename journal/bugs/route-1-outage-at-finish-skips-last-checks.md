@@ -1,15 +1,15 @@
-# An outage of the lab at a finish skipped the checks of the last updates (partly open)
+# An outage of the lab at a finish skipped the checks of the last updates
 
 **Found by** an independent test of the fix for a failover at a finish.
 
 **How it showed.** The lab reached no worker when training ended. None of six nodes was checked, and 167 forged hops became final.
 
-**Cause.** A supervisor opened those checks only for its members, and then settled at once.
+**Cause.** A supervisor opened those checks only for its members, and then settled at once. A first fix waited `heartbeat_timeout_s` + 5 s, which a longer outage outlasted.
 
-**Fix.** A stage without members waits `heartbeat_timeout_s` + 5 s, and checks the workers that return.
+**Fix.** Like every deadline, that wait runs only while most workers are connected. Those that have left or are excluded count as connected. On real processes, with an outage until 40 s after the end of training,
+all six nodes were checked and the forger was flagged.
 
-**What remains.** A longer outage still skips the checks. An unlimited wait would block the finish of a stage whose workers have all drained; telling these apart was not attempted.
+**Cost.** The finish waits, and says why, if most workers have crashed, or have left before a restart of the lab. It ends when they return or with `--force`, which voids nothing for these checks.
+[No timeout can be right](K38-finish-waits-without-end.md).
 
-**Cost.** Such a finish takes that much longer.
-
-**Test.** `tests/testbed/test_last_update_cases.py`, and the expected failure in `tests/known_bugs/test_outage_at_finish.py`.
+**Test.** `tests/testbed/test_last_update_cases.py`.

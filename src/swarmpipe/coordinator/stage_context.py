@@ -49,6 +49,7 @@ class Member:
     heard_time: float
     step: int = -1  # the saved step that it holds
     is_accepting: bool = False
+    is_audit_only: bool = False
     is_paused: bool = False  # It accepted no work when it last held the latest step.
     is_drained: bool = False  # it is about to move, and reports no unsaved work
     is_leaving: bool = False  # It has asked for a handover, so its copy is not counted on.

@@ -146,6 +146,7 @@ class Heartbeat(Message, frozen=True):
     core_shares: Annotated[dict[Label, Fraction], msgspec.Meta(max_length=32)] = {}
     has_unsaved_work: bool = True
     former_stage_indices: Annotated[list[Count], msgspec.Meta(max_length=MAX_FORMER_STAGES)] = []  # It has their files.
+    is_audit_only: bool = False  # It downloads no step, as after its traffic cap is spent.
 
 
 class Leave(Message, frozen=True):

@@ -81,7 +81,7 @@ class Replica:
         return bool(is_busy or trainer.hops or trainer.updates or trainer.salvaged_hops)
 
     async def run(self) -> None:
-        tasks = self.context.tasks
+        tasks, self.saver.restorer.is_enabled = self.context.tasks, not self.is_audit_only
         tasks.spawn_service(self.auditor.run())
         for coroutine in () if self.is_audit_only else (self.saver.run(), self._follow_view(), self._close_updates()):
             tasks.spawn_service(coroutine)
@@ -180,6 +180,7 @@ class Replica:
             self.context.endpoint.max_connections,
             has_unsaved_work=self.has_unsaved_work,
             former_stage_indices=self.auditor.list_former_stages()[:MAX_FORMER_STAGES],
+            is_audit_only=self.is_audit_only,
         )
 
     def refresh_acceptance(self) -> None:

@@ -27,21 +27,25 @@ class Restorer:
 
     def __init__(self, context: ReplicaContext, checkpoints: Checkpoints) -> None:
         self.round_id = b""  # whose weights are stored
+        self.is_enabled = True
         self._context = context
         self._checkpoints = checkpoints
         self._weights_root = b""
-        self._step = -1
+        self._step = context.saved_step + 1  # An earlier process may have begun to download it.
         self._task: asyncio.Task[None] | None = None
 
     def handle_request(self, connection: Connection, request: RestoreWeights) -> None:
+        if not self.is_enabled:  # The round has started before the first heartbeat of an audit-only worker.
+            return
         if self._task:
             self._task.cancel()
         self._step, self._task = request.step, self._context.tasks.spawn(self._store_weights(request))
 
     def discard_download(self, saved_step: int) -> None:
         """Once the step is saved, the follower gets it like any other."""
-        if self._task and self._step <= saved_step:
-            self._task.cancel()
+        if self._step <= saved_step:
+            if self._task:
+                self._task.cancel()
             self._task = None
             for path in self._checkpoints.directory.glob("rollback-*"):
                 delete_file(path)

@@ -345,7 +345,7 @@ class Supervisor:
         member.is_confirmed, member.core_shares = True, message.core_shares or member.core_shares
         member.step = max(-1, min(message.step, self.stage.state.step))
         member.is_drained = member.node_id in self.stage.state.drain_end_steps and not message.has_unsaved_work
-        member.former_stage_indices = message.former_stage_indices
+        member.former_stage_indices, member.is_audit_only = message.former_stage_indices, message.is_audit_only
         member.service_s, member.return_s = message.service_s, message.return_s
         member.pipeline, member.max_connection_count = message.pipeline, message.max_connection_count
         self._wiring.handle_report(member.node_id, message.pipeline)
@@ -371,6 +371,8 @@ class Supervisor:
     def _list_replicas(self) -> list[Member]:
         stage = self.stage
         members = (member for member in stage.members.values() if member.is_reachable)
+        if stage.state.imposed_roots:
+            members = (member for member in members if not member.is_audit_only)
         return [member for member in members if stage.state.rollback or stage.is_synced(member)]
 
     def _count_isolated(self) -> int:

@@ -43,8 +43,12 @@ class RefereeRouter:
         self._open_counts: Counter[int] = Counter()  # by referee
 
     def is_connected(self, stage_index: int) -> bool:
-        """Each step sends every referee a message, so a running one has a connection."""
-        return any(self._endpoint.get_connection(contact.node_id) for contact in self._list_candidates(stage_index))
+        """Each step sends every referee a message, so a running one has a connection.
+
+        One that is frozen or cannot follow the log, as with a full disk, may keep its connection but fails its polls.
+        """
+        node_ids = {contact.node_id for contact in self._list_candidates(stage_index)} - self.monitor.failed_ids
+        return any(map(self._endpoint.get_connection, node_ids))
 
     def send_message(self, message: msgspec.Struct) -> None:
         if isinstance(message, AuditAssignment):

@@ -132,6 +132,7 @@ class RefereeMonitor:
     ) -> None:
         """on_change receives the node id of a referee that has become available or unavailable."""
         self.statuses: dict[int, RefereeStatus] = {}  # of the available referees, by node id
+        self.failed_ids: set[int] = set()  # of the referees whose latest poll timed out or was refused
         self._endpoint = endpoint
         self._description = description
         self._state = state
@@ -172,12 +173,10 @@ class RefereeMonitor:
 
         async def follow_referees() -> None:
             while True:
-                supervisors = self._state.list_supervisor_contacts(self._description.coordinators)
-                if len(referees := self.referees) > 1 or len(supervisors) > 1:
-                    for contact in referees:
-                        if contact not in self._polled and contact.node_id != self._endpoint.credentials.peer.node_id:
-                            self._polled.add(contact)
-                            tasks.spawn_service(self._poll_referee(contact))
+                for contact in self.referees:
+                    if contact not in self._polled and contact.node_id != self._endpoint.credentials.peer.node_id:
+                        self._polled.add(contact)
+                        tasks.spawn_service(self._poll_referee(contact))
                 await asyncio.sleep(POLL_INTERVAL_S)
 
         tasks.spawn_service(follow_referees())
@@ -189,6 +188,7 @@ class RefereeMonitor:
             status = None
             with contextlib.suppress(UnavailableError):
                 status = await self._endpoint.call(contact, GetRefereeStatus(), RefereeStatus, SILENCE_TIMEOUT_S)
+            (self.failed_ids.discard if status else self.failed_ids.add)(contact.node_id)
             if had_reply != bool(status):
                 had_reply, change_time = bool(status), time.monotonic()
             self._links[contact] = had_reply if time.monotonic() > change_time + MIN_STABLE_LINK_S else None

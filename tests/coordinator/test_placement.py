@@ -55,6 +55,13 @@ def test_suspended_replica_is_a_copy_of_its_stage_only_while_saves_are_stopped()
     assert plan_moves(create_loads([4, 2], suspended_ids=[1000, 1001, 1002])) == {}
 
 
+def test_idle_replica_is_a_copy_of_its_stage_only_while_saves_are_stopped():
+    assert plan_moves(create_loads([6, 2], idle_ids=range(1002, 1006))) == {1000: 1}
+    assert plan_moves(create_loads([6, 2], idle_ids=range(1001, 1006))) == {1001: 1}
+    assert plan_moves(create_loads([6, 3], idle_ids=range(1002, 1006), suspended_ids=[2000])) == {}
+    assert plan_moves(create_loads([3, 2], idle_ids=[1000])) == {}
+
+
 def test_stage_without_replicas_is_refilled():
     assert list(plan_moves(create_loads([9, 0])).values()) == [1] * 4
 

@@ -176,8 +176,10 @@ def _is_move_allowed(donor: StageLoad, mover: ReplicaStatus, receiver: StageLoad
         min_count = min(SAFE_REPLICA_COUNT, len(receiver.replicas) + 1)
         if (mover.capacity or donor.replica_capacity) >= spare_capacity or len(donor.replicas) <= min_count:
             return False
-    staying = (replica for replica in donor.replicas if replica.condition == "working" and replica is not mover)
-    # A suspended replica may be flagged, so donor relies on one only if no step can be saved without the move.
+    holders = [replica for replica in donor.replicas if replica.condition == "working" and replica is not mover]
+    # A suspended replica may be flagged and an idle one may leave, so they count only if no step can be saved anyway.
     are_saves_stopped = receiver.host_count + len(receiver.suspended_holders) < MIN_HOLDER_COUNT
-    holders = itertools.chain(staying, donor.suspended_holders[: MIN_HOLDER_COUNT - 1] if are_saves_stopped else ())
+    if are_saves_stopped and holders:  # One must remain to train.
+        holders += [replica for replica in donor.replicas if replica.condition == "idle" and replica is not mover]
+        holders += donor.suspended_holders
     return donor is not receiver and not donor.is_split and count_hosts(holders) >= MIN_HOLDER_COUNT

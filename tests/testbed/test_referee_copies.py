@@ -6,6 +6,8 @@ import pytest
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.leader.service import LeaderService
+from swarmpipe.model.layout import create_layout
+from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.runlog.entries import FinishRequested, RollbackRequested, StepSaved
 from swarmpipe.runlog.follower import LogFollower
 from swarmpipe.testbed.simulation.network import Partition
@@ -132,6 +134,21 @@ def test_rollback_replaces_a_damaged_snapshot_of_its_target(tmp_path):
         flip_last_bit(path)
         case.operate_run(RollbackRequested(5))
         case.wait_until(lambda: case.state.rollbacks, lambda: "the rollback", 30.0)
+
+
+def test_referee_copies_a_step_that_the_other_has_only_as_a_snapshot(tmp_path):
+    with start_copy_case(tmp_path, referee_count=2) as case:
+        case.wait_for_steps(5)
+        case.pause_run()
+        source, replaced = case.world.referees
+        history = case.state.stages[0].history[:3]
+        checkpoints = Checkpoints(get_checkpoint_directory(source.directory, 0), create_layout(case.state.config, 0))
+        checkpoints.put_candidate(2, checkpoints.rebuild_step(history).get_snapshot())
+        case.remove_machines([replaced, *case.world.workers])
+        for referee in case.world.referees:
+            case.list_files(referee, 0, history[2].update_root)[0].unlink()
+        case.restart_machines([replaced])
+        case.wait_until(lambda: case.list_files(replaced, 0, history[2].weights_root), lambda: "a copy of step 2", 30.0)
 
 
 def test_oldest_retained_step_outlasts_the_time_from_its_verification_to_the_rollback(tmp_path, monkeypatch):

@@ -215,11 +215,16 @@ class StageCopy:
                 held_steps = set(await asyncio.to_thread(self.checkpoints.list_held_steps, history, "changed"))
                 for summary in [summary for summary in history if summary.step not in held_steps]:
                     with contextlib.suppress(UnavailableError):
-                        if summary.update_root and summary.step - 1 in held_steps:
-                            await self._follower.fetch_update(summary, sources)
-                        else:
-                            await self._download_snapshot(summary, sources)
+                        await self._copy_step(summary, sources, summary.step - 1 in held_steps)
                         held_steps.add(summary.step)
+
+    async def _copy_step(self, summary: StepSummary, sources: Sequence[Source], has_previous_step: bool) -> None:
+        """A source that has downloaded the step as a snapshot lacks its update."""
+        if summary.update_root and has_previous_step:
+            with contextlib.suppress(UnavailableError):
+                await self._follower.fetch_update(summary, sources)
+                return
+        await self._download_snapshot(summary, sources)
 
     async def _download_snapshot(self, summary: StepSummary, sources: Sequence[Source]) -> None:
         path = self.checkpoints.directory / f"missed-{summary.weights_root.hex()}"

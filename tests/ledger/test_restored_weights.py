@@ -131,6 +131,20 @@ def test_pause_for_divergence_continues_after_a_new_mix(lab, keeps_baseline):
     assert lab.state.stop_reason
 
 
+@pytest.mark.parametrize("has_last_step", [False, True])
+def test_restore_during_the_settlement_copies_the_last_step(lab, has_last_step):
+    backup = lab.write_backup()
+    lab.save_step()
+    lab.append_entry(entries.TrainingEnded())
+    if not has_last_step:
+        shutil.rmtree(lab.directory / "referee")
+    lab.restore_backup(backup)
+    step = 5 + has_last_step
+    for index in range(2):
+        history = read_summaries(lab.archive, index, range(step, step + 1))
+        assert set(lab.open_checkpoints(index).restore(history)) == {step}
+
+
 def test_backup_of_one_referee_has_the_stages_of_the_others(lab):
     lab.archive.close()
     shutil.copy(lab.archive.path, lab.directory / "referee")

@@ -156,16 +156,18 @@ def restore_run(
         survivors += [sibling for directory in survivors for sibling in list_sibling_referees(directory)]
         node_directories = list(dict.fromkeys(backup.node_directories + survivors + successor_nodes))
         sources = dataclasses.replace(backup, node_directories=node_directories)
-        latest, backup_step = SavedStep(sources, backup_state), get_backup_step(backup_state)
-        step = target = backup_step if state.has_training_ended else find_restore_step(archive, backup_state)
+        latest = SavedStep(sources, state if state.has_training_ended else backup_state)
+        backup_step = get_backup_step(backup_state)
+        step = target = get_backup_step(state) if state.has_training_ended else find_restore_step(archive, backup_state)
         saved_step = latest.select_step(archive, step)
         if step != backup_step and not saved_step.is_stored():
             saved_step, step = latest.select_step(archive, backup_step), backup_step
-            doubts.append(
-                f"a rollback to step {target} has discarded the backup's weights of step {step}, and no intact copy "
-                f"of step {target} was found; restore an earlier backup, put the referees' directories beside --log, "
-                "or confirm with --yes that the run continues from the discarded weights"
-            )
+            if not state.has_training_ended:
+                doubts.append(
+                    f"a rollback to step {target} has discarded the backup's weights of step {step}, and no intact "
+                    f"copy of step {target} was found; restore an earlier backup, put the referees' directories beside "
+                    "--log, or confirm with --yes that the run continues from the discarded weights"
+                )
         if doubts and not is_confirmed:
             raise UserError(". Also, ".join(doubts))
         run_file = _load_lab_file(run_path, state)
@@ -211,9 +213,14 @@ def restore_run(
     else:
         outcome = f"Step {record.next_step} will have the weights of step {step}."
     report_progress(f"The log reaches step {state.step}. {outcome}")
-    if step != backup_step:
+    if step < backup_step:
         report_progress(f"That is the target of a rollback, which has discarded the backup's step {backup_step}.")
-    if step != target:
+    if step != target and state.has_training_ended:
+        report_progress(
+            f"No copy of the last step {target} was found; put the referees' directories beside --log, and repeat "
+            f"this. Unless a worker returns with it, this lab needs `admin finish --force` and `export --step {step}`."
+        )
+    elif step != target:
         report_progress(f"The rollback to step {target} is undone, because no copy of that step was found.")
     if is_diverged:
         report_progress(f"The run stays paused until `swarmpipe admin resume`, because {state.divergence}.")

@@ -6,8 +6,8 @@
 
 **Cause.** While a stage lacked hosts, the leader only considered moves without a drain, and cancelled none. A drain expires only with saved steps.
 
-**Fix.** The leader at once cancels the drains in a stage that lacks hosts. It cancels all others when a refill is due and no stage can donate, since a donor counts only its working replicas.
+**Fix.** The leader at once cancels the drains in a stage that lacks hosts. Those in other stages [no longer block its refill](load-4-idle-hosts-block-refill.md).
 
 **Cost.** A cancelled move drains again from the start.
 
-**Test.** `test_drains_are_cancelled_if_a_stage_needs_their_replicas` in `tests/coordinator/test_optimizer_custody.py`.
+**Test.** `test_drains_end_if_a_stage_needs_their_replicas` in `tests/coordinator/test_optimizer_custody.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** A donor counted only its working and suspended replicas as copies, although a round counts the idle ones too.
 
-**Fix.** While the receiver cannot save, a donor also counts its idle replicas. One working replica must stay.
+**Fix.** While the receiver cannot save and no other move is possible, a donor also counts its idle replicas. One working replica must stay.
 
 **Cost.** If those replicas then leave, the donor lacks hosts instead of the receiver.
 

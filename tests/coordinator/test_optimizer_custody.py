@@ -288,8 +288,10 @@ def test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit(
     assert stage.state.stages[1].optimizer.reset_count == 0
 
 
-@pytest.mark.parametrize(("draining_count", "other_count", "delay_s"), [(5, 3, 0.0), (3, 2, rebalancing.MIN_OUTAGE_S)])
-def test_drains_are_cancelled_if_a_stage_needs_their_replicas(stage, draining_count, other_count, delay_s):
+@pytest.mark.parametrize(
+    ("draining_count", "other_count", "delay_s"), [(5, 3, 0.0), (5, 2, 0.0), (3, 2, rebalancing.MIN_OUTAGE_S)]
+)
+def test_drains_end_if_a_stage_needs_their_replicas(stage, draining_count, other_count, delay_s):
     def create_status(stage_index, conditions):
         replicas = [
             ReplicaStatus(Contact(node_id, "", 1), str(node_id), stage.state.step, 1.0, condition)
@@ -304,5 +306,8 @@ def test_drains_are_cancelled_if_a_stage_needs_their_replicas(stage, draining_co
     conditions = ["idle"] * draining_count + ["working"] * (5 - draining_count)
     statuses = {0: create_status(0, ["working"] * other_count), 1: create_status(1, conditions)}
     rebalancer = rebalancing.Rebalancer(stage.state, statuses, 0.0)
-    stage.state.apply_entry(rebalancer.propose_entry(delay_s))
-    assert stage.state.drain_end_steps == {} and rebalancer.propose_entry(delay_s) is None
+    stage.state.apply_entry(entry := rebalancer.propose_entry(delay_s))
+    assert stage.state.drain_end_steps == {} if draining_count == 5 else [*entry.stage_indices.values()] == [0]
+    rebalancer.handle_entry(entry, delay_s)
+    cancellation = entries.NodesDraining([], stage.state.step + MAX_DRAIN_STEPS)
+    assert rebalancer.propose_entry(delay_s) == (None if draining_count == 5 else cancellation)

@@ -142,7 +142,11 @@ def plan_moves(loads: list[StageLoad], draining_ids: Sequence[int] = ()) -> dict
         receiver = min(loads, key=lambda load: load.rank)
         conditions = ("working", "idle") if receiver.host_count < MIN_HOLDER_COUNT else ("working",)
         candidates = itertools.chain(draining, _iterate_movers(loads, receiver, conditions))
-        if (pair := next((pair for pair in candidates if _is_move_allowed(*pair, receiver)), None)) is None:
+        pair = next((pair for pair in candidates if _is_move_allowed(*pair, receiver)), None)
+        if pair is None and receiver.host_count < MIN_HOLDER_COUNT:
+            movers = _iterate_movers(loads, receiver, conditions)
+            pair = next((pair for pair in movers if _is_move_allowed(*pair, receiver, counts_idle=True)), None)
+        if pair is None:
             break
         donor, mover = pair
         donor.remove_replica(mover)
@@ -168,7 +172,7 @@ def _iterate_movers(
         yield from sorted(((donor, r) for r in donor.replicas if r.condition in conditions), key=get_rank)
 
 
-def _is_move_allowed(donor: StageLoad, mover: ReplicaStatus, receiver: StageLoad) -> bool:
+def _is_move_allowed(donor: StageLoad, mover: ReplicaStatus, receiver: StageLoad, counts_idle: bool = False) -> bool:
     """donor keeps enough copies and, unless receiver cannot save, stays faster than receiver was."""
     if receiver.host_count >= MIN_HOLDER_COUNT:
         working_capacity = donor.capacity - donor.syncing_capacity
@@ -180,6 +184,6 @@ def _is_move_allowed(donor: StageLoad, mover: ReplicaStatus, receiver: StageLoad
     # A suspended replica may be flagged and an idle one may leave, so they count only if no step can be saved anyway.
     are_saves_stopped = receiver.host_count + len(receiver.suspended_holders) < MIN_HOLDER_COUNT
     if are_saves_stopped and holders:  # One must remain to train.
-        holders += [replica for replica in donor.replicas if replica.condition == "idle" and replica is not mover]
+        holders += [item for item in donor.replicas if counts_idle and item.condition == "idle" and item is not mover]
         holders += donor.suspended_holders
     return donor is not receiver and not donor.is_split and count_hosts(holders) >= MIN_HOLDER_COUNT

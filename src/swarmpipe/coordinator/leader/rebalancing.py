@@ -83,9 +83,10 @@ class Rebalancer:
         is_due = now - self._outage_time >= delay_s
         if moves and is_due:
             return entries.NodesMoved(moves)
-        # Only saved steps end a drain, and its replica neither trains nor lets its stage donate another.
-        supplied_indices = [] if is_due else [load.stage_index for load in loads if load.host_count >= MIN_HOLDER_COUNT]
-        node_ids = [key for key in state.drain_end_steps if state.nodes[key].stage_index in supplied_indices]
+        # Only saved steps end a drain, so a stage whose last replicas are draining would never train again.
+        node_ids = [
+            n for n in state.drain_end_steps if loads[state.nodes[n].stage_index].host_count >= MIN_HOLDER_COUNT
+        ]
         is_changed = len(node_ids) < len(state.drain_end_steps)
         return entries.NodesDraining(node_ids, state.step + MAX_DRAIN_STEPS) if is_changed else None
 

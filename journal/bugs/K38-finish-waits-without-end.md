@@ -14,6 +14,8 @@ Some referee must still hash the last step. The end of the run now also waits fo
 **What remains.** Without most workers, the run waits until they return or until `--force`. No timeout can be right. The lab observes the same silence when the workers have
 left and when its own uplink, firewall or DNS has failed, for any length of time. Ending the wait either voids the escrow behind the open audits, so that the lab's outage costs honest pay,
 or releases it, which pays sampled work without a pass. Both break rule 6, and a finish is final. Only the operator can tell the two cases apart.
+A closed connection is no proof either, since a firewall closes connections too, and neither is a minority that still answers, which may be on the lab's side of the fault.
+Leaving those escrows undecided, and everything else readable, is what the waiting run already does.
 
 **Withdrawn.** The wait for a referee at first ended after `audit_deadline_s`. A review of the promises showed in the simulator that the run then pays a node whose flag only that referee stores, against rule 6. It waits until `--force` again.
 

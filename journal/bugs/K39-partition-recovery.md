@@ -14,7 +14,7 @@ On real processes, with 11 of a stage's 14 replicas cut off, the other three sav
 **Failed.** Shorter timers alone left two of the 24 cases without recovery in 400 s, and moves without knowledge of the sides left three of 12. Both rules remain, for faults that a probe does not show.
 
 The first version [selected a paused side](replay-1-survey-selects-a-paused-side.md).
-An independent test also found that one worker in each stage that reaches both sides [merged the groups](replay-4-bridged-partition-slows-steps.md).
+An independent test also found that one worker in each stage that reaches both sides [can merge the groups](replay-4-bridged-partition-slows-steps.md).
 
 **Cost.** 32 probes by each worker in each survey. A side of three among 13 to 23 replicas needs several surveys and a download from the referee: saves paused for up to 71 s. Larger stages were not measured.
 A complete side is preferred to a much larger one that lacks a stage. During a stall, a node whose dials exceed `heartbeat_timeout_s` can be isolated until a later survey.

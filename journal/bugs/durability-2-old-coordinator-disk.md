@@ -14,6 +14,10 @@ of the latest saved step, which covers a lab whose disks are all old. A log that
 **Rejected.** Catching up from the referee: it may lag behind the lost disk, so the steps after its last one would still get two contents. Waiting for a referee also with
 three coordinators: a connected majority must save.
 
+A single coordinator cannot limit its wait to some restarts. An old image equals the disk that a crash or a clean stop at that moment left, so no marker on it can tell them apart.
+Nor can a marker in memory, since the directory may have run on another machine meanwhile. A short downtime proves nothing without a trusted clock. A worker's receipt can prove
+a later step, but no receipts prove that there was none: its holders may be absent. Where it cannot tell, promise 5 requires a pause rather than two contents for a step.
+
 **Cost.** A single coordinator no longer restarts while every referee is down; `admin add-referee` replaces a lost one. A restart of three without a referee takes 10 s
 longer. Archives and `log.sqlite` have format version 2, which 0.4.0 refuses. A worker writes a file of about 70 bytes for each step. Speed was not measured.
 

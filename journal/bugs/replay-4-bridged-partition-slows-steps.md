@@ -1,4 +1,4 @@
-# One worker that reaches both sides of a partition slows every step (partly open)
+# One worker that reaches both sides of a partition slows every step (open)
 
 **Found by** an independent test of the fix for partitions.
 
@@ -6,15 +6,11 @@
 
 **Cause.** That replica joins both sides into one group, so a survey isolates nobody. Each round then waits for the timeouts of the tiles that cross the partition. Slow steps with work also restart the timer of the survey.
 
-**Fix.** A replica leaves a group if it misses enough of it for a side: three, and a quarter of those that it has probed. A round that divides its contributors also starts a survey.
-Isolated replicas get no screens or audits, and no cutoff waits for their updates. The referee checks them, and screens a stage whose majority is isolated.
-In five simulated cases with one to four bridging replicas a stage, the longest step took 9 to 13 s, and steps of 2 s resumed within 26 s.
+**Failed.** A replica left its group if it missed three replicas and a quarter of those that it had probed, and a round that divided its contributors started a survey.
+In five simulated cases, the longest step then took 9 to 13 s, and steps of 2 s resumed. But three of nine replicas that refused one honest replica now isolated it: it earned 0 credits in 60 s instead of 71, beside about 110 for the others.
+That is worse than slow steps, so the change was undone. Requiring a whole side to leave does not help, since colluders can refuse three replicas, and their probes then equal those of this partition.
+A fix must make rounds, screens and replays fast without isolating anybody. A relay removes the effect.
 
-**Failed.** With only the new groups, steps still took up to 21 s, since screens went to isolated replicas. With four bridging replicas, nobody was isolated.
+**Cost.** None.
 
-**What remains.** A stage of five, with sides of two and one replica between them, still takes 12 to 20 s a step. Two colluders that refuse honest replicas cause the same reports,
-and must not isolate them: they would be the majority of the remaining three.
-
-**Cost.** Colluders that are three and a quarter of a stage can isolate an honest replica, for which they needed a majority. That many could already form a side of a round.
-
-**Test.** `tests/testbed/test_bridged_partition.py` and `tests/coordinator/test_sides.py`. `tests/known_bugs/test_bridged_partition.py` shows the rest.
+**Test.** `tests/known_bugs/test_bridged_partition.py` is an expected failure. `test_minority_that_refuses_*` in `tests/coordinator/test_sides.py` rule out that attempt.

@@ -2,6 +2,8 @@
 
 import pytest
 
+from swarmpipe.coordinator.audit.verifiers import Verifiers
+from swarmpipe.protocol.contact import REFEREE_ID
 from tests.coordinator.scripted_stage import ScriptedStage
 from tests.verification.audit_harness import Harness
 
@@ -45,3 +47,22 @@ def test_cutoff_does_not_wait_for_the_screen_of_an_unavailable_referee(is_refere
     harness.admission._is_last_cutoff = lambda member: True
     harness.stage.is_referee_available = is_referee_available
     assert harness.admission.has_expiring_update(harness.stage.now) == is_referee_available
+
+
+@pytest.mark.parametrize(
+    ("isolated_ids", "expected_ids"),
+    [([104, 105, 106], {103}), ([103, 104, 105, 106], {REFEREE_ID}), ([SUBJECT_ID], {REFEREE_ID})],
+)
+def test_no_screen_crosses_a_partition_or_stays_within_its_minority(isolated_ids, expected_ids):
+    stage = Harness(node_count=7).stage
+    for node_id in isolated_ids:
+        stage.members[node_id].is_isolated = True
+    assert {Verifiers(stage).select_verifier(SUBJECT_ID, (), is_screen=True) for _ in range(100)} == expected_ids
+
+
+def test_cutoff_does_not_wait_for_the_screen_of_an_isolated_replica():
+    harness = Harness(node_count=3, screening=True, screen_interval_hops=1, audit_rate=0.0)
+    harness.submit()
+    harness.admission._is_last_cutoff = lambda member: True
+    harness.stage.members[SUBJECT_ID].is_isolated = True
+    assert not harness.admission.has_expiring_update(harness.stage.now)

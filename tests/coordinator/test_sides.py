@@ -1,5 +1,7 @@
 """The groups of a link survey, and the side that is selected from them."""
 
+import pytest
+
 from swarmpipe.coordinator.supervisor.sides import ProbeResult, group_replicas, select_side
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
@@ -72,17 +74,13 @@ def test_minority_that_refuses_one_replica_does_not_isolate_it():
     assert select_from_results(results) == set(results)
 
 
-def test_empty_stage_isolates_no_other_stage():
-    results = create_results({*range(1, 12), 201, 202, 203})
+@pytest.mark.parametrize("refused_ids", [{4}, {4, 5, 6}])
+def test_minority_that_refuses_replicas_isolates_none_although_it_could_be_a_side(refused_ids):
+    honest_ids = {*range(4, 10), 101, 102, 103}
+    results = create_results(honest_ids, honest_ids - refused_ids | {1, 2, 3})
     assert select_from_results(results) == set(results)
 
 
-def test_replicas_that_reach_both_sides_join_the_larger_one():
-    first_side, second_side = SMALL_SIDE | {9, 109}, {*range(4, 10), *range(104, 110)}
-    assert select_from_results(create_results(first_side, second_side)) == second_side
-
-
-def test_colluders_below_a_quarter_of_a_stage_isolate_nobody():
-    honest_ids = {*range(4, 14), 101, 102, 103}
-    results = create_results(honest_ids, honest_ids - {4, 5, 6} | {1, 2, 3})
+def test_empty_stage_isolates_no_other_stage():
+    results = create_results({*range(1, 12), 201, 202, 203})
     assert select_from_results(results) == set(results)

@@ -1,4 +1,4 @@
-"""Measures which workers reach each other, during a stall, a divided round or an isolation. See sides.py."""
+"""Measures which workers reach each other, while training stalls or any replica is isolated. sides.py evaluates it."""
 
 from collections.abc import Mapping, Sequence
 
@@ -30,7 +30,7 @@ class LinkSurvey:
         # The _start_step of groups. Heartbeats have reported it by now, so an early report gains a side no preference.
         self._surveyed_step = -1
 
-    def advance_survey(self, is_stalled: bool, is_divided: bool = False) -> bool:
+    def advance_survey(self, is_stalled: bool) -> bool:
         """Start or close a survey when that is due. Return whether groups has changed."""
         stage, previous_groups = self._stage, self.groups
         elapsed_s, timeout_s = stage.now - self._start_time, stage.config.membership.heartbeat_timeout_s
@@ -38,8 +38,7 @@ class LinkSurvey:
             if member.step == stage.state.step:  # A replica that lags accepts no work either.
                 member.is_paused = not member.is_accepting
         is_complete = len(self._results) == len(self._requests)
-        is_needed = is_stalled or is_divided or any(item.isolated_count for item in self._statuses.values())
-        if stage.state.stop_reason or not is_needed:
+        if stage.state.stop_reason or not (is_stalled or any(item.isolated_count for item in self._statuses.values())):
             self.groups, self._is_open = None, False
         elif self._is_open and elapsed_s >= (timeout_s if is_complete else self._timeout_s) + 2 * GRACE_S:
             self.groups, self._is_open, self._surveyed_step = group_replicas(self._results), False, self._start_step

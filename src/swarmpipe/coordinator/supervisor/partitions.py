@@ -16,15 +16,8 @@ def is_small_side(side_count: int, replica_count: int) -> bool:
     return side_count < max(MIN_HOLDER_COUNT, MIN_SIDE_FRACTION * replica_count)
 
 
-def has_divided_round(record: StageRecord) -> bool:
-    """Return whether enough contributors for a side have each missed a side's share of the tiles."""
-    shares = [work.delivered_share for work in record.work if work.updates and not work.has_slow_uplink]
-    return not is_small_side(sum(share <= 1 - MIN_SIDE_FRACTION for share in shares), len(shares))
-
-
 class PartitionTracker:
     def __init__(self, stage: StageContext) -> None:
-        self.is_divided = False  # has_divided_round of any stage in the latest step, so all supervisors agree
         self._stage = stage
         self._left_out_steps: dict[Member, int] = {}  # rounds do not wait for a member until it holds this step
         self._other_side: set[Member] = set()  # the replicas that the latest review could not reach
@@ -63,7 +56,7 @@ class PartitionTracker:
         self._other_side = unreachable or self._other_side
 
     def handle_step_saved(self, unreachable: set[Member], records: Sequence[StageRecord]) -> None:
-        step, self.is_divided = self._stage.state.step, any(map(has_divided_round, records))
+        step = self._stage.state.step
         left_out = unreachable.union(
             member for member, until_step in self._left_out_steps.items() if until_step == step
         )

@@ -4,7 +4,6 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.coordinator.supervisor.partitions import is_small_side
 from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.runlog.messages import ReplicaGroup, StageStatus
 
@@ -35,26 +34,19 @@ def find_components(linked_ids: Iterable[set[int]]) -> list[set[int]]:
 def group_replicas(results: Mapping[int, ProbeResult]) -> list[ReplicaGroup]:
     """Divide a stage into connected groups, in which each replica reaches most of the members that it has probed.
 
-    Those that it misses must also be too few for a side, since a replica that reaches two sides does not join them.
     A replica counts as reaching itself. Only its own result removes it, so no false report removes another replica.
     """
 
-    def list_weak_members(node_ids: set[int]) -> list[tuple[int, int]]:
-        """Return (reached count minus failed count, node id) of those that miss too many of node_ids."""
-        counts = ((key, *(len(peer_ids & node_ids) for peer_ids in results[key])) for key in node_ids)
-        return [
-            (reached_count - failed_count, key)
-            for key, reached_count, failed_count in counts
-            if failed_count > reached_count or not is_small_side(failed_count, reached_count + failed_count + 1)
-        ]
+    def compute_margin(node_id: int, node_ids: set[int]) -> int:
+        return len(results[node_id].reached_ids & node_ids) - len(results[node_id].failed_ids & node_ids)
 
     groups, pending = [], [set(results)]
     while pending:
         node_ids = pending.pop()
         for component in find_components({key} | (results[key].reached_ids & node_ids) for key in sorted(node_ids)):
             core_ids = set(component)
-            while weak_members := list_weak_members(core_ids):
-                core_ids.remove(min(weak_members)[1])
+            while (weakest := min((compute_margin(key, core_ids), key) for key in core_ids))[0] < 0:
+                core_ids.remove(weakest[1])
             if core_ids == component:
                 reached_ids = set[int]().union(*(results[key].reached_ids for key in core_ids))
                 groups.append(ReplicaGroup(sorted(core_ids), sorted(reached_ids - core_ids)))

@@ -258,9 +258,7 @@ class Supervisor:
             self._settle_time = stage.now
         if stage.now >= self._liveness_time + MIN_STATUS_INTERVAL_S:
             self._check_liveness()
-            self._is_roster_changed |= self._survey.advance_survey(
-                self.partitions.needs_survey, self.partitions.is_divided
-            )
+            self._is_roster_changed |= self._survey.advance_survey(self.partitions.needs_survey)
         # In a large stage the roster always changes, and every coordinator must decode each status.
         interval_s = max(MIN_STATUS_INTERVAL_S, STATUS_INTERVAL_PER_MEMBER_S * len(stage.members))
         interval_s = interval_s if self._is_roster_changed else max(STATUS_INTERVAL_S, 2 * interval_s)

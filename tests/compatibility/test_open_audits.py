@@ -61,14 +61,14 @@ def test_referee_starts_only_after_a_coordinator_has_accepted_the_upgrade(
 ):
     if is_lagging:
         truncate_archive(lab_directory / "referee")
-    path, replies = lab_directory / "referee/archive.sqlite", [{"coordinator": b""}, {}, {}]
+    path, replies = lab_directory / "referee/archive.sqlite", [True, False, False]
     expected_content = path.read_bytes()
 
-    async def probe_coordinators(contacts, authority_pem):
-        assert contacts and not started_processes and path.read_bytes() == expected_content
+    async def is_upgrade_accepted(lab):
+        assert not started_processes and path.read_bytes() == expected_content
         return replies.pop()
 
-    monkeypatch.setattr(log_upgrade, "probe_coordinators", probe_coordinators)
+    monkeypatch.setattr(log_upgrade, "is_upgrade_accepted", is_upgrade_accepted)
     monkeypatch.setattr(log_upgrade, "RETRY_DELAY_S", 0.0)
     run_command("referee", lab_directory / "referee")
     assert started_processes and not replies

@@ -2,23 +2,27 @@
 
 import asyncio
 import shutil
-from contextlib import closing
+from contextlib import AsyncExitStack, closing
 from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from swarmpipe.coordinator.process import LOG_FILE_NAME, open_log
-from swarmpipe.operations.former_lab import probe_coordinators
+from swarmpipe.operations.former_lab import PROBE_TIMEOUT_S
 from swarmpipe.operations.lab_processes import create_coordinator_settings, log_line
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.entries import LOG_FORMAT_VERSION, LogUpgraded, RunCreated
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
+from swarmpipe.runlog.messages import Page, ReadCurrentLog
 from swarmpipe.runlog.migration import decode_entry
+from swarmpipe.runlog.referees import is_confirmed_by_any
 from swarmpipe.runlog.replica import load_state, read_records
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.archive import Archive, DamagedArchiveError
 from swarmpipe.storage.log import CompactedError
+from swarmpipe.transport.endpoint import Endpoint
 
 RETRY_DELAY_S = 1.0
 
@@ -32,10 +36,25 @@ def check_audits_closed(directory: Path) -> None:
         run_event_loop(_wait_for_decision(LabDirectory.open(directory), state))
 
 
-async def _wait_for_decision(lab: LabDirectory, state: RunState) -> None:
+async def is_upgrade_accepted(lab: LabDirectory) -> bool:
+    """Return whether another coordinator of this release serves the log. One without an archive listens before that."""
     peers = [contact for contact in lab.description.coordinators if contact != lab.get_own_contact()]
+    with closing(Archive(lab.path / ARCHIVE_FILE_NAME, read_only=True)) as archive:
+        request = ReadCurrentLog(archive.read_position(0), is_linearizable=True)
+    async with AsyncExitStack() as stack:
+        endpoint = Endpoint(lab.credentials)
+        stack.push_async_callback(endpoint.close)
+
+        async def is_log_served(contact: Contact) -> bool:
+            await endpoint.call(contact, request, Page, PROBE_TIMEOUT_S)
+            return True
+
+        return bool(peers) and await is_confirmed_by_any(peers, is_log_served)
+
+
+async def _wait_for_decision(lab: LabDirectory, state: RunState) -> None:
     logged_reason, reason = "", "only a coordinator has the whole log"
-    while not await probe_coordinators(peers, lab.credentials.authority_pem):
+    while not await is_upgrade_accepted(lab):
         if lab.role == "coordinator":
             try:
                 await _apply_unarchived_entries(lab, state)

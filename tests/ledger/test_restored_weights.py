@@ -12,6 +12,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.divergence import CONFIRMATION_COUNT, find_divergence
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 from swarmpipe.runlog.replica import create_rollback, read_summaries
 from tests.cli.commands import get_error, run_command
@@ -180,3 +181,85 @@ def test_skipped_steps_do_not_make_an_appeal_late(lab):
     lab.state.appeals[100], lab.state.open_appeal_ids = SimpleNamespace(step=lab.state.step), {100}
     lab.state.recent_flag_steps.clear()  # as after flag_lifetime_steps
     assert [flag.node_id for flag in list_contestable_flags(lab.state)] == [100]
+
+
+def delete_step(lab, step):
+    """Leave the referee with every saved step except this one."""
+    shutil.rmtree(lab.directory / "referee/stage-1")
+    for kept_step in set(range(lab.state.step + 1)) - {step}:
+        lab.open_checkpoints(1).put_candidate(kept_step, lab.create_weights(1, kept_step).get_snapshot())
+
+
+def test_restore_uses_the_step_that_copied_the_rollback_target(lab):
+    backup = lab.write_backup()
+    lab.request_rollback(2, is_saved=True)
+    delete_step(lab, 2)
+    assert "target of a rollback" in lab.restore_backup(backup)
+    assert lab.state.rollback.weights_roots == create_rollback(lab.archive, 2).weights_roots
+    for index in range(2):
+        steps = range(lab.state.rollback.step, lab.state.rollback.step + 1)
+        assert set(lab.open_checkpoints(index).restore(read_summaries(lab.archive, index, steps))) == {2}
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize(
+    "entry", [entries.FinishRequested(), *(entries.SettingsChanged({"total_steps": step}) for step in (6, 7))]
+)
+def test_restore_that_ends_training_uses_the_latest_weights_or_needs_confirmation(lab, entry, is_stored):
+    backup = lab.write_backup()
+    lab.save_step()
+    lab.append_entry(entry)
+    if not is_stored:
+        delete_step(lab, 6)
+        assert "ends training" in get_error(*lab.get_restore_command(backup))
+    lab.restore_backup(backup, *["--yes"] * (not is_stored))
+    lab.assert_restored_step(5 + is_stored)
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_weights_that_a_restore_discarded_need_confirmation_once(lab, has_log):
+    older_backup = lab.write_backup()
+    lab.save_step()
+    newer_backup = lab.write_backup()
+    lab.restore_backup(older_backup)
+    lab.save_step()
+    options = ["--log", lab.coordinator_directory] * has_log
+    assert "an earlier restore returned to step 5" in get_error(*lab.get_restore_command(newer_backup, *options))
+    lab.restore_backup(newer_backup, *options, "--yes")
+    lab.save_step()
+    lab.restore_backup(newer_backup, *["--log", lab.coordinator_directory] * has_log)
+    lab.assert_restored_step(6)
+
+
+@pytest.mark.parametrize("elevated_count", [0, 1, 2])
+def test_divergence_that_begins_before_a_restore_pauses_the_restored_run(lab, elevated_count):
+    lab.append_entry(entries.HeldoutMeasured(2, 2.0))
+    for step in range(4, 4 + elevated_count):
+        lab.append_entry(entries.HeldoutMeasured(step, 9.0))
+    for _ in range(2):  # The second restore replaces the unsaved rollback of the first.
+        lab.restore_backup(lab.write_backup())
+    for _ in range(CONFIRMATION_COUNT - elevated_count):
+        lab.save_step()
+        lab.append_entry(entries.HeldoutMeasured(lab.state.step, 9.0, find_divergence(lab.state, lab.state.step, 9.0)))
+    assert lab.state.divergence
+
+
+def test_weights_from_before_the_best_loss_start_a_new_baseline(lab):
+    backup = lab.write_backup()
+    lab.save_step()
+    lab.append_entry(entries.HeldoutMeasured(6, 2.0))
+    lab.restore_backup(backup)
+    lab.save_step()
+    assert lab.state.baseline_step == lab.state.step
+
+
+@pytest.mark.parametrize("pause_reason", ["", "the held-out loss diverged"])
+def test_restore_keeps_a_raised_learning_rate_unless_it_ends_a_divergence(lab, pause_reason):
+    backup, initial_rate = lab.write_backup(), lab.state.base_learning_rate
+    lab.append_entry(entries.HeldoutMeasured(5, 2.0))
+    lab.append_entry(entries.LearningRateChanged(2 * initial_rate))
+    lab.save_step()
+    lab.append_entry(entries.HeldoutMeasured(6, 9.0, pause_reason))
+    assert ("learning rate returns" in lab.restore_backup(backup)) == bool(pause_reason)
+    lab.save_step()
+    assert lab.state.base_learning_rate == (initial_rate if pause_reason else 2 * initial_rate)

@@ -25,7 +25,7 @@ from swarmpipe.operations.former_lab import (
     record_restore,
 )
 from swarmpipe.operations.provisioning import create_output_directory, write_lab
-from swarmpipe.operations.restore_target import find_restore_step, get_backup_step
+from swarmpipe.operations.restore_target import get_backup_step, select_restore_target
 from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME
 from swarmpipe.operations.run_file import RunFile, load_run_file
 from swarmpipe.operations.runs import RunLocation, list_sibling_referees
@@ -36,20 +36,18 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, encode_json
 from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.replication.retention import list_contestable_flags
-from swarmpipe.runlog.divergence import find_best_loss
 from swarmpipe.runlog.entries import (
     Entry,
     Flag,
     KeysRetired,
     OperatorEntry,
-    PauseChanged,
     RunCreated,
     RunRestored,
     StepSaved,
 )
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, AUTHORITY_DIRECTORY_NAME, DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.migration import decode_entry
-from swarmpipe.runlog.replica import READ_LIMIT, Replay, create_rollback, iterate_entries
+from swarmpipe.runlog.replica import READ_LIMIT, Replay, iterate_entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
@@ -156,18 +154,9 @@ def restore_run(
         survivors += [sibling for directory in survivors for sibling in list_sibling_referees(directory)]
         node_directories = list(dict.fromkeys(backup.node_directories + survivors + successor_nodes))
         sources = dataclasses.replace(backup, node_directories=node_directories)
-        latest = SavedStep(sources, state if state.has_training_ended else backup_state)
-        backup_step = get_backup_step(backup_state)
-        step = target = get_backup_step(state) if state.has_training_ended else find_restore_step(archive, backup_state)
-        saved_step = latest.select_step(archive, step)
-        if step != backup_step and not saved_step.is_stored():
-            saved_step, step = latest.select_step(archive, backup_step), backup_step
-            if not state.has_training_ended:
-                doubts.append(
-                    f"a rollback to step {target} has discarded the backup's weights of step {step}, and no intact "
-                    f"copy of step {target} was found; restore an earlier backup, put the referees' directories beside "
-                    "--log, or confirm with --yes that the run continues from the discarded weights"
-                )
+        target = select_restore_target(archive, state, SavedStep(sources, backup_state), records)
+        step = target.saved_step.state.step
+        doubts += target.doubts
         if doubts and not is_confirmed:
             raise UserError(". Also, ".join(doubts))
         run_file = _load_lab_file(run_path, state)
@@ -180,7 +169,8 @@ def restore_run(
                 f"--authority {authority_directory} holds no intact {AUTHORITY_KEY_FILE} of the backup's lab"
             )
         unix_time = time.time()
-        record = RestoreRecord(get_unused_step(state, unix_time, records), unix_time, str(output_directory.resolve()))
+        next_step = get_unused_step(state, unix_time, records)
+        record = RestoreRecord(next_step, unix_time, str(output_directory.resolve()), state.get_trained_step(step))
         new_entries: list[Entry] = [
             RunRestored(
                 record.next_step,
@@ -188,17 +178,14 @@ def restore_run(
                 revokes_invites=predecessor is None,
                 ends_period=True,
                 extends_holding=True,
-            )
+            ),
+            *target.entries,
         ]
-        if not state.has_training_ended:
-            new_entries.append(create_rollback(archive, step))
-        if is_diverged := _is_step_diverged(state, step):
-            new_entries.append(PauseChanged(True))
         with create_output_directory(output_directory) as directory:
             _provision_successor(run_file, archive, directory, predecessor)
             counts = state.config.model.stage_count, len(run_file.referees)
             list_directories = functools.partial(list_owner_directories, directory, *counts)
-            _copy_weights(saved_step, list_directories, report_progress)
+            _copy_weights(target.saved_step, list_directories, report_progress)
             _copy_evidence(sources, state, list_directories, report_progress)
             for node_directory in directory.glob("coordinator-*"):
                 _copy_log(archive, state, node_directory / ARCHIVE_FILE_NAME, list(map(encode, new_entries)))
@@ -213,17 +200,8 @@ def restore_run(
     else:
         outcome = f"Step {record.next_step} will have the weights of step {step}."
     report_progress(f"The log reaches step {state.step}. {outcome}")
-    if step < backup_step:
-        report_progress(f"That is the target of a rollback, which has discarded the backup's step {backup_step}.")
-    if step != target and state.has_training_ended:
-        report_progress(
-            f"No copy of the last step {target} was found; put the referees' directories beside --log, and repeat "
-            f"this. Unless a worker returns with it, this lab needs `admin finish --force` and `export --step {step}`."
-        )
-    elif step != target:
-        report_progress(f"The rollback to step {target} is undone, because no copy of that step was found.")
-    if is_diverged:
-        report_progress(f"The run stays paused until `swarmpipe admin resume`, because {state.divergence}.")
+    for notice in target.notices:
+        report_progress(notice)
     report_progress(_describe_invites(archive.path.parent, run_file, predecessor, predecessor is latest_authority))
     if records:
         report_progress(f"This run was also restored to {successors}. That lab must not run, and its log is not used.")
@@ -250,14 +228,6 @@ def get_unused_step(state: RunState, unix_time: float, records: Iterable[Restore
         for next_step, start_time in starts  # either clock may be wrong
     )
     return (step // config.membership.snapshot_steps + 1) * config.membership.snapshot_steps
-
-
-def _is_step_diverged(state: RunState, step: int) -> bool:
-    """Return whether the rollback to step would end a pause for divergence without the operator's decision."""
-    if not state.divergence or state.has_training_ended or (state.rollback and state.rollback.step == step):
-        return False
-    best = find_best_loss(state)
-    return best is None or step > best[0]
 
 
 def _load_lab_file(path: Path, state: RunState) -> RunFile:

@@ -36,6 +36,7 @@ class RestoreRecord(msgspec.Struct, frozen=True):
     next_step: int
     unix_time: float
     output_directory: str
+    trained_step: int = -1  # The step that computed the restored weights, or -1 if it was not recorded.
 
 
 def read_restore_records(directories: Iterable[Path]) -> set[RestoreRecord]:

@@ -384,6 +384,7 @@ class RollbackRequested(BaseEntry, frozen=True):
     step: int
     weights_roots: list[bytes] = []  # one a stage; the leader fills them in
     is_revertible: bool = False  # Its rate is that of the step's weights, if it is saved. False up to 0.4.0.
+    keeps_baseline: bool = False  # Earlier losses still count towards a divergence. Only a restore sets this.
 
 
 class RollbackCancelled(BaseEntry, frozen=True):

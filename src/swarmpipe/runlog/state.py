@@ -553,8 +553,9 @@ class RunState(msgspec.Struct):
         config = self.config
         if self.rollback:
             self.rollbacks[entry.step] = self.rollback.step
-            self.rollback, self.divergence = None, ""
-            self.min_version = self.baseline_step = entry.step
+            if not self.rollback.keeps_baseline:
+                self.baseline_step, self.divergence = entry.step, ""
+            self.rollback, self.min_version = None, entry.step
         for stage, record in zip(self.stages, records, strict=True):
             if entry.step > self.step + 1:  # a history has consecutive steps
                 stage.history.clear()

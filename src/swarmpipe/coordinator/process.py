@@ -168,7 +168,7 @@ class Coordinator:
             await self.endpoint.listen(settings.listen_host, description.coordinators[self.index].port)
             self.replica = await LogReplica.open(archive, self._sources, self._set_log_error, log)
             self.log = ReplicatedLog(log, self.replica, self.endpoint, peers)
-            follow_access_list(self.replica, self.endpoint)
+            follow_access_list(self.replica, self.endpoint, description.restored_step)
             serve_archive(archive, self.endpoint)
             await self._join_log(dataset)
             await self._serve(dataset)

@@ -36,10 +36,12 @@ from swarmpipe.runlog.lab_directories import (
     SECRET_FILE_NAME,
     Address,
     LabDirectory,
+    RunDescription,
     create_lab_directories,
     format_address,
 )
 from swarmpipe.runlog.replica import load_state
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.signals import exit_on_hangup
 from swarmpipe.storage.archive import Archive
@@ -127,13 +129,25 @@ def describe_startup(lab_directory: Path) -> str:
     return "\n".join([*lines, f"Then invite volunteers: swarmpipe invite create {lab_directory} --account NAME"])
 
 
+def load_archived_state(lab: LabDirectory) -> RunState | None:
+    if not (path := lab.path / ARCHIVE_FILE_NAME).exists():
+        return None
+    with closing(Archive(path, read_only=True)) as archive:
+        return load_state(archive)
+
+
+def create_node_description(coordinator: LabDirectory) -> RunDescription:
+    """Return the run.json of a node that will replay the log from its first entry."""
+    description, state = coordinator.description, load_archived_state(coordinator)
+    restored_step = max(description.restored_step, state.restored_step if state else 0)
+    return msgspec.structs.replace(description, restored_step=restored_step)
+
+
 def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, directory: Path) -> None:
     """The key belongs to the epoch that the node's latest retirement began, whatever the clock says."""
     min_generation = coordinator.description.first_key_generation
-    if (path := coordinator.path / ARCHIVE_FILE_NAME).exists():
-        with closing(Archive(path, read_only=True)) as archive:
-            if state := load_state(archive):
-                min_generation = max(min_generation, state.key_generations.get(contact.node_id, 0))
+    if state := load_archived_state(coordinator):
+        min_generation = max(min_generation, state.key_generations.get(contact.node_id, 0))
     epoch_start = min_generation - min_generation % KEY_EPOCH_SIZE
     generation = max(min_generation + 1, epoch_start + int(1000 * time.time()) % KEY_EPOCH_SIZE)
     authority, seed = coordinator.load_authority(), secrets.token_bytes(32)
@@ -145,7 +159,7 @@ def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, d
 def add_supervisor_host(coordinator_directory: Path, index: int, address: Address, output_directory: Path) -> None:
     """Write the directory of a supervisor host. The coordinators learn of it when it starts."""
     coordinator = LabDirectory.open(coordinator_directory, "coordinator")
-    description, contact = coordinator.description, Contact(get_supervisor_host_id(index), *address)
+    description, contact = create_node_description(coordinator), Contact(get_supervisor_host_id(index), *address)
     host_count = min(MAX_SUPERVISOR_HOST_COUNT, FIRST_WORKER_ID - FIRST_RELAY_ID - len(description.relays))
     if index >= host_count:
         raise UserError(f"index={index} must be below {host_count}")
@@ -175,8 +189,9 @@ async def replace_coordinator(survivor_directory: Path, index: int, output_direc
     with create_output_directory(output_directory) as directory:
         issue_credentials(survivor, contact, "coordinator", directory)
         survivor.load_authority().save(directory / AUTHORITY_DIRECTORY_NAME)
-        for name in (DESCRIPTION_FILE_NAME, SECRET_FILE_NAME):
-            write_durably(directory / name, [(survivor_directory / name).read_bytes()], private=True)
+        write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(create_node_description(survivor))], private=True)
+        secret = (survivor_directory / SECRET_FILE_NAME).read_bytes()
+        write_durably(directory / SECRET_FILE_NAME, [secret], private=True)
         LabDirectory.open(directory).write_log_marker()
         authority = EtcdAuthority.load(survivor_directory)
         member_indices = await replace_etcd_member(contacts, index, get_client_tls(survivor_directory))

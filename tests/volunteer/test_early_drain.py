@@ -1,5 +1,6 @@
 """A drain applies to a worker whose process has started, although it has not locked its directory yet."""
 
+import shlex
 import subprocess
 import sys
 
@@ -32,3 +33,15 @@ def test_drain_applies_only_to_an_earlier_process(tmp_path, is_worker_first):
             subprocess.run(drain_command, check=True)
         worker.communicate(b"\n")
     assert worker.returncode == (0 if is_worker_first else 7)
+
+
+def test_worker_that_replaces_the_shell_after_a_drain_works(tmp_path):
+    VolunteerFiles(tmp_path).create_directory()
+    drain_command = shlex.join([sys.executable, "-m", "swarmpipe", "volunteer", "drain", "--directory", str(tmp_path)])
+    worker_command = shlex.join([sys.executable, "-c", WORKER_PROGRAM, str(tmp_path)])
+    assert (
+        subprocess.run(
+            ["sh", "-c", f"sleep 0.1; {drain_command} && exec {worker_command}"], input=b"\n", check=False
+        ).returncode
+        == 7
+    )

@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
-import psutil
 
+from swarmpipe import START_UNIX_TIME
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version, lock_directory, write_durably
 from swarmpipe.volunteer.limits import get_billing_period
@@ -44,16 +44,16 @@ class VolunteerFiles:
         return lock_directory(self.directory)
 
     def request_drain(self) -> None:
-        """The request has the start time of this process, for a worker that has not acquired its lock yet."""
+        """The request has the start time of this program, for a worker that has not acquired its lock yet."""
         with contextlib.suppress(OSError):  # on a full disk, the empty file suffices for a running worker
-            self.drain_request.write_text(str(psutil.Process().create_time()))
+            self.drain_request.write_text(str(START_UNIX_TIME))
         if self.is_running():
             self.drain_request.touch()
 
     def discard_earlier_drain(self) -> None:
-        """Keep a request only if its command started after this process."""
+        """Keep a request only if its command started after this program."""
         with contextlib.suppress(OSError, ValueError):
-            if psutil.Process().create_time() < float(self.drain_request.read_text()) <= time.time():
+            if START_UNIX_TIME < float(self.drain_request.read_text()) <= time.time():
                 return
         self.drain_request.unlink(missing_ok=True)
 

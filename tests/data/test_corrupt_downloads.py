@@ -1,7 +1,8 @@
 """A corrupt file is read again with a backoff, not for each batch that needs it."""
 
+import http.client
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -23,3 +24,24 @@ def test_corrupt_file_is_read_again_with_a_backoff(tmp_path, monkeypatch):
     (tmp_path / "shard").write_bytes(b"correct")
     clock.monotonic.return_value += 60
     assert dataset_source.read_range("shard", digest, 0, 7) == b"correct"
+
+
+@pytest.mark.parametrize("failure", ["transfer", "cache"])
+def test_download_that_breaks_or_cannot_be_stored_is_repeated_with_a_backoff(tmp_path, monkeypatch, failure):
+    def open_url(url, timeout):
+        stream = MagicMock()
+        stream.__enter__().read.side_effect = [
+            b"correct",
+            http.client.IncompleteRead(b"") if failure == "transfer" else b"",
+        ]
+        return stream
+
+    monkeypatch.setattr(source, "time", clock := SimpleNamespace(monotonic=Mock()))
+    monkeypatch.setattr(source.urllib.request, "urlopen", requests := Mock(wraps=open_url))
+    monkeypatch.setattr(source, "write_atomically", Mock(side_effect=OSError("No space left on device")))
+    dataset_source = source.DatasetSource("http://127.0.0.1", tmp_path)
+    for index in range(600):
+        clock.monotonic.return_value = index
+        with pytest.raises(UserError, match="cannot read shard"):
+            dataset_source.read_range("shard", compute_digest(b"correct"), 0, 7)
+    assert requests.call_count < 25

@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -129,3 +130,12 @@ def test_active_dataset_can_move_while_the_first_one_is_unreadable(tmp_path):
     location = str((tmp_path / "second").rename(tmp_path / "copy"))
     assert OperatorService._check_dataset(service, CheckDataset(location, config)).digest == records[1].digest
     assert "cannot read" in OperatorService._check_dataset(service, CheckDataset(locations[2], config)).rejection
+
+
+def test_update_says_that_it_does_not_move_the_first_dataset(monkeypatch):
+    monkeypatch.setattr("swarmpipe.operations.update._check_dataset", AsyncMock(return_value=b"digest"))
+    config, lines = create_config({"model": "tiny", "stage_count": 2}), []
+    lab, run_file = SimpleNamespace(dataset="/first"), SimpleNamespace(dataset="/copy", weights={"/copy": 1.0})
+    settings = SimpleNamespace(config=config, datasets=[DatasetRecord("", b"digest", 1.0)])
+    assert asyncio.run(_resolve_mix(None, lab, run_file, config, settings, False, lines.append)) == settings.datasets
+    assert "--dataset /copy" in "".join(lines)

@@ -1,6 +1,7 @@
 """Hash-checked access to the files of a dataset in a directory or on an HTTP server."""
 
 import contextlib
+import copy
 import http.client
 import os
 import shutil
@@ -28,11 +29,11 @@ BLOCK_BYTES = 4096  # zlib keeps the GIL for a checksum of this size
 
 
 class _CorruptFileError(UserError):
-    """The whole file was read, and has another digest."""
+    """The file could be opened, but its content is incomplete or has another digest."""
 
 
 class _Corruption(NamedTuple):
-    message: str
+    error: Exception
     first_time: float
     retry_time: float
 
@@ -76,18 +77,20 @@ class DatasetSource:
         self._directory = cache_directory if self._is_remote and cache_directory else Path(location).absolute()
 
     def read_file(self, name: str, expected_digest: str | None = None) -> bytes:
+        error_type = UserError
         try:
             with (
                 urllib.request.urlopen(f"{self.location.rstrip('/')}/{name}", timeout=HTTP_TIMEOUT_S)
                 if self._is_remote
                 else (self._directory / name).open("rb")
             ) as stream:
+                error_type = _CorruptFileError
                 content: bytes = stream.read(MAX_FILE_BYTES + 1)
                 if len(content) > MAX_FILE_BYTES:
                     raise UserError(f"{name} of dataset {self.location} exceeds {MAX_FILE_BYTES} bytes")
                 content += stream.read()  # Only a read without a size raises for a body below its Content-Length.
         except (OSError, ValueError, http.client.HTTPException) as error:
-            raise UserError(f"cannot read {name} of dataset {self.location}: {error}") from error
+            raise error_type(f"cannot read {name} of dataset {self.location}: {error}") from error
         if expected_digest is not None and compute_digest(content) != expected_digest:
             raise _CorruptFileError(
                 f"{name} of dataset {self.location} is corrupt: its digest differs from the manifest's"
@@ -129,16 +132,16 @@ class DatasetSource:
                 raise UserError(f"cannot read {name} of dataset {self.location}: {error}") from error
 
     def _open_with_backoff(self, name: str, expected_digest: str) -> _VerifiedFile:
-        """Each attempt transfers the whole file, so the next one waits for as long as the file has been corrupt."""
+        """Each attempt transfers the whole file, so the next one waits for as long as they have failed."""
         if (corruption := self._corruptions.get(name)) and time.monotonic() < corruption.retry_time:
-            raise UserError(corruption.message)
+            raise copy.copy(corruption.error)
         try:
             file = self._open_file(name, expected_digest)
-        except _CorruptFileError as error:
+        except (_CorruptFileError, OSError) as error:  # OSError: the cache cannot store the download
             now = time.monotonic()
             first_time = corruption.first_time if corruption else now
             delay_s = min(now - first_time, MAX_CORRUPT_RETRY_DELAY_S)
-            self._corruptions[name] = _Corruption(str(error), first_time, now + delay_s)
+            self._corruptions[name] = _Corruption(copy.copy(error), first_time, now + delay_s)
             raise
         self._corruptions.pop(name, None)
         return file

@@ -146,6 +146,8 @@ async def _resolve_mix(
                 checked_locations[digest] = location
         if is_first and digest != current[0].digest:
             raise UserError(f"[lab] dataset cannot change during a run; name {location} in a [[datasets]] table")
+        if is_first and location != lab.dataset:
+            report(f"The first dataset moves only if coordinators and referees start with `--dataset {location}`.")
         if digest in records:
             raise UserError(f"dataset {location} is a copy of another dataset of the mix")
         records[digest] = DatasetRecord("" if is_first else location, digest, weight)

@@ -6,7 +6,9 @@
 
 **Cause.** Any answer to `GetAuthority` counted as an acceptance, and a coordinator answers that before it has read the log.
 
-**Fix.** Only an answer to `ReadCurrentLog` counts, which a coordinator gives once it has the whole log. One without an archive gets the stage records only from processes that have accepted the upgrade.
+**Fix.** A coordinator counts only if its archive is as long as that of the waiting process. One without an archive gets the stage records only from processes that have accepted the upgrade.
+
+**Failed attempt.** Waiting until a coordinator serves the log deadlocked on real processes: it first waits for a referee to confirm its disk.
 
 **Cost.** In that upgrade, referees start only after a coordinator has caught up.
 

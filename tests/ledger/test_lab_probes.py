@@ -10,8 +10,9 @@ from swarmpipe.operations import log_upgrade
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list
+from swarmpipe.runlog.archive_server import serve_archive
 from swarmpipe.runlog.lab_directories import LabDirectory
-from swarmpipe.runlog.messages import Page, ReadCurrentLog
+from swarmpipe.storage.archive import Archive
 from swarmpipe.transport.endpoint import Endpoint
 from tests.cli.commands import get_error, run_command
 from tests.ledger.paying_lab import PayingLab
@@ -21,13 +22,18 @@ def test_coordinator_that_listens_without_the_log_does_not_accept_the_upgrade(tm
     async def probe_coordinator(directory):
         coordinator, referee = (LabDirectory.open(directory / name) for name in ("coordinator-0", "referee"))
         endpoint = Endpoint(coordinator.credentials)
+        archives = [Archive(path / "archive.sqlite") for path in (tmp_path, coordinator.path)]
         try:
             await endpoint.listen("127.0.0.1", coordinator.get_own_contact().port)
             assert not await log_upgrade.is_upgrade_accepted(referee)
-            endpoint.register(ReadCurrentLog, lambda *_: Page([]), ["referee"])
+            serve_archive(archives[0], endpoint)
+            assert not await log_upgrade.is_upgrade_accepted(referee)
+            serve_archive(archives[1], endpoint)  # A coordinator serves nothing else until a referee has started.
             assert await log_upgrade.is_upgrade_accepted(referee)
         finally:
             await endpoint.close()
+            for archive in archives:
+                archive.close()
 
     with PayingLab(tmp_path, small_dataset) as lab:
         lab.archive.close()

@@ -11,9 +11,10 @@ from swarmpipe.coordinator.process import LOG_FILE_NAME, open_log
 from swarmpipe.operations.former_lab import PROBE_TIMEOUT_S
 from swarmpipe.operations.lab_processes import create_coordinator_settings, log_line
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runlog.entries import LOG_FORMAT_VERSION, LogUpgraded, RunCreated
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import Page, ReadCurrentLog
+from swarmpipe.runlog.messages import GetLogPosition
 from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.referees import is_confirmed_by_any
 from swarmpipe.runlog.replica import load_state, read_records
@@ -37,19 +38,22 @@ def check_audits_closed(directory: Path) -> None:
 
 
 async def is_upgrade_accepted(lab: LabDirectory) -> bool:
-    """Return whether another coordinator of this release serves the log. One without an archive listens before that."""
+    """Return whether another coordinator of this release has archived as many entries as lab.
+
+    One that starts without an archive skips the check, but gets no stage record until another process has passed it.
+    """
     peers = [contact for contact in lab.description.coordinators if contact != lab.get_own_contact()]
     with closing(Archive(lab.path / ARCHIVE_FILE_NAME, read_only=True)) as archive:
-        request = ReadCurrentLog(archive.read_position(0), is_linearizable=True)
+        entry_count = archive.count_entries()
     async with AsyncExitStack() as stack:
         endpoint = Endpoint(lab.credentials)
         stack.push_async_callback(endpoint.close)
 
-        async def is_log_served(contact: Contact) -> bool:
-            await endpoint.call(contact, request, Page, PROBE_TIMEOUT_S)
-            return True
+        async def has_entries(contact: Contact) -> bool:
+            position = await endpoint.call(contact, GetLogPosition(), LogPosition, PROBE_TIMEOUT_S)
+            return position.entry_count >= entry_count
 
-        return bool(peers) and await is_confirmed_by_any(peers, is_log_served)
+        return bool(peers) and await is_confirmed_by_any(peers, has_entries)
 
 
 async def _wait_for_decision(lab: LabDirectory, state: RunState) -> None:

@@ -66,3 +66,58 @@ def test_cutoff_does_not_wait_for_the_screen_of_an_isolated_replica():
     harness.admission._is_last_cutoff = lambda member: True
     harness.stage.members[SUBJECT_ID].is_isolated = True
     assert not harness.admission.has_expiring_update(harness.stage.now)
+
+
+def test_open_screen_delays_no_record_beyond_the_round_timeout():
+    """The screen stays open throughout: its timeout grows with step_interval_s, and the round timeout does not."""
+    stage = ScriptedStage()
+    stage.save_steps(3)
+    stage.supervisor.admission._is_last_cutoff = lambda member: member.node_id == 100
+    stage.supervisor.audits.is_screen_open = lambda update: update.node_id == 100
+    stage.supervisor.audits.is_screen_running = stage.supervisor.audits.is_screen_open
+    assert stage.prepare_record(timeout_s=2.0) or stage.prepare_record(stage.supervisor.round.plan.schedule.timeout_s)
+
+
+def create_late_screen(is_referee_available=True):
+    """Return a harness, its update at the last cutoff, and the unanswered assignment of that update's screen."""
+    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0, max_staleness=2)
+    harness.stage.is_referee_available = is_referee_available
+    harness.submit()
+    harness.report("passed")
+    update, assignment = harness.submit(), harness.pop_task()
+    harness.save_step(2)
+    for _ in range(2):
+        harness.advance(0.5)
+        harness.admission.track_delays(cutoff_time=harness.stage.now, screen_wait_s=1.0)
+    return harness, update, assignment
+
+
+@pytest.mark.parametrize("referee_state", ["available", "busy", "unavailable"])
+def test_silent_screener_delays_no_save(referee_state):
+    harness, update, (silent_id, _) = create_late_screen(referee_state != "unavailable")
+    if referee_state == "busy":
+        harness.report("deferred")
+    (screener_id,) = harness.report_all("passed")
+    assert screener_id != silent_id and (screener_id == REFEREE_ID) == (referee_state == "available")
+    assert not harness.admission.has_expiring_update(harness.stage.now) and harness.list_admitted() == [update]
+    harness.admission.on_round_started({SUBJECT_ID: [update]})
+    assert not harness.admission.awaits_screen()
+
+
+@pytest.mark.parametrize("outcomes", [("passed", "failed"), ("passed", "unanswered"), ("failed", "passed")])
+def test_pass_of_a_concurrent_screen_suppresses_no_report(outcomes):
+    harness, _, assignment = create_late_screen()
+    harness.report(outcomes[0])
+    harness.report(outcomes[1], assignment)
+    assert harness.audits.suspect_ids == {SUBJECT_ID} and not harness.list_admitted()
+
+
+def test_neither_cutoff_nor_round_waits_for_the_late_screen_of_a_node_without_delay_budget():
+    harness, update, _ = create_late_screen()
+    cutoff_time = harness.stage.now
+    assert harness.admission.has_expiring_update(cutoff_time)
+    harness.advance(1.5)
+    harness.admission.track_delays(cutoff_time, screen_wait_s=1.0)
+    assert not harness.admission.has_expiring_update(cutoff_time) and not harness.list_admitted()
+    harness.report("passed")
+    assert harness.list_admitted() == [update]

@@ -197,8 +197,9 @@ class Harness:
                     entries.SavedUpdate(u.header.sequence, u.update_id, 0, u.header.batch_ids, u.is_sampled)
                     for u in admission.admitted
                 ]
-                work.append(entries.NodeWork(node_id, last := admission.resolved_sequence, updates, 1.0, {}))
-                members[node_id].submitted = {key: u for key, u in members[node_id].submitted.items() if key > last}
+                last, deferred, member = admission.resolved_sequence, admission.deferred_sequences, members[node_id]
+                work.append(entries.NodeWork(node_id, last, updates, 1.0, {}, deferred_sequences=deferred))
+                member.submitted = {key: u for key, u in member.submitted.items() if key > last or key in deferred}
             for member in members.values():
                 member.step = state.step + 1
             holders = [entries.Holder(node_id, str(node_id)) for node_id in list(self.signers)[:3]]

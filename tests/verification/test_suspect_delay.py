@@ -1,9 +1,14 @@
 """A suspect delays the updates of other nodes only while a verdict can still admit them."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from swarmpipe.coordinator.supervisor.delay_budget import ALL_SUSPECTS_RATIO, REFILL_STEPS
 from swarmpipe.protocol.audit_messages import ScreenTask, UpdateTask
 from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.runlog.credit.balance import Balance
+from swarmpipe.runlog.credit.lots import Lot
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 CONSUMER_ID = 103
@@ -23,10 +28,74 @@ def test_update_with_an_unverified_input_blocks_no_later_update(harness):
     harness.report_all("withheld")
     update = harness.submit(CONSUMER_ID)
     harness.report("passed")
-    assert not harness.list_admitted()
+    assert harness.list_admitted() == [update]
     harness.record_outcomes()
     admission = harness.admission.select_updates(harness.stage.members.values())[CONSUMER_ID]
     assert admission.admitted == [update] and admission.refused_hops == {"unverified_input": 3}
+
+
+def test_silent_suspect_delays_no_update_that_is_independent_of_it():
+    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
+    updates = [harness.submit(CONSUMER_ID, upstream_id=node_id) for node_id in (SUBJECT_ID, None)]
+    harness.report_all("passed")
+    harness.submit()
+    harness.report_all("unanswered")
+    harness.record_outcomes()
+    assert harness.list_admitted() == updates[1:]
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_deferred_update_is_saved_once_after_a_later_one(has_failover):
+    harness, submissions = Harness(audit_rate=0.0, max_staleness=3), []
+    for upstream_id in (SUBJECT_ID, 101, None):
+        harness.submit(CONSUMER_ID, upstream_id=upstream_id)
+        submissions.append(harness.submission)
+    for suspect_ids, expected in [([SUBJECT_ID, 101], [2]), ([101], [0]), ([], [1]), ([], [])]:
+        harness.statuses[0] = SimpleNamespace(suspect_ids=suspect_ids)
+        if has_failover:
+            harness.start_scheduler()
+        for message in submissions:
+            harness.admission.handle_submission(harness.stage.members[CONSUMER_ID], message)
+        assert [update.header.sequence for update in harness.list_admitted()] == expected
+        harness.save_step()
+        if 101 in suspect_ids:
+            assert harness.get_retention(CONSUMER_ID).resolved_sequence < 1
+    assert not harness.stage.members[CONSUMER_ID].submitted
+    assert harness.stage.state.ledger.get_balance(CONSUMER_ID).update_count == 3
+
+
+def test_pass_of_a_deferred_update_confirms_no_later_update():
+    balance = Balance()
+    for sequence in (3, 5, 4):
+        balance.add_lot(Lot(sequence, 1, 1))
+    balance.confirm_lots(step=1, sequence=4)
+    assert balance.confirmed_count == 1
+
+
+def test_cutoffs_wait_for_one_suspect_only_within_its_delay_budget(harness):
+    harness.report("withheld")
+    harness.save_step(2)
+    admission = harness.admission
+    for is_awaited in (True, False):
+        harness.stage.now += 1.0
+        admission.track_delays(cutoff_time=harness.stage.now - 0.6, screen_wait_s=1.0)
+        assert admission.has_expiring_update(cutoff_time=0.0) == is_awaited and not harness.list_admitted()
+    for _ in range(REFILL_STEPS):
+        admission.delays.handle_step_saved()
+    assert admission.has_expiring_update(cutoff_time=0.0)
+
+
+def test_cutoffs_wait_for_a_series_of_suspects_only_within_their_common_budget(harness):
+    harness.report("passed")
+    harness.statuses[0] = status = SimpleNamespace(suspect_ids=[SUBJECT_ID])
+    harness.save_step(2)
+    for index in range(ALL_SUSPECTS_RATIO):
+        assert harness.admission.has_expiring_update(cutoff_time=0.0)
+        status.suspect_ids = [200 + index]
+        harness.stage.now += 1.0
+        harness.admission.track_delays(cutoff_time=0.0, screen_wait_s=1.0)
+        status.suspect_ids = [SUBJECT_ID]
+    assert not harness.admission.has_expiring_update(cutoff_time=0.0)
 
 
 def test_cutoff_does_not_wait_for_a_suspect_whose_check_has_closed(harness):

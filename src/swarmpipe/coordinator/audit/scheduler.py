@@ -116,6 +116,10 @@ class AuditScheduler:
         """The suspects whose dispute has ended without a verdict. Only saved steps end their suspicion."""
         return self._checks.unjudged_ids
 
+    @property
+    def max_usual_screen_s(self) -> float:
+        return self._screens.max_usual_s
+
     def handle(self, sender_id: int, message: Message) -> None:
         match message:
             case AuditReport() if screen := self._screens.screens.get(message.task_id):
@@ -251,12 +255,14 @@ class AuditScheduler:
                 self._edges.report_receipt(signed)
 
     def is_screen_open(self, update: SubmittedUpdate) -> bool:
-        return update.update_id in self._screens.list_evidence_ids(update.node_id)
+        return bool(self._screens.list_screeners(update))
+
+    def duplicate_screen(self, update: SubmittedUpdate) -> None:
+        self._screens.duplicate_screen(update)
 
     def is_screen_running(self, update: SubmittedUpdate) -> bool:
         """Return whether update has an open screen whose screener is available, and can therefore report."""
-        stage, screens = self._stage, self._screens.screens.values()
-        screener_ids = (screen.screener_id for screen in screens if update.update_id in screen.evidence_ids)
+        stage, screener_ids = self._stage, self._screens.list_screeners(update)
         return any(stage.is_referee_available if key == REFEREE_ID else key in stage.members for key in screener_ids)
 
     def on_round_started(self, round_id: bytes, admitted: dict[int, list[SubmittedUpdate]]) -> None:
@@ -507,9 +513,10 @@ class AuditScheduler:
             for check in checks
             if isinstance(check.task, ContributionTask)
         }
+        deferred_sequences = state.ledger.get_balance(node_id).deferred_sequences
         message = RetainEvidence(
             state.step,
-            state.get_resolved_sequence(node_id),
+            min(deferred_sequences) - 1 if deferred_sequences else state.get_resolved_sequence(node_id),
             [check.evidence_id for check in checks],
             self._screens.list_evidence_ids(node_id) + ([header.compute_id()] if header else []),
             {terms_id: statement.tile_index for terms_id, statement in contributions.items()},

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.coordinator.stage_context import Member, StageContext
-from swarmpipe.coordinator.supervisor.admission import NodeAdmission
+from swarmpipe.coordinator.supervisor.admission import NodeAdmission, has_unresolved_update
 from swarmpipe.coordinator.supervisor.aggregators import MIN_UPLOAD_RATIO, TileAssignment
 from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_stored_tiles
 from swarmpipe.coordinator.supervisor.round_plan import MIN_AWAITED_UPLOAD_RATIO, DocumentSender, create_plan
@@ -223,6 +223,10 @@ class Round:
                     offenses.record_outcome("contributing", node_id, has_failed, aggregator_id)
                     offenses.record_outcome("aggregating", aggregator_id, omitted_share > 0, node_id)
 
+    @property
+    def deadline(self) -> float:
+        return self._start_time + self._timeout_s
+
     def create_record(self, audits: AuditOutcomes) -> StageRecord:
         assert isinstance(self.phase, Prepared)
         shares, slow_ids = self._measure_shares(), self._list_slow_contributors()
@@ -237,7 +241,8 @@ class Round:
             share, refused_hops = shares.get(node_id, 0.0), dict(admission.refused_hops)
             excused_share = self._measure_excused_share(node_id) if 0 < share < FULLY_PAID_RATIO else 0.0
             sequence, is_slow = admission.resolved_sequence, node_id in slow_ids
-            work.append(NodeWork(node_id, sequence, updates, share, refused_hops, excused_share, is_slow))
+            deferred = admission.deferred_sequences
+            work.append(NodeWork(node_id, sequence, updates, share, refused_hops, excused_share, is_slow, deferred))
         return StageRecord(
             self.stage.stage_index,
             self.step,
@@ -330,10 +335,7 @@ class Round:
             return
         reported_mask = _create_mask(self._reported)
         held_masks = {item: reported_mask & ~self._missing_masks.get(key, 0) for key, item in self.replicas.items()}
-        resolved = {node_id: admission.resolved_sequence for node_id, admission in self.admissions.items()}
-        training_ids = {
-            key for key, item in self.replicas.items() if max(item.submitted, default=-1) > resolved.get(key, -1)
-        }
+        training_ids = {key for key, item in self.replicas.items() if has_unresolved_update(item, self.admissions)}
         mask = select_stored_tiles(held_masks, training_ids)
         if mask != _create_mask(self.statements):
             stage.emit("round_repaired", step=self.step, tile_count=mask.bit_count())
@@ -406,7 +408,7 @@ class Round:
         return self._documents.send_document(result, self.replicas)
 
     def _fail_round(self, reason: str) -> None:
-        self.stage.timeout_count += self.stage.now >= self._start_time + self._timeout_s
+        self.stage.timeout_count += self.stage.now >= self.deadline
         self.phase = Failed(reason)
         self._suspend_failed_aggregators()
 

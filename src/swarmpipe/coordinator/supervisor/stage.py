@@ -10,7 +10,7 @@ from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.abandoned_updates import AbandonedUpdates
-from swarmpipe.coordinator.supervisor.admission import AdmissionControl
+from swarmpipe.coordinator.supervisor.admission import AdmissionControl, has_unresolved_update
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.grants import GrantTable
@@ -194,9 +194,8 @@ class Supervisor:
                 stage.layout = create_layout(state.config, stage.stage_index)
             for work in record.work + record.abandoned_work:
                 if member := stage.members.get(work.node_id):
-                    member.submitted = {
-                        s: update for s, update in member.submitted.items() if s > work.resolved_sequence
-                    }
+                    is_resolved = state.ledger.get_balance(work.node_id).is_resolved
+                    member.submitted = {s: update for s, update in member.submitted.items() if not is_resolved(s)}
             self._abandoned.handle_step_saved(record)
             self.audits.on_step_saved(record)
             if self.round and self.round.round_id == record.round_id:
@@ -211,6 +210,7 @@ class Supervisor:
             self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
             self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
             self.claims.handle_step_saved()
+            self.admission.delays.handle_step_saved()
             stage.offenses.handle_step_saved()
         self._is_roster_changed |= isinstance(entry, entries.NodesDraining)
         if isinstance(entry, entries.NodesFlagged | entries.NodesMoved | entries.InviteRevoked):
@@ -250,6 +250,7 @@ class Supervisor:
             self._audit_time = stage.now + AUDIT_INTERVAL_PER_MEMBER_S * len(stage.members)
             stage.swarm_member_count = sum(len(status.replicas) for status in self._statuses.values())
             self.audits.tick()
+            self.admission.track_delays(self._cutoff_time, self._get_screen_wait_s())
             published = self._statuses.get(stage.stage_index)
             self._is_roster_changed |= published is not None and set(published.suspect_ids) != self.audits.suspect_ids
         if stage.now < self._settle_time:
@@ -299,10 +300,12 @@ class Supervisor:
             self._abandon_round("the operator paused the run")
         self._cutoff_time = stage.now + max(stage.state.step_interval_s, status.traffic.round_trip_s if status else 0.0)
 
+    def _get_screen_wait_s(self) -> float:
+        return max(MIN_SCREEN_WAIT_S, SCREEN_WAIT_STEPS * self.stage.state.step_interval_s)
+
     def _has_deferred_update(self) -> bool:
         admissions = self.admission.select_updates(members := self._list_replicas())
-        resolved = {node_id: admission.resolved_sequence for node_id, admission in admissions.items()}
-        return any(max(member.submitted, default=-1) > resolved.get(member.node_id, -1) for member in members)
+        return any(has_unresolved_update(member, admissions) for member in members)
 
     def _check_liveness(self) -> None:
         stage, timeout_s = self.stage, self.stage.config.membership.heartbeat_timeout_s
@@ -402,8 +405,7 @@ class Supervisor:
         stage = self.stage
         if stage.now < self._cutoff_time:
             return False
-        screen_wait_s = max(MIN_SCREEN_WAIT_S, SCREEN_WAIT_STEPS * stage.state.step_interval_s)
-        if stage.now < self._cutoff_time + screen_wait_s and (
+        if stage.now < self._cutoff_time + self._get_screen_wait_s() and (
             self.admission.has_expiring_update(self._cutoff_time)
             or (stage.state.pause_entry_count and self._has_deferred_update())
         ):
@@ -473,7 +475,7 @@ class Supervisor:
             self._failed_contributors.append(set(current.admitted))
             self.partitions.handle_unsaved_round(current.unreachable)
             return self._abandon_round(self._failure)
-        if self._record is None and self.admission.take_screen_failure():
+        if self._record is None and self.admission.take_screen_failure(current.deadline):
             return self._abandon_round("an update of the round has not passed its screen")
         if not isinstance(current.phase, Prepared) or self.admission.awaits_screen():
             return None
@@ -524,6 +526,7 @@ class Supervisor:
             replica_count=len(stage.members),
             first_aggregators=[member.contact for member in self._custody.first_aggregators],
             round_trip_s=status.traffic.round_trip_s if status else 0.0,
+            deferred_sequences=state.ledger.get_balance(node_id).deferred_sequences,
         )
 
     def _create_status(self) -> StageStatus:

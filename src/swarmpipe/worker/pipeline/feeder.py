@@ -55,6 +55,7 @@ class Feeder:
         self._release_time = 0.0  # of the latest microbatch, as scheduled
         self._rate = 0.0  # The supervisor assigns these microbatches a second.
         self._return_delays: deque[ReturnDelay] = deque(maxlen=RETURN_SAMPLE_COUNT)
+        self._unwired_time = -math.inf  # It last had no successors then, so earlier microbatches measure that outage.
 
     @property
     def return_s(self) -> float:
@@ -63,7 +64,8 @@ class Feeder:
         Timeouts count only in the median. A few mean failed nodes, and many mean that the steps are too short.
         """
         if not self._return_delays:
-            return max((self._state.now - item.start_time for item in self._state.open_hops.values()), default=0.0)
+            start_times = (item.start_time for item in self._state.open_hops.values())
+            return max((self._state.now - time for time in start_times if time >= self._unwired_time), default=0.0)
         median_s = statistics.median_high(item.delay_s for item in self._return_delays)
         delays = sorted(item.delay_s for item in self._return_delays if not item.is_lost) or [median_s]
         remaining_s = max(item.remaining_s for item in self._return_delays) or math.inf
@@ -75,7 +77,7 @@ class Feeder:
 
     def handle_closed_hop(self, open_hop: OpenHop, is_lost: bool) -> None:
         state = self._state
-        if open_hop.hop.forward:
+        if open_hop.hop.forward and open_hop.start_time >= self._unwired_time:
             version = open_hop.hop.forward.receipt.version  # a later stage could lower the hop's to delay the cutoffs
             superseded_time = state.replica.commit_times.get(version + 1, state.now)
             delays, step = self._return_delays, state.replica.saved_step
@@ -91,6 +93,9 @@ class Feeder:
 
     def feed_pipeline(self) -> None:
         state = self._state
+        if not state.router.successors:
+            self._unwired_time = state.now
+            self._return_delays.clear()
         if not state.can_open_hop:
             return
         if state.config.pipeline.has_long_passes:  # a new lease then takes far less time than an old one adds to a step

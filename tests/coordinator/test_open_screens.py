@@ -121,3 +121,12 @@ def test_neither_cutoff_nor_round_waits_for_the_late_screen_of_a_node_without_de
     assert not harness.admission.has_expiring_update(cutoff_time) and not harness.list_admitted()
     harness.report("passed")
     assert harness.list_admitted() == [update]
+
+
+def test_step_after_a_late_cutoff_lasts_half_an_interval():
+    stage = ScriptedStage()
+    stage.save_steps(2)
+    stage.supervisor.admission.has_expiring_update = lambda cutoff_time: stage.state.step == 1
+    stage.save_steps(1)
+    assert stage.prepare_record(timeout_s=0.35 * stage.state.step_interval_s) is None
+    assert stage.prepare_record(timeout_s=0.25 * stage.state.step_interval_s)

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.testbed.test_offline_suspects import train_with_offline_suspects
 from tests.testbed.test_simulated_cutoff import create_simulation
 
 
@@ -11,8 +10,3 @@ def test_first_step_of_three_emulated_20b_replicas_is_saved_within_14_seconds(tm
     simulation, update_counts = create_simulation(tmp_path)
     simulation.run_unchecked()
     assert update_counts == [simulation.oracle.state.config.optimizer.local_steps] * 9
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the step after a late cutoff is too short for an update")
-def test_fifth_step_after_two_suspects_have_left_has_work_in_every_stage(tmp_path):
-    assert all(record.has_work for record in train_with_offline_suspects(tmp_path)[-2:])

@@ -33,6 +33,4 @@ def train_with_offline_suspects(tmp_path):
 
 
 def test_training_continues_although_every_waiting_update_depends_on_a_suspect(tmp_path):
-    """tests/known_bugs/test_step_duration.py requires work in the last step."""
-    records = train_with_offline_suspects(tmp_path)
-    assert any(all(record.has_work for record in saved) for saved in (records[-4:-2], records[-2:]))
+    assert all(record.has_work for record in train_with_offline_suspects(tmp_path)[-2:])

@@ -78,8 +78,8 @@ class ScreenTable:
     @property
     def max_usual_s(self) -> float:
         """A screen that has run for longer is late."""
-        interval_s = self._stage.state.step_interval_s
-        return max(MIN_LATE_STEPS * interval_s, LATE_RATIO * statistics.median(self._durations or [interval_s]))
+        median_s = statistics.median(self._durations or [math.inf])
+        return max(MIN_LATE_STEPS * self._stage.state.step_interval_s, LATE_RATIO * median_s)
 
     def offer_update(self, signed: Signed, header: UpdateHeader, records: Sequence[HopRecord]) -> None:
         stage = self._stage

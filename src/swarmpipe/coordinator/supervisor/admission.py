@@ -40,6 +40,7 @@ class AdmissionControl:
         self._audits = audits
         self._unscreened: list[SubmittedUpdate] = []  # of the latest round, whose screens were open at its cutoff
         self._restarted_step: int | None = None  # After this saved step, one of those screens has ended a round.
+        self._overdue: list[SubmittedUpdate] = []  # Their screens were still running at a round's deadline.
         self.delays = DelayBudget()
         self._delay_time = stage.now
 
@@ -110,7 +111,8 @@ class AdmissionControl:
         stage, node_ids = self._stage, {update.node_id for update in self._unscreened}
         self._unscreened = list(filter(self._audits.is_screen_open, self._unscreened))
         live_ids = {key for key in node_ids if key in stage.members and not stage.members[key].is_silent}
-        is_overdue = stage.now >= deadline and self.awaits_screen()
+        if is_overdue := stage.now >= deadline and self.awaits_screen():
+            self._overdue = self._unscreened
         if has_failed := is_overdue or node_ids != live_ids - self._audits.suspect_ids:
             self._restarted_step, self._unscreened = stage.state.step, []
         return has_failed
@@ -178,7 +180,7 @@ class AdmissionControl:
 
     def _exceeds_delay_budget(self, update: SubmittedUpdate) -> bool:
         is_late = self._is_screen_late(update) and self.delays.is_exhausted(update.node_id)
-        return is_late and self._audits.is_screen_running(update)
+        return (is_late or update in self._overdue) and self._audits.is_screen_running(update)
 
     def _list_suspects(self) -> set[int]:
         """A status is earlier than the log, but is missing after a restart, and old if its link is down."""

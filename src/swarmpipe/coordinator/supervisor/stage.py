@@ -50,6 +50,7 @@ SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 FIRST_CUTOFF_WAIT_STEPS = 20
 SCREEN_WAIT_STEPS = 1.0  # A cutoff waits this long for the verdicts on updates that no later one can admit.
 MIN_SCREEN_WAIT_S = 1.0
+MIN_LATE_INTERVAL_STEPS = 0.5  # The cutoff after a late one leaves the replicas this long for new updates.
 RECENT_STEP_COUNT = 2
 SALVAGE_STEPS = 0.4  # After a flag, replicas get this long to repeat the valid hops of their dropped updates.
 MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with a few contributors is repeated without them
@@ -97,7 +98,8 @@ class Supervisor:
         self._publish_status = publish_status
         self._record: StageRecord | None = None
         self._record_send_time = 0.0
-        self._cutoff_time = max(cutoff_time, stage.now)
+        self._cutoff_time = self._scheduled_time = max(cutoff_time, stage.now)
+        self._min_next_cutoff_time = 0.0
         self._status_time = self._liveness_time = self._audit_time = self._commit_time = 0.0
         self._is_roster_changed = False
         self._wiring = StageWiring(stage)
@@ -207,7 +209,8 @@ class Supervisor:
             record_saved_hops(stage.members, record)
             if entry.step == 0:
                 self._custody.select_first_aggregators()
-            self._commit_time, self._cutoff_time = stage.now, stage.now + entry.cutoff_delay_s
+            self._commit_time, self._scheduled_time = stage.now, stage.now + entry.cutoff_delay_s
+            self._cutoff_time = max(self._scheduled_time, self._min_next_cutoff_time)
             self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
             self.claims.handle_step_saved()
             self.admission.delays.handle_step_saved()
@@ -461,6 +464,9 @@ class Supervisor:
             candidates = self.partitions.select_aggregating_side(replicas, contributors)
             assignments = self._custody.assign_tiles(candidates, excluded_ids) if contributors else []
             self.round = Round(stage, replicas, admissions, assignments)
+        # The leader schedules the next cutoff from _scheduled_time, so a late round would shorten the next step.
+        late_s = stage.now - self._scheduled_time
+        self._min_next_cutoff_time = stage.now + min(late_s, MIN_LATE_INTERVAL_STEPS * stage.state.step_interval_s)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self.audits.on_round_started(self.round.round_id, self.round.admitted)
         self._abandoned.handle_round_started()

@@ -1,21 +1,27 @@
-# A suspect with an open check blocks independent updates (open)
+# A suspect with an open check delayed cutoffs and independent updates
 
 **Found by** the simulator's outcome search, at 9bd92d2d.
 
-**How it showed.** Seeds 9300031 and 9300351 ended 0.033 and 0.113 nats above their controls after 100 s. Rule 3 allows 0.02. The first cheater answers no request for evidence.
-The second serves only the referee, and restarts at each screen, again and again. In a run five times as long, the first ends 0.003 above its control.
+**How it showed.** Three runs of 100 s with one cheater among 20 workers exceeded rule 3's loss bound of 0.02 nats.
 
-**Cause.** That of [damage-1](damage-1-suspect-without-verdict-stalls-steps.md), while a verdict is still possible. A late pass also cost its subject nothing, so it could repeat the delay without end.
+| Seed | The cheater | Loss excess before | After | Goodput before | After |
+|---|---|---|---|---|---|
+| 9300031 | Answers no request for evidence | 0.025 | -0.016 | 99% | 99% |
+| 9300351 | Serves only the referee, and restarts at each screen | 0.044 | 0.006 | 96% | 95% |
+| 9400767 | Serves checks, but no screen | 0.053 | 0.007 | 96% | 99% |
 
-**Attempt.** Besides the fix of damage-1, a node whose screens are unserved more often than its peers' is suspended for `serving_screens`. Both changes remain, but the seeds still end 0.025 and 0.044 above their controls.
-The statistical test is slow. A cheater that answers requests for evidence during 2 s of every 12 was first suspended at step 41, and the run saved 80 steps in 200 s instead of about 100.
-An answer just before the timeout does not count against it.
+**Cause.** An update's last cutoff waited up to an interval for its screen and its suspects, however often one node had caused that. Each wait cost the optimizer a step, and lengthened the interval and so the next wait.
+A worker's updates were also resolved in order, so one that depended on a suspect held back all later ones.
 
-**What remains.** Refusing the dependent updates at once would let a false report or a crash cost honest workers their work. A fix must admit a worker's later updates before the deferred one.
-The log, the ledger and the worker all resolve updates by one `resolved_sequence`, and changing that was not attempted.
+**Fix.** Steps save the later updates, and `NodeWork.deferred_sequences` lists those that still wait. A passed check confirms no lot beyond the first one with a higher sequence.
+The waits for one node have a budget of one interval in 64 steps, and those for all suspects together eight times that.
 
-**Cost.** An honest node whose screens keep timing out, unlike its peers', gets no work for 10 steps, doubling. It keeps its credit.
+**Failed attempt.** Suspending a node whose screens are often unserved remains, but was too slow by itself. The figures "before" include it.
 
-**Test.** `tests/known_bugs/test_bounded_damage.py`, and `tests/verification/test_suspect_delay.py` for the suspension.
+**What cannot be fixed.** An update is stale if its suspect is not cleared by its last cutoff. Until the verdict, the supervisor cannot tell a slow honest suspect from a forger that delays its evidence.
+Saving the update would save a disputed value, keeping it would break promise 2, and waiting for the verdict would let the forger delay a save beyond its deadline.
 
-Of 1,000 later seeds, only 9400767 failed, by 0.053 nats. Its cheater also withholds screens; it was not diagnosed further.
+**Cost.** An honest node that has used up its budget loses an update whose screen is still late at its last cutoff, and its consumers lose theirs if it is a suspect then.
+With 15% of the uplinks of `strategies.toml` at 8 Mbps, 8.1% of the honest hops were unpaid, against 16.2% before (simulated, one run each, between which other fixes landed too).
+
+**Test.** `tests/verification/test_suspect_delay.py`, and the three seeds in `tests/testbed/test_suspect_damage.py`.

@@ -1,4 +1,4 @@
-# The step after a late cutoff can lack work (open)
+# The step after a late cutoff could lack work
 
 **Found by** a simulated test of offline suspects, after the checks of a round were moved before its save.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The leader schedules a cutoff from the previous scheduled one, although a supervisor may have delayed that for a verdict.
 
-**Fix.** None was attempted.
+**Fix.** A supervisor whose round started late leaves as much time before its next cutoff, up to half an interval.
 
-**Cost.** None.
+**Cost.** After a late round, the run returns to its schedule up to half an interval later.
 
-**Test.** The original assertion is an expected failure in `tests/known_bugs/test_step_duration.py`. `tests/testbed/test_offline_suspects.py` accepts work in either of the last two steps.
+**Test.** `test_step_after_a_late_cutoff_lasts_half_an_interval` in `tests/coordinator/test_open_screens.py`. `tests/testbed/test_offline_suspects.py` has its original assertion again.

@@ -210,7 +210,8 @@ class AuditScheduler:
         """Sample an update, which its signer can no longer change, unless an earlier session has done so."""
         stage, sequence = self._stage, update.header.sequence
         if earlier or self._checks.has_other_check(signed, sequence):  # A resubmission can omit its admission.
-            update.is_sampled = earlier is not None and earlier.is_sampled
+            is_closed = update.update_id not in self._checks.checks
+            update.is_sampled = earlier.is_sampled if earlier else is_closed and self.sampler.is_always_sampled(signed)
         else:
             update.is_sampled = self.sampler.sample_work(signed, len(records))
         update.admission = stage.secret.grant_signer.sign(

@@ -9,7 +9,9 @@
 **Fix.** Like every deadline, that wait runs only while most workers are connected. Those that have left or are excluded count as connected. On real processes, with an outage until 40 s after the end of training,
 all six nodes were checked and the forger was flagged.
 
-**Cost.** The finish waits, and says why, if most workers have crashed, or have left before a restart of the lab. It ends when they return or with `--force`, which voids nothing for these checks.
+**Later repair.** An independent test drained half of the workers in a pause and restarted the lab, after which the finish did not end. While no step is saved, the log now records who has left.
+
+**Cost.** The finish waits, and says why, if most workers have crashed. It ends when they return or with `--force`, which voids nothing for these checks.
 [No timeout can be right](K38-finish-waits-without-end.md).
 
 **Test.** `tests/testbed/test_last_update_cases.py`.

@@ -51,8 +51,8 @@ def test_latest_updates_are_checked_if_training_ends_during_an_outage_of_the_lab
     assert case.list_losses() == []
 
 
-@pytest.mark.parametrize("has_left", [False, True])
-def test_finish_without_workers_waits_for_the_operator_unless_they_have_left(tmp_path, has_left):
+@pytest.mark.parametrize(("has_left", "has_restart"), [(False, False), (True, False), (True, True)])
+def test_finish_without_workers_waits_for_the_operator_unless_they_have_left(tmp_path, has_left, has_restart):
     with start_honest_case(tmp_path, {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "screening": False}) as case:
         case.wait_for_steps(3)
         case.operate_run(PauseChanged(True))
@@ -64,6 +64,9 @@ def test_finish_without_workers_waits_for_the_operator_unless_they_have_left(tmp
             else:
                 case.world.kill_machine(machine, is_silent=False)
         case.advance_time(20.0)
+        for machine in case.world.coordinators if has_restart else ():
+            case.world.kill_machine(machine, is_silent=False)
+            case.world.start_machine(machine)
         case.operate_run(FinishRequested())
         case.advance_time(30.0)
         if not has_left:

@@ -162,14 +162,14 @@ class Harness:
             verifier_ids.append(self.report(outcome)[0])
         return verifier_ids
 
-    def report_missing_copies(self):
+    def report_missing_copies(self, outcome="withheld", **fields):
         """Report that no accuser serves its copy of the evidence to the referee."""
         self.log_openings()
         self.advance(0)
         for verifier_id, message in list(self.sent):
             if isinstance(message, AuditAssignment) and message.contact.node_id != message.task.node_id:
                 self.sent.remove((verifier_id, message))
-                self.report("withheld", (verifier_id, message))
+                self.report(outcome, (verifier_id, message), **fields)
 
     def get_retention(self, holder_id=SUBJECT_ID):
         return [item for node_id, item in self.sent if node_id == holder_id and type(item) is RetainEvidence][-1]

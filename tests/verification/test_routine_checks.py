@@ -3,7 +3,7 @@
 import pytest
 
 from swarmpipe.ledger.unverified import list_review_ids
-from swarmpipe.protocol.audit_messages import AuditAssignment, ReceiptTask, UpdateTask
+from swarmpipe.protocol.audit_messages import MAX_EXTENSION_COUNT, AuditAssignment, ReceiptTask, UpdateTask
 from swarmpipe.runlog.entries import NodesMoved, RunFinished, RunRestored, TrainingEnded
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_receipt_check, open_tile_check, open_update_check, start_tile_replay
@@ -170,6 +170,22 @@ def test_accuser_that_serves_no_evidence_costs_the_returned_subject_nothing(outc
     harness.report(outcome, (referee_id, fallback))
     harness.report_all("passed")
     assert harness.list_outcomes() == ["passed"]
+
+
+@pytest.mark.parametrize("has_progress", [False, True])
+def test_accuser_cannot_keep_a_check_open_by_reconnecting_or_by_an_endless_upload(has_progress):
+    harness = open_paid_pass_check("sample")
+    harness.start_scheduler()
+    accuser_id, _ = harness.report("failed")
+    members = harness.stage.members
+    del members[SUBJECT_ID]
+    for _ in range(1 + MAX_EXTENSION_COUNT * has_progress):
+        harness.report_missing_copies("unanswered", has_progress=has_progress)
+    accuser = members.pop(accuser_id)
+    harness.advance(0.1)
+    members[accuser_id] = accuser
+    harness.advance(1001)
+    assert harness.list_outcomes() == ["cancelled"]
 
 
 def move_subject(harness):

@@ -24,8 +24,10 @@ def describe_absent_subjects(state: RunState, statuses: Iterable[StageStatus]) -
 
 def _describe_absent_majority(state: RunState, connected_ids: set[int]) -> str:
     connected_counts = Counter(state.nodes[key].stage_index for key in connected_ids if key in state.nodes)
-    for index, saved_count in enumerate(count_saved_workers(state)):
-        if index not in state.settled_stages and 2 * connected_counts[index] <= saved_count:
+    saved_counts = count_saved_workers(state)
+    for index, saved_count in enumerate(saved_counts) if 2 * len(connected_ids) <= sum(saved_counts) else ():
+        departed_count = len(state.stages[index].departed_ids - connected_ids)
+        if index not in state.settled_stages and 2 * (connected_counts[index] + departed_count) <= saved_count:
             return (
                 f"only {connected_counts[index]} of the {saved_count} workers of stage {index} are "
                 "connected, so the lab may be cut off and cannot audit their last updates; if they will not return, "

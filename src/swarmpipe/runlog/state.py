@@ -40,6 +40,7 @@ class StageState(msgspec.Struct):
     optimizer: OptimizerLineage = msgspec.field(default_factory=OptimizerLineage)
     worker_count: int = 0  # This many nodes have work in the latest step.
     scores: list[entries.OutcomeScore] = []
+    departed_ids: set[int] = set()  # from the AuditsRecorded entries since the latest step
 
 
 class RunState(msgspec.Struct):
@@ -443,6 +444,7 @@ class RunState(msgspec.Struct):
                 self._apply_penalties(entry.audits)
                 self.ledger.apply_outcomes(self.step, entry.stage_index, entry.audits)
                 self.ledger.apply_unsaved_hops(entry.unsaved_hop_counts)
+                self.stages[entry.stage_index].departed_ids.update(entry.departed_ids)
             case entries.RunFinished():
                 self.phase = "finished"
                 self.ledger.apply_settlement(self.step, self.ledger.list_unsettled_ids())
@@ -564,6 +566,7 @@ class RunState(msgspec.Struct):
             )
             del stage.history[: -2 * config.membership.snapshot_steps - config.pipeline.max_staleness]
             stage.holders, stage.worker_count, stage.scores = record.holders, len(record.work), record.scores
+            stage.departed_ids.clear()
             stage.optimizer.apply_record(record)
             self._apply_penalties(record.audits)
             for work in record.work:

@@ -4,13 +4,13 @@ The evidence comes from an auditor that has failed the statement, or from an abs
 chunk is verified against the statement, so the source cannot change a verdict. A replay without one has no effect.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 from swarmpipe.coordinator.audit.check import Check
 from swarmpipe.coordinator.audit.verifiers import Verifiers
 from swarmpipe.coordinator.stage_context import StageContext
-from swarmpipe.protocol.audit_messages import AuditReport, Verdict
+from swarmpipe.protocol.audit_messages import MAX_EXTENSION_COUNT, AuditReport, Verdict
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import encode
@@ -29,6 +29,11 @@ class Source:
     due_s: float = 0.0  # of that report, or else of the next attempt
     failure_count: int = 0
     deferral_count: int = 0
+    extension_count: int = 0  # of the attempts that timed out during an upload
+
+    @property
+    def has_failed(self) -> bool:
+        return self.failure_count > 0 or self.extension_count > MAX_EXTENSION_COUNT
 
 
 def _get_source_key(check: Check, contact: Contact) -> tuple[int, bytes]:
@@ -50,15 +55,16 @@ class FallbackReplays:
     def awaits_accuser(self, check: Check) -> bool:
         """Return whether the referee has yet to judge check from the copy of a connected accuser."""
         sources = (self._sources.get(_get_source_key(check, contact)) for contact in self._iterate_accusers(check))
-        return any(source is None or not source.failure_count for source in sources)
+        return any(source is None or not source.has_failed for source in sources)
 
     def record_contact(self, node_id: int) -> None:
         if subject := self._stage.get_subject(node_id):
             self._contacts[node_id] = subject.contact
 
-    def tick(self, checks: Iterable[Check]) -> None:
+    def tick(self, checks: Collection[Check]) -> None:
         """checks are all open checks, oldest first."""
         stage, sources, subject_ids = self._stage, dict[tuple[int, bytes], Source](), set[int]()
+        check_ids = {check.check_id for check in checks}
         for task_id in [key for key, source in self._running.items() if source.due_s <= stage.now]:
             self._end_attempt(task_id, Verdict("deferred"))
         for check in checks:
@@ -70,7 +76,8 @@ class FallbackReplays:
                 source = sources.setdefault(key, self._sources.get(key) or Source(due_s=stage.now + delay_s))
                 if stage.is_referee_available and source.check is None and source.due_s <= stage.now:
                     self._start_attempt(check, contact, source)
-        self._sources = sources
+        # An accuser must not reset its failures by reconnecting.
+        self._sources = {key: source for key, source in self._sources.items() if key[1] in check_ids} | sources
         self._contacts = {key: contact for key, contact in self._contacts.items() if key in subject_ids}
 
     def handle_report(self, report: AuditReport) -> Check:
@@ -121,7 +128,9 @@ class FallbackReplays:
         if verdict.outcome == "deferred":
             source.due_s += DEFERRED_RETRY_DELAY_S if source.deferral_count else FIRST_RETRY_DELAY_S
             source.deferral_count += 1
-        elif verdict.outcome != "passed" and not verdict.has_progress:
+        elif verdict.has_progress:
+            source.extension_count += 1
+        elif verdict.outcome != "passed":
             source.due_s += FIRST_RETRY_DELAY_S * RETRY_DELAY_FACTOR**source.failure_count
             source.failure_count += 1
         return check

@@ -173,6 +173,11 @@ class AuditScheduler:
         if process := self._processes.get(node_id):
             process.has_left = True
 
+    def list_departed_ids(self) -> set[int]:
+        """Return the recent members that have left or are excluded. Their absence is no sign of an outage."""
+        state = self._stage.state
+        return {key for key, item in self._processes.items() if item.has_left or state.get_rejection(key)}
+
     def has_checks(self, node_id: int, incarnation: int) -> bool:
         """Return whether this process of the node may still have to serve evidence, here or after a failover."""
         checks = self._checks.list_retained_checks(node_id)
@@ -387,9 +392,8 @@ class AuditScheduler:
         return bool(is_unchecked) and not self._reaches_majority()
 
     def _reaches_majority(self) -> bool:
-        state = self._stage.state
-        departed_ids = {key for key, item in self._processes.items() if item.has_left or state.get_rejection(key)}
-        return self._checks.reaches_majority(departed_ids)
+        logged_ids = self._stage.state.stages[self._stage.stage_index].departed_ids
+        return self._checks.reaches_majority(self.list_departed_ids() | (logged_ids - self._processes.keys()))
 
     def _open_last_update_check(self, signed: Signed) -> None:
         task, incarnation = UpdateTask(self._stage.stage_index, signed), self._processes[signed.signer_id].incarnation

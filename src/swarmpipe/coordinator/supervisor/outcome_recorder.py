@@ -33,21 +33,26 @@ class OutcomeRecorder:
             return
         self._send_time, outcomes = stage.now, self._audits.get_outcomes()
         is_settled = state.has_training_ended and self._audits.is_settled()
+        # A saved step reduces the expected workers by itself.
+        departed_ids = set() if self._is_saving() else self._audits.list_departed_ids()
+        departed_ids -= state.stages[stage.stage_index].departed_ids
         if state.has_training_ended:
             # Penalties alone cause no entry: a node could earn them without end, and so delay the other stages.
-            is_due = bool(outcomes.checks) or is_settled != (stage.stage_index in state.settled_stages)
+            is_due = bool(outcomes.checks or (departed_ids and not is_settled)) or is_settled != (
+                stage.stage_index in state.settled_stages
+            )
         else:
             if state.step != self._saved_step:
                 self._saved_step, self._save_time = state.step, stage.now
             waiting_ids = {event.check_id for event in outcomes.checks if self._can_wait_for_step(event)}
-            if all(event.check_id in waiting_ids for event in outcomes.checks):
+            if not departed_ids and all(event.check_id in waiting_ids for event in outcomes.checks):
                 self._logged_time = stage.now
             delay_s = max(MIN_CHECK_DELAY_S, CHECK_DELAY_STEPS * state.step_interval_s)
             has_progress = any(map(self._is_urgent, outcomes.checks))
             is_due = has_progress or bool(outcomes.penalties) or stage.now >= self._logged_time + delay_s
         if is_due:
             hop_counts = self._count_unsaved_hops() if state.has_training_ended else {}
-            entry = AuditsRecorded(stage.stage_index, outcomes, is_settled, hop_counts)
+            entry = AuditsRecorded(stage.stage_index, outcomes, is_settled, hop_counts, sorted(departed_ids))
             stage.send(FIRST_COORDINATOR_ID + state.leader_index, RecordAudits(entry, state.entry_count))
 
     def _is_urgent(self, event: CheckEvent) -> bool:
@@ -57,7 +62,9 @@ class OutcomeRecorder:
 
     def _can_wait_for_step(self, event: CheckEvent) -> bool:
         """A failover reopens a check whose pass is not in the log, so its subject must be able to serve it again."""
-        stage, state = self._stage, self._stage.state
-        is_saving = not state.stop_reason and stage.now < self._save_time + MAX_PASS_DELAY_STEPS * state.step_interval_s
         is_pass = isinstance(event, CheckClosed) and event.outcome == "passed"
-        return is_pass and is_saving and event.node_id in stage.members
+        return is_pass and self._is_saving() and event.node_id in self._stage.members
+
+    def _is_saving(self) -> bool:
+        stage, state = self._stage, self._stage.state
+        return not state.stop_reason and stage.now < self._save_time + MAX_PASS_DELAY_STEPS * state.step_interval_s

@@ -11,6 +11,9 @@ all six nodes were checked and the forger was flagged.
 
 **Later repair.** An independent test drained half of the workers in a pause and restarted the lab, after which the finish did not end. While no step is saved, the log now records who has left.
 
+**What remains.** While most of the swarm is connected, unreachable workers count as departed, even a whole stage, and their last updates are not checked. Waiting for them would block every finish after a stage's crash.
+`tests/known_bugs/test_unserved_checks.py` has this expected failure.
+
 **Cost.** The finish waits, and says why, if most workers have crashed. It ends when they return or with `--force`, which voids nothing for these checks.
 [No timeout can be right](K38-finish-waits-without-end.md).
 

@@ -7,6 +7,7 @@ import pytest
 from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.runlog.entries import FinishRequested
 from tests.testbed.copy_cases import start_copy_case
+from tests.testbed.test_last_update_cases import assert_finish_ends_without_one_stage
 
 AUDIT_DEADLINE_S = 100.0
 
@@ -25,6 +26,11 @@ def test_finish_ends_although_all_workers_have_vanished(tmp_path):
         case.operate_run(FinishRequested())
         case.advance_time(3 * AUDIT_DEADLINE_S)
     assert case.state.phase == "finished"
+
+
+@mark_open_bug("load-3: a finish waits until --force if all workers of one stage have vanished with open audits")
+def test_finish_ends_although_one_stage_with_open_audits_has_lost_all_its_workers(tmp_path):
+    assert_finish_ends_without_one_stage(tmp_path, audit_rate=1.0)
 
 
 @mark_open_bug("K38: after a failover, a finish waits until --force for a lost referee, which may store a flag")

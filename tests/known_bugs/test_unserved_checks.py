@@ -2,9 +2,16 @@
 
 from swarmpipe.protocol.contact import REFEREE_ID
 from tests.known_bugs.test_forged_work import mark_open
+from tests.testbed.test_last_update_cases import finish_during_outage_of_one_stage
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_receipt_check
 from tests.verification.test_routine_checks import outlast_check
+
+
+@mark_open("route-1: a stage without open audits counts as departed while the lab reaches most other workers")
+def test_last_updates_are_checked_although_the_lab_has_no_route_to_their_stage(tmp_path):
+    state, passed_ids = finish_during_outage_of_one_stage(tmp_path, audit_rate=1e-9)
+    assert any(state.nodes[node_id].stage_index == 2 for node_id in passed_ids)
 
 
 @mark_open("K11: a key that leaves for good keeps its escrow, although its unsubmitted pass was never replayed")

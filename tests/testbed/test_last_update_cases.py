@@ -76,12 +76,35 @@ def test_finish_without_workers_waits_for_the_operator_unless_they_have_left(tmp
     assert case.state.phase == "finished" and case.list_losses() == []
 
 
-@pytest.mark.parametrize("audit_rate", [1e-9, 1.0])
-def test_finish_ends_although_one_of_three_stages_has_lost_all_its_workers(tmp_path, audit_rate):
+def assert_finish_ends_without_one_stage(tmp_path, audit_rate):
     with start_copy_case(tmp_path, stage_count=3, audit_rate=audit_rate, probation_audit_rate=audit_rate) as case:
         case.wait_for_steps(2)
         case.remove_machines(case.list_workers(2))
-        case.finish_run(120.0)
+        case.operate_run(FinishRequested())
+        case.advance_time(120.0)
+    assert case.state.phase == "finished"
+
+
+def test_finish_without_open_audits_ends_although_one_stage_has_lost_all_its_workers(tmp_path):
+    assert_finish_ends_without_one_stage(tmp_path, audit_rate=1e-9)
+
+
+def finish_during_outage_of_one_stage(tmp_path, audit_rate):
+    """Return the state after the finish, and the ids of the nodes of which an update has passed a check."""
+    with start_copy_case(tmp_path, stage_count=3, audit_rate=audit_rate, probation_audit_rate=audit_rate) as case:
+        case.wait_for_steps(2)
+        restore_links = case.faults.cut_links(case.list_workers(2), [*case.world.coordinators, *case.world.referees])
+        case.operate_run(FinishRequested())
+        case.advance_time(110.0)
+        restore_links()
+        case.wait_until(lambda: case.state.phase == "finished", lambda: "the end of the run", 60.0)
+        verdicts = [item for item in case.list_events("audit_verdict") if item["task"] == "UpdateTask"]
+    return case.state, {item["subject_id"] for item in verdicts if item["outcome"] == "passed"}
+
+
+def test_finish_voids_no_credit_while_the_lab_has_no_route_to_one_stage(tmp_path):
+    state, _ = finish_during_outage_of_one_stage(tmp_path, audit_rate=1.0)
+    assert not any(state.ledger.get_credit(node_id).void for node_id in state.nodes)
 
 
 @pytest.mark.parametrize("audit_rate", [1e-9, 1.0])

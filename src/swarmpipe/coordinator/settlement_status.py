@@ -18,7 +18,8 @@ def describe_absent_subjects(state: RunState, statuses: Iterable[StageStatus]) -
         return _describe_absent_majority(state, connected_ids)
     return (
         f"{len(absent_ids)} workers with open audits are not connected, such as node {min(absent_ids)}; their deadline "
-        "runs only while a referee and most workers are connected, because the lab may be the one that is cut off"
+        "runs only while a referee, most workers and at least one of their stage are connected, because the lab may be "
+        "the one that is cut off"
     )
 
 

@@ -107,9 +107,7 @@ class VoidCause(Record, frozen=True):
     """For `check`, since a supervisor's events can be rotated, lost or on another machine."""
 
     kind: VoidKind
-    # The stage's workers that are connected or have left since training ended. After training, 0 is replaced by the
-    # connected workers of all stages.
-    reached_count: int
+    reached_count: int  # of the stage's workers: the connected ones, and those that have left since training ended
 
 
 class CheckClosed(Record, frozen=True, tag=2):

@@ -430,17 +430,17 @@ class CheckTable:
             elif any(check.is_overdue or isinstance(check.phase, WithReferee) for check in checks):
                 self._waiting_s[node_id] = previous_waiting_s.get(node_id, 0.0) + elapsed_s
 
-    def reaches_majority(self, departed_ids: set[int]) -> bool:
+    def reaches_majority(self, departed_ids: set[int], min_stage_count: int = 1) -> bool:
         """Return whether most workers of the latest step answer the lab, or are in departed_ids.
 
-        After the last save, a stage can lose all its workers for good, so most of the swarm suffices.
+        After the last save, a stage can shrink for good, so min_stage_count workers and most of the swarm suffice.
         """
         stage, overdue_ids = self._stage, {check.node_id for check in self.checks.values() if check.is_overdue}
         connected_count = sum(not (member.is_silent or key in overdue_ids) for key, member in stage.members.items())
         connected_count += len(departed_ids - stage.members.keys())  # No further save would subtract them.
         saved_counts = count_saved_workers(stage.state)
         if stage.state.has_training_ended and 2 * stage.swarm_member_count > sum(saved_counts):
-            return True
+            return connected_count >= min_stage_count
         return 2 * connected_count > saved_counts[stage.stage_index]
 
     def _advance_deadlines(self, node_id: int, elapsed_s: float, can_end_settlement: bool) -> None:
@@ -542,8 +542,7 @@ class CheckTable:
         if check.origin.is_last_update and not check.is_durable and "withheld" not in check.referee_outcomes:
             return self._cancel_check(check, is_lost=False)
         reached_ids = stage.departed_ids.union(stage.members, stage.detached_subjects)
-        reached_count = len(reached_ids) or stage.swarm_member_count * stage.state.has_training_ended
-        origin, cause = check.origin, VoidCause(kind, reached_count)
+        origin, cause = check.origin, VoidCause(kind, len(reached_ids))
         has_evidence = member is not None and (member.incarnation == origin.incarnation or origin.survives_restart)
         if origin.incarnation is not None and not has_evidence:
             void_sequence = origin.update_sequence if origin.is_sampled else -1

@@ -393,7 +393,8 @@ class AuditScheduler:
 
     def _reaches_majority(self) -> bool:
         logged_ids = self._stage.state.stages[self._stage.stage_index].departed_ids
-        return self._checks.reaches_majority(self.list_departed_ids() | (logged_ids - self._processes.keys()))
+        departed_ids = self.list_departed_ids() | (logged_ids - self._processes.keys())
+        return self._checks.reaches_majority(departed_ids, min_stage_count=0)  # The end of this wait voids no credit.
 
     def _open_last_update_check(self, signed: Signed) -> None:
         task, incarnation = UpdateTask(self._stage.stage_index, signed), self._processes[signed.signer_id].incarnation

@@ -6,12 +6,13 @@
 
 **Cause.** A save waits for the replays of its tiles, which share the aggregator's uplink with the required backups. Every first state had one, although the replica that replays it keeps a copy.
 
-**Fix.** The backup of a first state uses only idle time, unless a round of that step has timed out. The step takes 13.9 s (simulated).
+**Undone attempt.** With the backup of a first state sent only in idle time, the step took 13.9 s (simulated). That shortened only the first step, which is the one that the test measures.
+It also let a round omit a tile, if the referee replayed it and its aggregator's uplink was never idle.
 
 **Failed attempt.** Sending those backups at the priority of bulk downloads gave 16.1 s, because that priority also has a guaranteed share.
 
-**Open.** The other 3.7 s are the replays' own uploads. Later steps also upload each parent state, and this fix does not shorten them.
+**Open.** The other 3.7 s are the replays' own uploads. Later steps also upload each parent state.
 
-**Cost.** If the referee replays a first state and its aggregator's uplink is never idle, the round omits that tile after its timeout.
+**Cost.** None.
 
-**Test.** `test_first_step_of_three_emulated_20b_replicas_is_saved_within_14_seconds` in `tests/testbed/test_simulated_cutoff.py`.
+**Test.** `tests/known_bugs/test_step_duration.py`, an expected failure.

@@ -12,7 +12,7 @@
 | Withheld contributions | No screens | Failed. Its unserved screens now defer its first forgery from step 1 to step 6 | A cheater that serves screens has the original limits, with and without them. For the original cheater, the 10 steps count those with a forgery |
 | The decoy | It served the screens of honest updates, and the test chose its sample | Failed, since none of its updates is saved and no credit can become void | A further case has the original cheater, which must have no credit at any time |
 | A finish with a stored flag | The referee failed only after the coordinator's restart | Failed. A single coordinator [needs a referee to restart](durability-2-old-coordinator-disk.md) | Further cases crash the whole lab, with one and with three coordinators |
-| The first cutoff | No limit of 14 s | Failed. [Tile replays](K10-forged-tile-is-saved.md) delay the save from 10.2 to 15.5 s; the cutoff is at 8.0 s in both | The cutoff must come within 12 s, and its round must be saved. The original is [restored](damage-6-first-backups-slow-the-replays.md) beside that |
+| The first cutoff | No limit of 14 s | Failed. [Tile replays](K10-forged-tile-is-saved.md) delay the save from 10.2 to 15.5 s; the cutoff is at 8.0 s in both | The cutoff must come within 12 s, and its round must be saved. The original is an expected failure in `tests/known_bugs/test_step_duration.py` |
 | Repaired microbatches | Any later repair satisfied it | Not run. It could stop one step before the save | Only the repairs up to the original end count |
 
 The bounds of the sampled cheats are statistical. On seeds 1 to 6, the three steps of the crashing aggregator and the 10 steps of the original withholder were each exceeded once. The tests keep their seed 1.

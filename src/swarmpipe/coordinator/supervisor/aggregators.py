@@ -142,9 +142,7 @@ class TileCustody:
                 assignments.append(TileAssignment(owner, parent_root, None, False, backup.state_root))
                 continue
             has_copy = any(member is not owner for root in roots for member in copy_holders.get(root, ()))
-            # A replica that replays a first state keeps it, and a required backup would halve the rate of that replay.
-            is_redundant = not parent_root and not stage.timeout_count
-            is_required = owner not in candidate_set or (not is_redundant and (not turn_phase or not has_copy))
+            is_required = not turn_phase or owner not in candidate_set or not has_copy
             assignments.append(TileAssignment(owner, parent_root, target, is_required))
         return assignments
 

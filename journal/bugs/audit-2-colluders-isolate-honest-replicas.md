@@ -1,13 +1,13 @@
-# Three colluders could isolate honest replicas
+# Three colluders kept honest replicas isolated
 
-**Found by** a review of the attempted fix of replay-4, and an independent test of it on real processes.
+**Found by** the developers in the simulator, and by an independent test on real processes.
 
-**How it showed.** Three of nine replicas refused the probes of four others. Those stayed isolated for the 85 observed steps, and earned nothing.
+**How it showed.** Three of nine replicas refused the probes of four others, which then earned nothing for about 85 steps.
 
-**Cause.** That attempt removed a replica that missed a quarter of its group, and let missing contributions start a survey.
+**Cause.** [An unreleased attempt at bridged partitions](replay-4-bridged-partition-slows-steps.md) isolated a replica that missed only three peers, and let those peers start the survey.
 
-**Fix.** The attempt was undone, since slow steps in a bridged partition are the lesser fault.
+**Fix.** That attempt is undone.
 
-**Cost.** replay-4 is open again.
+**Cost.** A bridged partition slows the steps again.
 
-**Test.** `tests/coordinator/test_sides.py`.
+**Test.** `test_minority_that_refuses_replicas_isolates_none_although_it_could_be_a_side` in `tests/coordinator/test_sides.py`.

@@ -27,7 +27,7 @@ class LocalWeightRules:
 
     def add_step(self, step: int, records: Sequence[StageRecord], flagged_ids: set[int]) -> None:
         self._flagged_ids[step] = frozenset(flagged_ids)
-        for work in (work for record in records for work in record.work):
+        for work in (work for record in records for work in record.work + record.abandoned_work):
             resolutions = self._resolutions.setdefault(work.node_id, [Resolution(-1, -1, [])])
             _, sequence, deferred = resolutions[-1]
             deferred = work.deferred_sequences + [item for item in deferred if item > work.resolved_sequence]

@@ -13,7 +13,11 @@ def describe_absent_subjects(state: RunState, statuses: Iterable[StageStatus]) -
     if state.phase != "settling":
         return ""
     connected_ids = {replica.contact.node_id for status in statuses for replica in status.replicas}
-    checks = (check for check in state.ledger.iterate_open_checks() if check.state or not check.opened.is_routine)
+    checks = (
+        check
+        for check in state.ledger.iterate_open_checks()
+        if check.state or not check.opened.is_routine or check.opened.sampled_sequence >= 0
+    )
     if not (absent_ids := {check.opened.node_id for check in checks} - connected_ids):
         return _describe_absent_majority(state, connected_ids)
     return (

@@ -19,8 +19,11 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.entries import RefusalReason
 from swarmpipe.runlog.messages import StageStatus
+from swarmpipe.runlog.progress import RECENT_POINT_COUNT
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.averages import MovingAverage
+
+OUTAGE_STEPS = RECENT_POINT_COUNT  # For this many steps, the loss of most workers may be an outage of the lab.
 
 
 class Emit(Protocol):
@@ -124,6 +127,13 @@ class StageContext:
     def get_subject(self, node_id: int) -> Member | None:
         """Return the node if it is connected, and can therefore serve the evidence of a check."""
         return self.members.get(node_id) or self.detached_subjects.get(node_id)
+
+    def has_lost_majority(self) -> bool:
+        """Return whether half of the swarm has vanished within OUTAGE_STEPS. The rest can have saved steps since."""
+        min_step = max(self.state.step - OUTAGE_STEPS, self.state.restored_step)
+        counts = [point.worker_count for point in self.state.progress.steps[-OUTAGE_STEPS:] if point.step >= min_step]
+        known_count = sum(len(status.replicas) + status.departed_count for status in self.statuses.values())
+        return any(counts) and 2 * known_count <= max(counts)
 
     def find_contact(self, node_id: int) -> Contact | None:
         """Return the contact of a node that is connected to the supervisor of any stage."""

@@ -97,6 +97,7 @@ class CheckTable:
         self._lost_steps: dict[int, int] = {}  # At this step, the check of an absent node was cancelled.
         self._proxied_ids: set[int] = set()  # The referee's latest attempt on its own route to these got no answer.
         self._unserved_reports = UnservedReports()
+        self._start_step = stage.state.step
         self._tick_time = stage.now
         self._training_time = stage.now  # of the latest tick before TrainingEnded
 
@@ -422,6 +423,8 @@ class CheckTable:
         stage, previous_waiting_s, self._waiting_s = self._stage, self._waiting_s, {}
         if not (self.checks and stage.is_referee_available and self.reaches_majority(stage.departed_ids)):
             return
+        if stage.has_lost_majority():
+            return
         for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
             checks = self._checks_by_node[node_id]
             if not stage.get_subject(node_id):
@@ -450,8 +453,9 @@ class CheckTable:
                 continue
             progress, step_count = check.progress, state.step - check.opened.step
             is_old = step_count > state.config.revertible_step_count
-            if check.origin.survives_restart:  # The log has no progress of a routine check, so steps measure its age.
-                is_old &= step_count * state.step_interval_s > state.config.verification.audit_deadline_s
+            if check.origin.survives_restart:  # The log has no progress of a routine check from earlier supervisors.
+                earlier_s = max(0, self._start_step - check.opened.step) * state.config.optimizer.step_interval_s
+                is_old &= earlier_s + progress.unanswered_s + elapsed_s > state.config.verification.audit_deadline_s
             progress.unanswered_s += elapsed_s
             if can_end_settlement and state.has_training_ended:
                 progress.settlement_s += min(elapsed_s, self._stage.now - self._training_time)

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from swarmpipe.operations import log_upgrade
+from swarmpipe.operations.new_referee import write_referee
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list
@@ -50,6 +51,18 @@ def test_further_referee_is_refused_if_it_leaves_a_stage_without_one(lab):
     lab.append_entry(entries.RefereeAdded(LabDirectory.open(command[-1]).description.added_referee))
     assert "no referee of stage 0 answers" in get_error(*get_command(2))
     run_command(*get_command(1))
+
+    async def add_beside_running_referee():
+        referee = LabDirectory.open(lab.directory / "referee")
+        endpoint = Endpoint(referee.credentials)
+        try:
+            await endpoint.listen("127.0.0.1", referee.get_own_contact().port)
+            arguments = lab.coordinator_directory, 2, ("127.0.0.1", lab.port + 6), lab.root / "third"
+            await asyncio.to_thread(write_referee, *arguments)
+        finally:
+            await endpoint.close()
+
+    asyncio.run(add_beside_running_referee())
 
 
 @pytest.mark.parametrize("command", ["add-referee", "add-supervisor"])

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.encoding import decode_json, encode_json
 from swarmpipe.runlog.lab_directories import (
     ARCHIVE_FILE_NAME,
@@ -127,14 +127,22 @@ def check_coordinators_stopped(contacts: Sequence[Contact], authority_pem: bytes
         raise UserError(f"a coordinator of this run answers at {', '.join(addresses)}; {STOP_ADVICE}")
 
 
-async def probe_coordinators(contacts: Sequence[Contact], authority_pem: bytes) -> dict[str, bytes]:
-    """Return by address the authority of each coordinator that answers, and has or succeeds authority_pem."""
+async def probe_coordinators(
+    contacts: Sequence[Contact], authority_pem: bytes, role: Role = "coordinator"
+) -> dict[str, bytes]:
+    """Return by address the authority of each node with role that answers, and has or succeeds authority_pem."""
     fingerprint, pems = compute_fingerprint(authority_pem), {}
 
     async def probe_coordinator(contact: Contact) -> None:
         with contextlib.suppress(UnavailableError):
             _, pems[format_address(contact.host, contact.port)] = await call_anonymously(
-                contact.host, contact.port, fingerprint, GetAuthority(), AuthorityCertificate, PROBE_TIMEOUT_S
+                contact.host,
+                contact.port,
+                fingerprint,
+                GetAuthority(),
+                AuthorityCertificate,
+                PROBE_TIMEOUT_S,
+                role=role,
             )
 
     await asyncio.gather(*map(probe_coordinator, contacts))

@@ -38,7 +38,9 @@ def _check_stage_coverage(coordinator: LabDirectory, referees: list[Contact], co
     stage_count = coordinator.description.config.model.stage_count
     indices = {tuple(list_owners([*referees, contact], stage_count, index)): index for index in range(stage_count)}
     for owners, stage_index in indices.items():
-        if contact in owners or run_event_loop(probe_coordinators(owners, coordinator.credentials.authority_pem)):
+        if contact in owners or run_event_loop(
+            probe_coordinators(owners, coordinator.credentials.authority_pem, "referee")
+        ):
             continue
         options = " or ".join(
             f"--index {REFEREE_IDS.index(owner.node_id)} --address {format_address(owner.host, owner.port)}"

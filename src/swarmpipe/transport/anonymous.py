@@ -6,6 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
+from swarmpipe.protocol.contact import Role
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.certificates import (
     ANONYMOUS_PEER,
@@ -39,10 +40,11 @@ async def call_anonymously(
     reply_type: type[Reply],
     timeout_s: float,
     link: Link | None = None,
+    role: Role = "coordinator",
 ) -> tuple[Reply, bytes]:
-    """Call a coordinator without a certificate. Return its reply and the authority's PEM certificate.
+    """Call a lab node without a certificate. Return its reply and the authority's PEM certificate.
 
-    message is sent only after the server has proved that it is a coordinator of the authority with that fingerprint.
+    message is sent only after the server has proved that it has role under the authority with that fingerprint.
     """
     node = NodeState(Scheduler(link, None))
 
@@ -61,8 +63,8 @@ async def call_anonymously(
             assert certificate is not None, "a TLS 1.3 server always presents a certificate"
             verify_certificate(certificate, authority.pem, authority_fingerprint)
             connection.peer = read_peer(certificate)
-            if connection.peer.role != "coordinator":
-                raise ProtocolError(f"the server has role={connection.peer.role}; expected coordinator")
+            if connection.peer.role != role:
+                raise ProtocolError(f"the server has role={connection.peer.role}; expected {role}")
             return await connection.call(message, reply_type, timeout_s), authority.pem
     except TimeoutError:
         raise CallTimeoutError(f"{host}:{port} did not answer within {timeout_s:.3g} s") from None

@@ -6,7 +6,7 @@
 
 **Cause.** Every rollback returns a raised rate, including a restore's.
 
-**Fix.** The restore logs the current rate again. Only one that ends a pause for divergence returns the rate, and prints that.
+**Fix.** The restore logs the current rate again. Only one whose weights precede a logged divergence returns the rate, and prints that. Reading only the current pause failed, since a first restore clears it.
 
 **Cost.** None.
 

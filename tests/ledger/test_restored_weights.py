@@ -263,3 +263,16 @@ def test_restore_keeps_a_raised_learning_rate_unless_it_ends_a_divergence(lab, p
     assert ("learning rate returns" in lab.restore_backup(backup)) == bool(pause_reason)
     lab.save_step()
     assert lab.state.base_learning_rate == (initial_rate if pause_reason else 2 * initial_rate)
+
+
+def test_rate_of_a_divergence_returns_in_a_second_restore(lab):
+    backup, initial_rate = lab.write_backup(), lab.state.base_learning_rate
+    lab.append_entry(entries.HeldoutMeasured(5, 2.0))
+    lab.append_entry(entries.LearningRateChanged(2 * initial_rate))
+    for _ in range(2):
+        lab.save_step()
+    lab.append_entry(entries.HeldoutMeasured(7, 9.0, "the held-out loss diverged"))
+    lab.restore_backup(lab.write_backup())
+    lab.save_step()
+    assert "learning rate returns" in lab.restore_backup(backup, "--log", lab.coordinator_directory)
+    assert lab.state.base_learning_rate == initial_rate

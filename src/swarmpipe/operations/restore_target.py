@@ -10,6 +10,7 @@ from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.runlog.divergence import find_best_loss
 from swarmpipe.runlog.entries import (
     Entry,
+    HeldoutMeasured,
     LearningRateChanged,
     PauseChanged,
     RollbackCancelled,
@@ -121,13 +122,19 @@ def _add_rollback(target: RestoreTarget, archive: Archive, state: RunState) -> N
     if state.divergence and not is_accepted and (best is None or step > best[0]):
         target.entries.append(PauseChanged(True))
         target.notices.append(f"The run stays paused until `swarmpipe admin resume`, because {state.divergence}.")
-    elif state.divergence and not pending and earlier_rate < rate:
-        target.notices.append(
-            f"The learning rate returns from {rate:g} to {earlier_rate:g}, because {state.divergence}."
-        )
-        return
-    if earlier_rate < rate or state.revertible_rate not in (None, rate):
+    if earlier_rate < rate and (reason := _find_later_divergence(archive, trained_step)):
+        target.notices.append(f"The learning rate returns from {rate:g} to {earlier_rate:g}, because {reason}.")
+    elif earlier_rate < rate or state.revertible_rate not in (None, rate):
         target.entries.append(LearningRateChanged(rate))
+
+
+def _find_later_divergence(archive: Archive, step: int) -> str:
+    """Return the reason of a pause for divergence after step, or "". The state loses it at each restore."""
+    for start in range(0, archive.count_entries(), READ_LIMIT):
+        for entry in map(decode_entry, archive.read_entries(start, READ_LIMIT)):
+            if isinstance(entry, HeldoutMeasured) and entry.pause_reason and entry.step > step:
+                return entry.pause_reason
+    return ""
 
 
 def _find_restore_step(archive: Archive, backup_state: RunState, includes_restores: bool) -> int:

@@ -8,4 +8,7 @@
 
 **Failed attempt.** Routers without the penalty for a successor's observed delay gave the victim 204, and a goodput of 109 (simulated, one run). Locating a delay needs every replica's timing of each microbatch, and was not built.
 
+A second attempt also divided a successor's open microbatches by their relative round trip, so that delayed ones do not make it look busy. The victim earned 202, against 301 in that commit's calm run.
+The median credits were 208 and 229, so the victim loses mainly its advantage over its peers. It was not kept.
+
 **Test.** Not fixed; `test_victim_of_delays_keeps_most_of_its_credit` is an expected failure.

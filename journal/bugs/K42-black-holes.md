@@ -9,4 +9,6 @@
 **Failed attempt.** With the limit of a score at 4 instead of 9, and first suspensions of 32 steps instead of 10, the goodput was 99, or 80% (simulated, one run). That still misses 85%.
 One step can add 4.05 to a score, so a single stall could then idle an honest worker for 32 steps. It was not kept.
 
+A second attempt wired fewer senders to a node as its score rose, and none from a tenth of the limit on. The goodput was 98 of 120, or 82%, and the lowest honest credit fell from 166 to 28 (simulated, one run). With a slower decrease to one sender, it was 72. Neither was kept.
+
 **Test.** Not fixed; `test_black_holes_leave_most_of_the_goodput` is an expected failure.

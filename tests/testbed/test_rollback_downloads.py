@@ -36,3 +36,21 @@ def test_partial_download_of_an_earlier_process_is_deleted(tmp_path):
         case.restart_machines([machine])
         case.wait_for_steps(4)
     assert not path.exists()
+
+
+def test_stage_whose_third_host_only_answers_audits_is_refilled_for_a_rollback(tmp_path, monkeypatch):
+    def run_audit_only(worker):
+        worker.settings = dataclasses.replace(worker.settings, is_audit_only=True)
+        return run(worker)
+
+    with start_copy_case(tmp_path, 5, rebalance_after_s=0.0) as case:
+        case.wait_for_steps(3)
+        run, machines = Worker.run, case.list_workers(0)[:3]
+        case.remove_machines(machines[:1])
+        monkeypatch.setattr(Worker, "run", run_audit_only)
+        case.restart_machines(machines[:1])
+        case.wait_for_steps(2)
+        case.remove_machines(machines[1:])
+        case.operate_run(RollbackRequested(0))
+        case.wait_until(lambda: case.state.rollbacks, lambda: "the rollback", 120.0)
+        assert sum(node.stage_index == 0 for node in case.state.nodes.values()) > 5

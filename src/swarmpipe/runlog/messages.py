@@ -87,7 +87,7 @@ class ReplicaStatus(Message, frozen=True):
     capacity: float  # hops a second
     condition: str  # "working", "syncing", "idle" or "suspended"
     holder_account: str = ""  # empty if the operator vouches for the host
-    may_hold: bool = True  # False while a penalty or a partition bars it from being a holder
+    may_hold: bool = True  # False while a penalty or a partition bars it, or it only answers audits
     is_confirmed: bool = True  # False until it shows that the supervisor's replies reach it
     is_drained: bool = False
     former_stage_indices: list[int] = []  # It was moved from these stages, and says that it still has their files.

@@ -52,7 +52,7 @@ def describe_replicas(
             estimate_capacity(member),
             "idle" if member.node_id in idle_ids else get_condition(member),
             member.holder_account,
-            stage.offenses.is_allowed(member.node_id, "hold") and not member.is_isolated,
+            stage.offenses.is_allowed(member.node_id, "hold") and not (member.is_isolated or member.is_audit_only),
             member.is_confirmed,
             member.is_drained,
             member.former_stage_indices,

@@ -9,7 +9,7 @@
 | The accuser deleted the saved step, which the referee had missed | It keeps the steps of its failed replays |
 | A move or new settings replaced the accuser's auditor, and a supervisor dialled only its own stage | The new auditor inherits the copies, and any stage's roster supplies the contact |
 
-**Later repair.** In an independent test, a false accuser kept a check and the finish open by reconnecting, which reset its failures. They now last as long as the check, and an upload gets three extensions.
+**Later repair.** A false accuser could [keep a check open](audit-3-accuser-holds-the-settlement.md).
 
 **What remains.** An accuser that restarts or leaves loses its copy, which leaves [an absent forger](K11-feigned-crash.md).
 

@@ -9,7 +9,7 @@
 **Fix.** Like every deadline, that wait runs only while most workers are connected. Those that have left or are excluded count as connected. On real processes, with an outage until 40 s after the end of training,
 all six nodes were checked and the forger was flagged.
 
-**Later repair.** An independent test drained half of the workers in a pause and restarted the lab, after which the finish did not end. While no step is saved, the log now records who has left.
+**Later repair.** A restart [forgot the drained workers](audit-1-restart-forgets-drained-workers.md).
 
 **What remains.** While most of the swarm is connected, unreachable workers count as departed, even a whole stage, and their last updates are not checked. Waiting for them would block every finish after a stage's crash.
 `tests/known_bugs/test_unserved_checks.py` has this expected failure.

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 
+from swarmpipe.coordinator.supervisor.link_survey import LinkSurvey
 from swarmpipe.worker.replica import Replica
 from tests.testbed.copy_cases import start_copy_case
 from tests.testbed.test_partition_sides import wait_for_work
@@ -69,3 +71,17 @@ def test_honest_minority_saves_although_it_reaches_no_referee(tmp_path):
         case.advance_time(20.0)
         wait_for_work(case, [], 90.0)
         assert not any("the minority" in event["reason"] for event in case.list_events("round_restarted"))
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_replicas_that_lag_without_isolation_count_towards_the_majority(tmp_path, is_forged):
+    with start_copy_case(tmp_path, replica_counts=[3, 7]) as case:
+        case.wait_for_steps(2)
+        replicas = case.list_workers(1)
+        with mock.patch.object(LinkSurvey, "advance_survey", return_value=False):
+            case.faults.cut_links([*case.list_workers(0), *replicas[:3]], replicas[3:])
+            case.wait_for_steps(8)
+            forged_steps = forge_weights(case, replicas[:3] * is_forged)
+            case.advance_time(20.0) if is_forged else case.wait_for_steps(4)
+        assert not forged_steps
+        assert any("the minority" in event["reason"] for event in case.list_events("round_restarted")) == is_forged

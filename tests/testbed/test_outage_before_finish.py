@@ -1,10 +1,12 @@
 """A step that a minority saves during an outage of the lab does not start the deadlines of the other workers."""
 
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
 from swarmpipe.coordinator.audit.check_table import MIN_SETTLEMENT_S, CheckTable
+from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.runlog.entries import FinishRequested
 from tests.testbed.copy_cases import start_copy_case
 
@@ -41,12 +43,23 @@ def test_finish_waits_while_the_lab_is_cut_off_from_most_workers(case):
     assert not any(case.state.ledger.get_credit(node_id).void for node_id in case.state.nodes)
 
 
-def test_finish_does_not_wait_for_a_majority_that_has_drained(case):
-    machines = case.list_workers(0)[:3] + case.list_workers(1)[:4]
+@pytest.mark.parametrize(("departure_step", "expected"), [(5, True), (9, False)])
+def test_replaced_workers_do_not_count_as_reached(departure_step, expected):
+    points = [SimpleNamespace(step=step, worker_count=14) for step in range(10)]
+    state = SimpleNamespace(step=9, restored_step=0, progress=SimpleNamespace(steps=points))
+    status = SimpleNamespace(replicas=range(6), departure_steps=[departure_step] * 2)
+    assert StageContext.has_lost_majority(SimpleNamespace(state=state, statuses={0: status})) == expected
+
+
+def drain_workers(case, machines):
     for machine in machines:
         machine.has_departed = True
         machine.process.call_soon(machine.worker.leave, True)
     case.wait_until(lambda: not any(machine.process for machine in machines), lambda: "the drains", 70.0)
+
+
+def test_finish_does_not_wait_for_a_majority_that_has_drained(case):
+    drain_workers(case, case.list_workers(0)[:3] + case.list_workers(1)[:4])
     open_checks(case)
     case.remove_machines([case.list_workers(0)[3]])
     case.finish_run(MIN_SETTLEMENT_S + 30.0)

@@ -131,9 +131,13 @@ class StageContext:
     def has_lost_majority(self) -> bool:
         """Return whether half of the swarm has vanished within OUTAGE_STEPS. The rest can have saved steps since."""
         min_step = max(self.state.step - OUTAGE_STEPS, self.state.restored_step)
-        counts = [point.worker_count for point in self.state.progress.steps[-OUTAGE_STEPS:] if point.step >= min_step]
-        known_count = sum(len(status.replicas) + status.departed_count for status in self.statuses.values())
-        return any(counts) and 2 * known_count <= max(counts)
+        connected_count = sum(len(status.replicas) for status in self.statuses.values())
+        departure_steps = [step for status in self.statuses.values() for step in status.departure_steps]
+        return any(  # A node that left before the round of a step is not among its workers.
+            2 * (connected_count + sum(step >= point.step - 1 for step in departure_steps)) <= point.worker_count
+            for point in self.state.progress.steps[-OUTAGE_STEPS:]
+            if point.step >= min_step and point.worker_count
+        )
 
     def find_contact(self, node_id: int) -> Contact | None:
         """Return the contact of a node that is connected to the supervisor of any stage."""

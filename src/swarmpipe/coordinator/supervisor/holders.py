@@ -95,9 +95,9 @@ class HolderTally:
         return max(MIN_HOLDER_COUNT, math.ceil(MIN_SIDE_FRACTION * len(self._ready_ids & self._stage.members.keys())))
 
     def has_minority_root(self) -> bool:
-        """Return whether fewer than half of the stage's replicas, isolated or not, have chosen weights_root."""
+        """Return whether fewer than half of the stage's replicas, even lagging ones, have chosen weights_root."""
         stage = self._stage
-        replica_count = sum(stage.is_synced(member) or member.is_isolated for member in stage.members.values())
+        replica_count = sum(member.step >= 0 or member.is_isolated for member in stage.members.values())
         return not self._is_root_known and 2 * len(self._list_reporters(self.weights_root)) < replica_count
 
     def list_holders(self) -> list[Holder]:

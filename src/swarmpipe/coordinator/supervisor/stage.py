@@ -92,7 +92,7 @@ class Supervisor:
         self.admission = AdmissionControl(stage, self.claims, self.audits, statuses)
         self.flow = FlowController(stage)
         self.round: Round | None = None
-        self._departure_steps: dict[int, int] = {}  # by node id; see StageStatus.departed_count
+        self._departure_steps: dict[int, int] = {}  # by node id; see StageStatus.departure_steps
         self._abandoned = AbandonedUpdates(stage)
         self._recorder = OutcomeRecorder(stage, self.audits, self._abandoned.count_unsaved_hops)
         self._statuses = statuses
@@ -565,5 +565,5 @@ class Supervisor:
             hop_failures=self._wiring.list_failures(),
             groups=self._survey.groups,
             isolated_count=self._count_isolated(),
-            departed_count=len(self._departure_steps),
+            departure_steps=list(self._departure_steps.values()),
         )

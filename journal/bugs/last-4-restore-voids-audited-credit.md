@@ -1,0 +1,13 @@
+# A restore with the whole log voids the escrow of audited nodes
+
+**Found by** an independent check of a recorded load.
+
+**How it showed.** 1,424 credits of five honest workers with open audits became void at a restore with `--log`. The manual says so, and `admin compensate` can pay them.
+
+**Cause.** A restore ends every open audit, and a backup has the weights of only one step.
+
+**Fix.** None was tried. The restore could copy the audited steps from the old referees' directories, and keep those audits open.
+
+**Cost.** None.
+
+**Test.** An expected failure in `tests/known_bugs/test_restore_with_log.py`.

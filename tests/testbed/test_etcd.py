@@ -157,3 +157,15 @@ sys.stdin.read()
         launcher.kill()
     assert len(children) == 4
     wait_until(lambda: not any(map(is_running, children)))
+
+
+def test_pause_returns_only_after_every_thread_has_stopped(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        member = psutil.Process(cluster.get_pid(0))
+        for _ in range(100):
+            cluster.resume_member(0)
+            cluster.pause_member(0)
+            assert {psutil.Process(thread.id).status() for thread in member.threads()} == {psutil.STATUS_STOPPED}
+        cluster.pause_member(0)  # Neither a paused member nor a dead one blocks the call.
+        member.kill()
+        cluster.pause_member(0)

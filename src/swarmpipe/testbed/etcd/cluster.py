@@ -2,6 +2,7 @@
 
 import http.client
 import itertools
+import os
 import shutil
 import signal
 import socket
@@ -10,7 +11,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Collection, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -133,10 +134,15 @@ class EtcdCluster:
                 process.wait()
 
     def pause_member(self, index: int) -> None:
-        self._send_signal(index, signal.SIGSTOP)
+        """Return once every thread of the member has stopped. Until one handles SIGSTOP, the others serve requests."""
+        with self._lock, suppress(ChildProcessError):  # Another thread can reap a member that exited.
+            self._send_signal(index, signal.SIGSTOP)
+            if (pid := self.get_pid(index)) is not None:
+                os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume_member(self, index: int) -> None:
-        self._send_signal(index, signal.SIGCONT)
+        with self._lock:
+            self._send_signal(index, signal.SIGCONT)
 
     def restart_member(self, index: int) -> None:
         """Kill the member if it runs and start it from its disk, without waiting. A wiped member is replaced."""

@@ -251,3 +251,22 @@ def test_slow_iterations_of_the_caller_do_not_count_toward_the_timeout():
             await client.close()
 
     asyncio.run(run())
+
+
+def test_call_that_outlives_its_client_reports_an_outage():
+    async def run():
+        received = asyncio.Event()
+
+        async def hold_request(request):
+            received.set()
+            await asyncio.Event().wait()
+
+        async with RawTestServer(hold_request) as server:
+            client = EtcdClient([str(server.make_url(""))])
+            call = asyncio.create_task(client.call("kv/txn", {}, 60))
+            await received.wait()
+            await client.close()
+            with pytest.raises(UnavailableError, match="client is closed"):
+                await call
+
+    asyncio.run(run())

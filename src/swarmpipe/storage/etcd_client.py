@@ -122,6 +122,8 @@ class EtcdClient:
         if self._session is None:  # A session needs a running event loop, which the constructor does not require.
             connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
             self._session = aiohttp.ClientSession(connector=connector, headers=_HEADERS)
+        if self._session.closed:
+            raise UnavailableError("the etcd client is closed, since the process is stopping")
         try:
             async with self._session.post(url, data=body, allow_redirects=False) as response:
                 content = await response.read()

@@ -75,8 +75,9 @@ def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork
 
 def _count_hops(saved: SavedWork, record: StageRecord, saved_forgeries: list[SavedForgery]) -> None:
     forged_hops = {(item.node_id, item.batch_id) for item in saved_forgeries if item.node_id == item.forgery.node_id}
-    for work in record.work:
+    for work in record.work + record.abandoned_work:
         saved.refused_hops.update(work.refused_hops)
+    for work in record.work:
         if not is_delivered(work):
             saved.refused_hops["undelivered"] += sum(len(update.batch_ids) for update in work.updates)
         elif forged_hops:

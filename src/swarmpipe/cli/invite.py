@@ -51,11 +51,11 @@ def add_limit_argument(parser: argparse.ArgumentParser) -> None:
 
 
 def run_create(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.invites import create_invite
+    from swarmpipe.operations.invites import print_new_invite
 
     live = get_run_location(arguments).require_live()
     options = (live.admin, arguments.account, arguments.max_nodes, arguments.trusted)
-    print(live.execute(lambda client: create_invite(client, *options)))
+    live.execute(lambda client: print_new_invite(client, *options))
 
 
 def run_import(arguments: argparse.Namespace) -> None:

@@ -67,13 +67,17 @@ class AdminClient(CoordinatorClient):
         return (await self.query(GetSettings(), RunSettings)).referees
 
     async def commit_entry(self, entry: OperatorEntry, is_confirmed: bool = False) -> None:
-        """Return once the leader has committed entry to the log.
+        await self.commit_uncached_entry(entry, is_confirmed)
+        await self.cache_entries()
 
-        The cache gets entry too, so that a restore finds it there.
-        """
+    async def commit_uncached_entry(self, entry: OperatorEntry, is_confirmed: bool = False) -> None:
+        """Return once the leader has committed entry to the log. cache_entries must follow."""
         await self.query(CountEntries(), int)  # Fails at once if the run is down; the next call waits for an election.
         if rejection := await self.submit_entry(entry, is_confirmed, COMMIT_TIMEOUT_S):
             raise UserError(rejection)
+
+    async def cache_entries(self) -> None:
+        """Copy the committed entries to the cache, where a restore finds them. A new cache downloads the whole log."""
         if self._cache_path:
             try:
                 await update_log_cache(self, self._cache_path)

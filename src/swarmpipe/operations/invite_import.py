@@ -33,7 +33,9 @@ async def import_invites(client: AdminClient, admin: LabDirectory, table: Invite
     write_durably(partial_path, [text.getvalue().encode("utf-8-sig")], private=True)
     try:
         for start in range(0, len(invites), ENTRY_INVITE_COUNT):
-            await client.commit_entry(InvitesImported([record for record, _ in invites[start:][:ENTRY_INVITE_COUNT]]))
+            records = [record for record, _ in invites[start:][:ENTRY_INVITE_COUNT]]
+            await client.commit_uncached_entry(InvitesImported(records))
         partial_path.rename(output_path)
     finally:
         partial_path.unlink(missing_ok=True)
+    await client.cache_entries()

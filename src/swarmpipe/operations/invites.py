@@ -35,13 +35,15 @@ def generate_invite(
     return record, format_invite(Invite(coordinators, fingerprint, token))
 
 
-async def create_invite(
+async def print_new_invite(
     client: AdminClient, admin: LabDirectory, account: str, max_node_count: int, is_trusted: bool
-) -> str:
+) -> None:
+    """The invite cannot be shown again, so it is printed before the update of the cache, which can be interrupted."""
     fingerprint = compute_fingerprint(admin.credentials.authority_pem)
     record, invite = generate_invite(admin.description.coordinators, fingerprint, account, max_node_count, is_trusted)
-    await client.commit_entry(InviteCreated(record))
-    return invite
+    await client.commit_uncached_entry(InviteCreated(record))
+    print(invite, flush=True)
+    await client.cache_entries()
 
 
 async def list_invites(client: AdminClient) -> str:

@@ -1,5 +1,7 @@
 """A restore keeps the operator's rollbacks and a pause for divergence, and finds the stages of every referee."""
 
+import math
+import re
 import shutil
 import time
 from types import SimpleNamespace
@@ -10,7 +12,7 @@ import pytest
 from swarmpipe.coordinator.leader.rebalancing import Rebalancer
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
-from swarmpipe.replication.retention import list_contestable_flags
+from swarmpipe.replication.retention import list_contestable_flags, list_return_steps
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import CONFIRMATION_COUNT, find_divergence
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
@@ -276,3 +278,49 @@ def test_rate_of_a_divergence_returns_in_a_second_restore(lab):
     lab.save_step()
     assert "learning rate returns" in lab.restore_backup(backup, "--log", lab.coordinator_directory)
     assert lab.state.base_learning_rate == initial_rate
+
+
+def add_divergence(lab, rate):
+    lab.append_entry(entries.HeldoutMeasured(lab.state.step, 2.0))
+    lab.append_entry(entries.LearningRateChanged(rate))
+    lab.save_step()
+    lab.append_entry(entries.HeldoutMeasured(lab.state.step, 9.0, "the held-out loss diverged"))
+
+
+@pytest.mark.parametrize("is_from_run_file", [False, True])
+def test_restores_keep_a_rate_that_was_set_after_the_rollback_of_a_divergence(lab, is_from_run_file):
+    backup, rate = lab.write_backup(), 2 * lab.state.base_learning_rate
+    add_divergence(lab, 10 * rate)
+    lab.request_rollback(5, is_saved=True)
+    lab.append_entry(
+        entries.SettingsChanged({"learning_rate": rate}) if is_from_run_file else entries.LearningRateChanged(rate)
+    )
+    for _ in range(2):
+        assert "learning rate returns" not in lab.restore_backup(backup, "--log", lab.coordinator_directory)
+        lab.save_step()
+        assert lab.state.base_learning_rate == rate
+
+
+@pytest.mark.parametrize("case", ["no_rollback", "cancelled_rollback", "second_divergence"])
+def test_rate_returns_unless_it_follows_the_rollback_of_the_latest_divergence(lab, case):
+    backup, initial_rate = lab.write_backup(), lab.state.base_learning_rate
+    add_divergence(lab, 10 * initial_rate)
+    if case != "no_rollback":
+        lab.request_rollback(5, is_saved=case == "second_divergence")
+    lab.append_entry(entries.LearningRateChanged(9 * initial_rate))
+    if case == "cancelled_rollback":
+        lab.append_entry(entries.RollbackCancelled())
+    elif case == "second_divergence":
+        add_divergence(lab, 9 * initial_rate)
+    lab.restore_backup(backup)
+    assert lab.state.base_learning_rate == initial_rate
+
+
+def test_divergence_alert_of_a_restored_lab_names_a_step_that_its_referees_retain(lab):
+    lab.append_entry(entries.HeldoutMeasured(2, 2.0))
+    lab.restore_backup(lab.write_backup())
+    for _ in range(2):
+        lab.save_step()
+    step = int(re.search(r"step (\d+)", find_divergence(lab.state, lab.state.step, math.inf))[1])
+    assert lab.open_checkpoints(0).restore(read_summaries(lab.archive, 0, range(step, step + 1))) is not None
+    assert step in list_return_steps(lab.state)

@@ -16,6 +16,7 @@ from swarmpipe.runlog.entries import (
     RollbackCancelled,
     RollbackRequested,
     RunRestored,
+    SettingsChanged,
     StepSaved,
 )
 from swarmpipe.runlog.migration import decode_entry
@@ -129,12 +130,24 @@ def _add_rollback(target: RestoreTarget, archive: Archive, state: RunState) -> N
 
 
 def _find_later_divergence(archive: Archive, step: int) -> str:
-    """Return the reason of a pause for divergence after step, or "". The state loses it at each restore."""
+    """Return the reason of a pause for divergence after step, or "". The state loses it at each restore.
+
+    A divergence does not count once the operator has set another learning rate after its rollback.
+    """
+    reason, rate, has_new_rate = "", None, False
+    is_rollback_pending = is_rollback_saved = False
     for start in range(0, archive.count_entries(), READ_LIMIT):
         for entry in map(decode_entry, archive.read_entries(start, READ_LIMIT)):
-            if isinstance(entry, HeldoutMeasured) and entry.pause_reason and entry.step > step:
-                return entry.pause_reason
-    return ""
+            match entry:
+                case HeldoutMeasured() if entry.pause_reason and entry.step > step:
+                    reason, has_new_rate, is_rollback_saved = entry.pause_reason, False, False
+                case RollbackRequested() | RollbackCancelled() | StepSaved():
+                    is_rollback_saved |= is_rollback_pending and isinstance(entry, StepSaved)
+                    is_rollback_pending = isinstance(entry, RollbackRequested)
+                case LearningRateChanged(new_rate) | SettingsChanged({"learning_rate": new_rate}):
+                    rate, has_new_rate = new_rate, has_new_rate or new_rate != rate  # A restore repeats the rate.
+            has_new_rate &= is_rollback_pending or is_rollback_saved
+    return "" if has_new_rate else reason
 
 
 def _find_restore_step(archive: Archive, backup_state: RunState, includes_restores: bool) -> int:

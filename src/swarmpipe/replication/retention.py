@@ -20,7 +20,7 @@ def list_milestones(step: int, snapshot_steps: int) -> set[int]:
 def list_return_steps(state: RunState) -> set[int]:
     """Return at most 11 steps: the milestones, the best step, two best recent ones and the target of a rollback."""
     steps = list_milestones(state.step, state.config.membership.snapshot_steps)
-    steps.update(point.step for point in list_best_recent_losses(state))
+    steps.update(max(point.step, state.restored_step) for point in list_best_recent_losses(state))
     if lowest := find_lowest_loss(state.progress.list_comparable_losses(), state.baseline_step):
         steps.add(lowest.step)
     return steps | {state.rollback.step} if state.rollback else steps

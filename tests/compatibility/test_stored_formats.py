@@ -26,6 +26,7 @@ from swarmpipe.verification.evidence_format import EarlierEvidenceError, read_ev
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.identity import open_identity
 from swarmpipe.worker.settings import WorkerSettings
+from tests.cli.commands import run_command
 from tests.compatibility.archives import assert_exports_unchanged, extract_archive
 
 LAST_STEP = 6
@@ -112,3 +113,8 @@ def test_worker_keeps_its_identity(run, monkeypatch):
 
 def test_worker_drops_the_evidence_of_audits_that_the_upgrade_closed(run):
     assert EvidenceStore(run.worker / "evidence").pinned_count == 0
+
+
+def test_check_finds_the_evidence_in_a_referee_directory_without_an_archive(tmp_path):
+    output = run_command("check", extract_archive("run-1b5e7c7", tmp_path))
+    assert f"only an earlier release can replay the evidence against node {CHEATER_ID}" in output

@@ -71,7 +71,7 @@ def _check_evidence(
     location: RunLocation, referee_directories: Sequence[Path], state: RunState, findings: Findings
 ) -> None:
     """Missing evidence is a violation if all referee directories were read, or if a live lab has no copy."""
-    directories = [*referee_directories, *(path.parent for path in location.archive_paths)]  # Coordinators have copies.
+    directories = [*referee_directories, *location.list_copy_directories()]  # Coordinators have copies.
     referee_count, contestable_flags = _count_referees(location, state), set(list_contestable_flags(state))
     live = location.live
     for flag in state.flags.values():

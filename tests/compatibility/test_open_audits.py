@@ -1,6 +1,8 @@
 """The upgrade from 0.3.0 voids no audited update without the operator's decision."""
 
+import asyncio
 import contextlib
+import shutil
 import sqlite3
 
 import pytest
@@ -13,6 +15,7 @@ from swarmpipe.runlog.migration import MigratedOutcomes, StoredOutcomes, StoredP
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.runtime import signals
 from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.sqlite_log import SqliteLog
 from tests.cli.commands import get_error, run_command
 from tests.compatibility.archives import extract_archive
 
@@ -109,3 +112,24 @@ def test_node_that_abandoned_an_audit_before_the_upgrade_needs_review(lab_direct
     apply_outcomes(state, progress=[StoredProgress(node_id, sequence, 20_000.0, was_delayed)])
     state.apply_entry(LogUpgraded(LOG_FORMAT_VERSION))
     assert list_review_ids(state) == (set() if was_delayed else {node_id})
+
+
+def test_single_coordinator_without_an_archive_is_refused_before_any_conversion(lab_directory, started_processes):
+    directory = lab_directory / "coordinator-0"
+    for path in directory.glob("archive.sqlite*"):
+        path.unlink()
+    expected_content = (directory / "log.sqlite").read_bytes()
+    assert "Copy archive.sqlite*" in get_error("coordinator", directory)
+    for path in lab_directory.glob("referee/archive.sqlite*"):
+        shutil.copy(path, directory)
+    assert "has open audits of" in get_error("coordinator", directory)
+    assert (directory / "log.sqlite").read_bytes() == expected_content and not started_processes
+
+
+def test_converted_log_without_an_archive_is_not_refused(lab_directory, started_processes):
+    directory = lab_directory / "coordinator-0"
+    for path in directory.glob("archive.sqlite*"):
+        path.unlink()
+    asyncio.run(SqliteLog(directory / "log.sqlite").close())
+    run_command("coordinator", directory)
+    assert started_processes

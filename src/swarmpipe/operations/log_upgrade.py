@@ -23,6 +23,7 @@ from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.archive import Archive, DamagedArchiveError
 from swarmpipe.storage.log import CompactedError
+from swarmpipe.storage.sqlite_log import needs_conversion
 from swarmpipe.transport.endpoint import Endpoint
 
 RETRY_DELAY_S = 1.0
@@ -33,6 +34,12 @@ def check_audits_closed(directory: Path) -> None:
 
     An archive may lag, so only a coordinator that reads the whole log decides. Any other process waits for one.
     """
+    if not (directory / ARCHIVE_FILE_NAME).exists() and needs_conversion(directory / LOG_FILE_NAME):
+        raise UserError(  # It would wait for the stage records of a referee, which waits for its decision.
+            f"{directory} has the {LOG_FILE_NAME} of an earlier release but no {ARCHIVE_FILE_NAME}, so its open audits "
+            f"are unknown. Copy {ARCHIVE_FILE_NAME}* from a stopped referee's directory, or start the lab once with "
+            "the earlier release"
+        )
     if (state := _load_earlier_state(directory / ARCHIVE_FILE_NAME)) and state.needs_upgrade:
         run_event_loop(_wait_for_decision(LabDirectory.open(directory), state))
 

@@ -230,6 +230,14 @@ def test_deferred_batches_are_counted_and_cause_a_warning(run, capsys, deferred_
     assert expected_text in capsys.readouterr().out
 
 
+def test_failed_dataset_does_not_excuse_more_batches_than_deferred_count(run):
+    run.lease_batches(4, 5)
+    for _ in range(3):
+        run.advance_step()
+    run.log.append(entries.BatchesLeased([6], b"", {}, deferred_count=1, failed_indices=[0]))
+    assert_violation(run, Promise.AT_MOST_ONCE, "skips batch 4")
+
+
 # Credit and exclusion
 
 

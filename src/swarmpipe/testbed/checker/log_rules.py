@@ -95,9 +95,10 @@ class LogRules(LogPosition):
 
     def _find_unexcused_batch(self, lease: entries.BatchesLeased, new_count: int, skipped_ids: list[int]) -> int | None:
         """A batch may wait while its dataset has weight 0 or fails, or while half of a mix's lease is reissued."""
-        datasets, failed_indices = self._mapping.datasets, lease.failed_indices
-        if failed_indices is None:
-            failed_indices = list(range(len(datasets))) if len(skipped_ids) <= lease.deferred_count else []
+        if len(skipped_ids) > lease.deferred_count:  # The leader has lost a batch id.
+            return min(skipped_ids, key=self._unsaved_steps.__getitem__)
+        datasets = self._mapping.datasets
+        failed_indices = range(len(datasets)) if lease.failed_indices is None else lease.failed_indices
         is_half_reissued = len(datasets) > 1 and 2 * new_count <= len(lease.batch_ids) + 1
         for batch_id, index in self._mapping.get_dataset_indices(skipped_ids).items():
             if not datasets[index].weight:

@@ -27,3 +27,4 @@ The replay must be done by a paid peer, an unpaid peer or the lab, and a fine fo
 **Bound.** Liars and refusers can each leave at most about 5% of the honest audits unpaid. At `audit_rate = 0.02`, that is about 0.2% of the honest pay together (arithmetic).
 
 **Test.** `tests/verification/test_audit_pay.py`. What remains is in `tests/known_bugs/test_honest_pay.py`.
+The test of 0.4.0, in which one refusal leaves the next auditor unpaid, is an expected failure in `tests/known_bugs/test_ambiguous_inputs.py`. Its messages equal those of one false report, so no rule passes both tests.

@@ -20,3 +20,4 @@ An independent test also found that one worker in each stage that reaches both s
 A complete side is preferred to a much larger one that lacks a stage. During a stall, a node whose dials exceed `heartbeat_timeout_s` can be isolated until a later survey.
 
 **Test.** `tests/coordinator/test_sides.py`, `tests/testbed/test_partition_sides.py` and `tests/testbed/test_split_stage.py`.
+What remains is an expected failure in `tests/known_bugs/test_long_outages.py`.

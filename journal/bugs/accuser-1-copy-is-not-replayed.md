@@ -16,3 +16,4 @@
 **Cost.** A forfeiture waits for one fallback replay. An accuser keeps the steps of up to three replays until their subjects are flagged.
 
 **Test.** `tests/testbed/test_absent_subjects.py`. Four scripted tests had a referee that never reported on the copy; it now reports the copy as missing, and their assertions are unchanged.
+What remains is an expected failure in `tests/known_bugs/test_long_outages.py`.

@@ -13,3 +13,4 @@
 **Cost.** Colluders that prolong a settlement need 20 kB/s together instead of each. `audit_deadline_s` still bounds that.
 
 **Test.** The last two tests in `tests/referee/test_subjects.py`.
+What remains is an expected failure in `tests/known_bugs/test_ambiguous_inputs.py`.

@@ -11,3 +11,4 @@
 **Cost.** None. One that only a higher rate selected is still logged as not sampled, beside the result of its check.
 
 **Test.** `tests/verification/test_resubmitted_sample.py`, and seed 61 in `tests/testbed/test_simulation.py`.
+What remains is an expected failure in `tests/known_bugs/test_incomplete_checks.py`.

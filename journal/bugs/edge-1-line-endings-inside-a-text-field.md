@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `test_line_endings_of_a_file_are_ignored_and_those_in_a_text_field_are_kept` in `tests/data/test_equivalent_inputs.py`.
+What remains is an expected failure in `tests/known_bugs/test_ambiguous_inputs.py`.

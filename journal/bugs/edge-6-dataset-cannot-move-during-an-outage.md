@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `test_active_dataset_can_move_while_the_first_one_is_unreadable` in `tests/data/test_shared_documents.py`.
+What remains is an expected failure in `tests/known_bugs/test_ambiguous_inputs.py`.

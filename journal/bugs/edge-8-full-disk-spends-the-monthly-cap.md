@@ -11,3 +11,4 @@
 **Cost.** None. A cap below 20 downloads can still be used up.
 
 **Test.** `test_session_without_a_hop_ends_at_the_allowance[downloading]` in `tests/volunteer/test_daily_allowance.py`.
+What remains is an expected failure in `tests/known_bugs/test_traffic_caps.py`.

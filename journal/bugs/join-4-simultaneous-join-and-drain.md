@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/volunteer/test_early_drain.py` covers both orders.
+What remains is an expected failure in `tests/known_bugs/test_ambiguous_inputs.py`.

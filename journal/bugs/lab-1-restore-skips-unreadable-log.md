@@ -15,3 +15,4 @@ Each coordinator's archive must now reach the backup. An old image from after th
 **Cost.** `--log lab` is refused whenever a coordinator's archive is lost or on another machine.
 
 **Test.** `test_older_copy_does_not_replace_the_coordinator_log_of_a_named_lab` in `tests/ledger/test_restored_payouts.py`.
+What remains is an expected failure in `tests/known_bugs/test_restore_without_copies.py`.

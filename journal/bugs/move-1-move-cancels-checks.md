@@ -15,3 +15,4 @@ A sampled contribution or a failed tile of a node that had moved during the roun
 
 **Test.** The tests with `move_subject` in `tests/verification/test_routine_checks.py`, `tests/testbed/test_moved_subjects.py`, and
 `test_payment_of_an_update_whose_sampled_pass_was_cancelled_is_a_violation` in `tests/testbed/test_unfinished_checks.py`.
+What remains is an expected failure in `tests/known_bugs/test_incomplete_checks.py`.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `test_restore_during_the_settlement_copies_the_last_step` in `tests/ledger/test_restored_weights.py`.
+What remains is an expected failure in `tests/known_bugs/test_restore_without_copies.py`.

@@ -13,3 +13,4 @@
 **Cost.** The finish needs the operator.
 
 **Test.** `test_finish_after_a_failover_names_a_referee_that_cannot_follow_the_log` in `tests/testbed/test_lifecycle_stalls.py`.
+What remains is an expected failure in `tests/known_bugs/test_long_outages.py`.

@@ -11,3 +11,4 @@
 **Cost.** An update without an available screener is saved unscreened, and is only sampled for an audit.
 
 **Test.** `tests/coordinator/test_open_screens.py`.
+What remains is an expected failure in `tests/known_bugs/test_incomplete_checks.py`.

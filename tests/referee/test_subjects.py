@@ -56,10 +56,8 @@ def test_each_step_that_a_statement_may_name_is_pinned_or_refused():
         asyncio.run(replayer.open_step(steps.stop))
 
 
-@pytest.mark.parametrize(
-    ("upload_rates", "expected"), [([10_000] * 6, True), ([10_000], False), ([10_000, 1_000_000], False)]
-)
-def test_subjects_that_share_a_slow_downlink_make_progress(tmp_path, monkeypatch, upload_rates, expected):
+def has_first_upload_progress(tmp_path, monkeypatch, upload_rates):
+    """Return has_progress of the first subject's verdict. upload_rates are in bytes a second."""
     config, assignment = create_assignment()
     monkeypatch.setattr(subjects_module, "time", clock := mock.Mock(monotonic=lambda: 0.0))
     replies = [Chunks([bytes(rate)]) for rate in upload_rates]
@@ -75,7 +73,14 @@ def test_subjects_that_share_a_slow_downlink_make_progress(tmp_path, monkeypatch
         return Verdict("unanswered")
 
     verdict = asyncio.run(subjects.observe_attempt(assignment, fetchers[0], download_for_one_second()))
-    assert verdict.has_progress == expected
+    return verdict.has_progress
+
+
+@pytest.mark.parametrize(
+    ("upload_rates", "expected"), [([10_000] * 6, True), ([10_000], False), ([10_000, 1_000_000], False)]
+)
+def test_subjects_that_share_a_slow_downlink_make_progress(tmp_path, monkeypatch, upload_rates, expected):
+    assert has_first_upload_progress(tmp_path, monkeypatch, upload_rates) == expected
 
 
 def test_slow_replay_after_an_earlier_slow_download_is_not_attributed_to_the_subject(monkeypatch):

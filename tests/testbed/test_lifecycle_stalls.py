@@ -81,22 +81,27 @@ def test_referee_that_cannot_follow_the_log_delays_no_save_after_an_overturn(tmp
         case.wait_until(lambda: case.state.step > step + 1, lambda: "steps after the overturn", 20.0)
 
 
+def finish_with_failing_referee(case, monkeypatch):
+    fetch_page = follower.fetch_page
+
+    async def fail_on_second_referee(endpoint, *arguments):
+        if endpoint.credentials.peer.node_id == REFEREE_IDS[1]:
+            raise OSError("no space")
+        return await fetch_page(endpoint, *arguments)
+
+    case.wait_for_steps(1)
+    case.remove_machines(case.world.coordinators)
+    case.restart_machines(case.world.coordinators)
+    case.wait_for_steps(2)
+    monkeypatch.setattr(follower, "fetch_page", fail_on_second_referee)
+    case.operate_run(FinishRequested())
+    case.advance_time(1.5 * AUDIT_DEADLINE_S)
+
+
 def test_finish_after_a_failover_names_a_referee_that_cannot_follow_the_log(tmp_path, monkeypatch, get_reasons):
     with start_copy_case(tmp_path, referee_count=2, audit_deadline_s=AUDIT_DEADLINE_S) as case:
         fetch_page = follower.fetch_page
-
-        async def fail_on_second_referee(endpoint, *arguments):
-            if endpoint.credentials.peer.node_id == REFEREE_IDS[1]:
-                raise OSError("no space")
-            return await fetch_page(endpoint, *arguments)
-
-        case.wait_for_steps(1)
-        case.remove_machines(case.world.coordinators)
-        case.restart_machines(case.world.coordinators)
-        case.wait_for_steps(2)
-        monkeypatch.setattr(follower, "fetch_page", fail_on_second_referee)
-        case.operate_run(FinishRequested())
-        case.advance_time(1.5 * AUDIT_DEADLINE_S)
+        finish_with_failing_referee(case, monkeypatch)
         assert get_reasons().count("may store a flag that the log lacks") == 1
         monkeypatch.setattr(follower, "fetch_page", fetch_page)
         case.advance_time(0.6 * AUDIT_DEADLINE_S)

@@ -219,13 +219,14 @@ def test_restart_excuses_no_evidence(harness, open_check):
     assert harness.get_credit().void
 
 
-def test_aggregator_that_restarts_without_the_evidence_of_a_failed_tile_loses_its_escrow(harness):
+@pytest.mark.parametrize("accuser_outcome", ["withheld", "unanswered"])
+def test_aggregator_that_restarts_without_the_evidence_of_a_failed_tile_loses_its_escrow(harness, accuser_outcome):
     harness.sample_updates(2)
     open_tile_check(harness)
     harness.report("failed")
     harness.restart_member()
     harness.report_all("withheld")
-    harness.report_missing_copies()
+    harness.report_missing_copies(accuser_outcome)
     harness.advance(2)
     harness.report_all("withheld")
     harness.save_step()
@@ -446,7 +447,10 @@ def test_check_that_the_lab_can_never_replay_pays_nothing_and_costs_no_duty(harn
 
 
 @pytest.mark.parametrize("referee_outcome", [None, "deferred", "unanswered"])
-def test_node_that_leaves_is_never_paid_and_is_listed_only_if_the_referee_delayed_it(harness, referee_outcome):
+@pytest.mark.parametrize("accuser_outcome", ["withheld", "unanswered"])
+def test_node_that_leaves_is_never_paid_and_is_listed_only_if_the_referee_delayed_it(
+    harness, referee_outcome, accuser_outcome
+):
     harness.submit()
     harness.save_step()
     harness.report("failed")
@@ -454,7 +458,7 @@ def test_node_that_leaves_is_never_paid_and_is_listed_only_if_the_referee_delaye
     harness.save_step()
     del harness.stage.members[SUBJECT_ID]
     harness.start_scheduler()
-    harness.report_missing_copies()
+    harness.report_missing_copies(accuser_outcome)
     harness.advance(1001)
     harness.save_step()
     unverified_credit = harness.stage.state.ledger.get_unverified_credit(SUBJECT_ID)

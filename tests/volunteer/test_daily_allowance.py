@@ -18,14 +18,15 @@ from swarmpipe.worker.settings import WorkerSettings
 CAP_BYTES, POLL_BYTES = 31e6, 10_000
 
 
-@pytest.mark.parametrize("condition", ["paused", "working", "connecting", "downloading"])
-def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, condition):
+def measure_session_traffic(tmp_path, monkeypatch, condition, download_count=1000):
+    """Return the traffic in daily allowances. If condition is "downloading", the cap is download_count downloads."""
     worker = mock.Mock(
         node_id=100, is_run_finished=False, final_credit=None, get_credit=mock.AsyncMock(return_value=None)
     )
     config = create_config({"model": "tiny", "stage_count": 2})
     worker.replica.context.layout = create_layout(config, 0)
-    cap_bytes = 1000 * estimate_download_bytes(create_layout(config, 0)) if condition == "downloading" else CAP_BYTES
+    download_bytes = estimate_download_bytes(create_layout(config, 0))
+    cap_bytes = download_count * download_bytes if condition == "downloading" else CAP_BYTES
     worker.endpoint = mock.Mock(wire_counter=WireCounter())
 
     def get_progress():
@@ -46,4 +47,9 @@ def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, cond
     volunteer = runner.VolunteerRunner(settings, limits, lambda: datetime(2027, 1, 1))
     volunteer.files.create_directory()
     asyncio.run(run_worker())
-    assert 0.5 < worker.endpoint.wire_counter.byte_count / (cap_bytes / 31) < 1.1
+    return worker.endpoint.wire_counter.byte_count / (cap_bytes / 31)
+
+
+@pytest.mark.parametrize("condition", ["paused", "working", "connecting", "downloading"])
+def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, condition):
+    assert 0.5 < measure_session_traffic(tmp_path, monkeypatch, condition) < 1.1

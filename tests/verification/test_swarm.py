@@ -1,19 +1,53 @@
 """Every strategy on a swarm of real processes. Audit rates are high, so that a short run samples each cheater."""
 
+import asyncio
 import csv
 import json
 
 import pytest
 
+from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.runs import open_archive
+from swarmpipe.protocol.session_messages import GetSources, Sources
+from swarmpipe.replication.download import Source
+from swarmpipe.replication.snapshot_download import SnapshotDownload
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.replica import load_state
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.evidence import replay_evidence
 from swarmpipe.verification.evidence_directory import get_evidence_path
-from tests.testbed.local_runs import read_report, run_command
+from tests.testbed.local_runs import find_records, finish_command, read_report, run_command, start_command, wait_until
 
 pytestmark = pytest.mark.swarm
 
 HONEST_COUNT = 4
+
+
+async def request_corrupt_snapshot(directory, launcher):
+    """Download the latest step from the corrupt_snapshot cheater alone, until it has served wrong chunks.
+
+    A node requests each update from one random source, so the swarm itself may never select this cheater.
+    """
+    (planned,) = [record for record in find_records(directory, "planned") if record["strategy"] == "corrupt_snapshot"]
+    events_path = directory / "workers" / planned["name"] / "events.jsonl"
+    node_id = next(r["node_id"] for r in find_records(directory, "identity") if r["name"] == planned["name"])
+    admin = LabDirectory.open(directory / "lab/admin")
+    layout, endpoint = create_layout(admin.description.config, planned["stage_index"]), Endpoint(admin.credentials)
+    client, path = CoordinatorClient(endpoint, admin.description.coordinators), directory.parent / "partial-snapshot"
+    try:
+        while launcher.poll() is None:
+            sources = await client.call(GetSources(layout.stage_index), Sources)
+            corrupt_sources = [Source(contact) for contact in sources.contacts if contact.node_id == node_id]
+            download = SnapshotDownload(endpoint, corrupt_sources, layout, sources.history[-1].weights_root, path)
+            with pytest.raises(UnavailableError):
+                await download.fetch_snapshot()
+            if '"event":"cheated"' in events_path.read_text():
+                return
+            await asyncio.sleep(0.5)
+    finally:
+        await endpoint.close()
 
 
 class Swarm:
@@ -34,7 +68,11 @@ class Swarm:
             f"[[profiles]]\nupload_mbps = 3\nrtt_ms = [10, 30]\n{tables}{events}"
         )
         self.directory = directory / "run"
-        run_command("local", "--scenario", scenario, "--output-directory", self.directory)
+        with start_command("local", "--scenario", scenario, "--output-directory", self.directory) as launcher:
+            if "corrupt_snapshot" in cheaters:
+                wait_until(lambda: find_records(self.directory, "event_started") or launcher.poll() is not None)
+                asyncio.run(request_corrupt_snapshot(self.directory, launcher))
+            finish_command(launcher)
         self.report = read_report(self.directory)
         archive = open_archive(str(self.directory))
         self.state = load_state(archive)

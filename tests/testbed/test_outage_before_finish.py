@@ -64,3 +64,38 @@ def test_finish_does_not_wait_for_a_majority_that_has_drained(case):
     case.remove_machines([case.list_workers(0)[3]])
     case.finish_run(MIN_SETTLEMENT_S + 30.0)
     assert sum(bool(case.state.ledger.get_credit(node_id).void) for node_id in case.state.nodes) == 1
+
+
+def test_finish_does_not_wait_for_a_majority_that_drained_before_a_restart(tmp_path):
+    with start_copy_case(tmp_path, replica_counts=7, audit_rate=1.0, screening=False) as case:
+        case.wait_for_steps(2)
+        drain_workers(case, case.list_workers(0)[:3] + case.list_workers(1)[:4])
+        case.remove_machines(case.world.coordinators)
+        case.restart_machines(case.world.coordinators)
+        open_checks(case)
+        case.remove_machines([case.list_workers(0)[3]])
+        case.operate_run(FinishRequested())
+        case.advance_time(MIN_SETTLEMENT_S + 60.0)
+    assert case.state.phase == "finished"
+
+
+def test_drained_workers_that_have_returned_do_not_count_as_reached_after_a_restart(case):
+    def count_logged_departures():
+        return sum(len(stage.departure_steps) for stage in case.state.stages)
+
+    drain_workers(case, drained := case.list_workers(0)[:3] + case.list_workers(1)[:3])
+    case.wait_until(lambda: count_logged_departures() == 6, lambda: "the departures in the log")
+    case.restart_machines(drained)
+    case.wait_until(lambda: count_logged_departures() == 0, lambda: "the returns in the log")
+    open_checks(case)
+    machines, step = case.list_workers(0)[:4] + case.list_workers(1)[:4], case.state.step
+    case.remove_machines(case.world.coordinators)
+    restore_links = case.faults.cut_links(machines, case.world.coordinators + case.world.referees)
+    case.restart_machines(case.world.coordinators)
+    case.wait_until(lambda: case.state.step > step, lambda: "a step of the minority")
+    case.operate_run(FinishRequested())
+    case.advance_time(MIN_SETTLEMENT_S + 25.0)
+    assert case.state.phase == "settling"
+    restore_links()
+    case.wait_until(lambda: case.state.phase == "finished", lambda: "the end of the run", 60.0)
+    assert not any(case.state.ledger.get_credit(node_id).void for node_id in case.state.nodes)

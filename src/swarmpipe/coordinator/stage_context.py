@@ -112,8 +112,10 @@ class StageContext:
     # In the last stage, these are the node id and the batch id of the claims that a duplicate on another path has won.
     lost_claims: deque[tuple[int, int]] = field(default_factory=lambda: deque(maxlen=MAX_REPORTED_FAILURES))
     offenses: OffenseTracker = field(init=False)
+    departure_steps: dict[int, int] = field(init=False)  # StageState.departure_steps, with the unlogged changes
 
     def __post_init__(self) -> None:
+        self.departure_steps = self.get_logged_departures()
         self.offenses = OffenseTracker(self.state, self.emit, self.stage_index)
 
     @property
@@ -127,6 +129,13 @@ class StageContext:
     def get_subject(self, node_id: int) -> Member | None:
         """Return the node if it is connected, and can therefore serve the evidence of a check."""
         return self.members.get(node_id) or self.detached_subjects.get(node_id)
+
+    def get_logged_departures(self) -> dict[int, int]:
+        return self.select_recent_departures(self.state.stages[self.stage_index].departure_steps)
+
+    def select_recent_departures(self, departure_steps: Mapping[int, int]) -> dict[int, int]:
+        """Return the items of departure_steps that are within OUTAGE_STEPS of the latest step."""
+        return {node_id: step for node_id, step in departure_steps.items() if step + OUTAGE_STEPS > self.state.step}
 
     def has_lost_majority(self) -> bool:
         """Return whether half of the swarm has vanished within OUTAGE_STEPS. The rest can have saved steps since."""

@@ -417,6 +417,7 @@ class AuditsRecorded(BaseEntry, frozen=True):
     is_settled: bool  # the stage has no open audit
     unsaved_hop_counts: dict[int, int] = {}  # By node id: the submitted hops that no step resolved before the end.
     departed_ids: list[int] = []  # These workers have left or were excluded, so a finish does not wait for them.
+    departure_steps: dict[int, int] | None = None  # Unless None, it replaces StageState.departure_steps.
 
 
 class CommandRefused(BaseEntry, frozen=True):

@@ -41,6 +41,8 @@ class StageState(msgspec.Struct):
     worker_count: int = 0  # This many nodes have work in the latest step.
     scores: list[entries.OutcomeScore] = []
     departed_ids: set[int] = set()  # from the AuditsRecorded entries since the latest step
+    # By node id: the latest saved step when a member left or was excluded, unless it has registered since.
+    departure_steps: dict[int, int] = {}
 
 
 class RunState(msgspec.Struct):
@@ -445,6 +447,8 @@ class RunState(msgspec.Struct):
                 self.ledger.apply_outcomes(self.step, entry.stage_index, entry.audits)
                 self.ledger.apply_unsaved_hops(entry.unsaved_hop_counts)
                 self.stages[entry.stage_index].departed_ids.update(entry.departed_ids)
+                if entry.departure_steps is not None:
+                    self.stages[entry.stage_index].departure_steps = entry.departure_steps
             case entries.RunFinished():
                 self.phase = "finished"
                 self.ledger.apply_settlement(self.step, self.ledger.list_unsettled_ids())

@@ -26,6 +26,7 @@ class OutcomeRecorder:
         self._send_time = stage.now
         self._logged_time = stage.now  # The log had every open check at this time.
         self._saved_step, self._save_time = stage.state.step, stage.now
+        self._next_departure_time = stage.now  # This limits the entries that a node causes by leaving and registering.
 
     def tick(self) -> None:
         stage, state = self._stage, self._stage.state
@@ -33,8 +34,10 @@ class OutcomeRecorder:
             return
         self._send_time, outcomes = stage.now, self._audits.get_outcomes()
         is_settled = state.has_training_ended and self._audits.is_settled()
-        # A saved step reduces the expected workers by itself.
-        departed_ids = set() if self._is_saving() else self._audits.list_departed_ids()
+        delay_s = max(MIN_CHECK_DELAY_S, CHECK_DELAY_STEPS * state.step_interval_s)
+        has_unlogged_departures = stage.departure_steps != stage.get_logged_departures()
+        # A saved step reduces the expected workers by itself, so departed_ids are not repeated after each one.
+        departed_ids = self._audits.list_departed_ids() if has_unlogged_departures or not self._is_saving() else set()
         departed_ids -= state.stages[stage.stage_index].departed_ids
         if state.has_training_ended:
             # Penalties alone cause no entry: a node could earn them without end, and so delay the other stages.
@@ -47,12 +50,16 @@ class OutcomeRecorder:
             waiting_ids = {event.check_id for event in outcomes.checks if self._can_wait_for_step(event)}
             if not departed_ids and all(event.check_id in waiting_ids for event in outcomes.checks):
                 self._logged_time = stage.now
-            delay_s = max(MIN_CHECK_DELAY_S, CHECK_DELAY_STEPS * state.step_interval_s)
             has_progress = any(map(self._is_urgent, outcomes.checks))
             is_due = has_progress or bool(outcomes.penalties) or stage.now >= self._logged_time + delay_s
+        if has_unlogged_departures and not is_settled and stage.now >= self._next_departure_time:
+            is_due, self._next_departure_time = True, stage.now + delay_s
         if is_due:
             hop_counts = self._count_unsaved_hops() if state.has_training_ended else {}
-            entry = AuditsRecorded(stage.stage_index, outcomes, is_settled, hop_counts, sorted(departed_ids))
+            departures = dict(stage.departure_steps) if has_unlogged_departures else None
+            entry = AuditsRecorded(
+                stage.stage_index, outcomes, is_settled, hop_counts, sorted(departed_ids), departures
+            )
             stage.send(FIRST_COORDINATOR_ID + state.leader_index, RecordAudits(entry, state.entry_count))
 
     def _is_urgent(self, event: CheckEvent) -> bool:

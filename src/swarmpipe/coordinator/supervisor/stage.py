@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.leader.decisions import is_step_empty
-from swarmpipe.coordinator.stage_context import OUTAGE_STEPS, Member, StageContext
+from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.abandoned_updates import AbandonedUpdates
 from swarmpipe.coordinator.supervisor.admission import AdmissionControl, has_unresolved_update
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
@@ -92,7 +92,6 @@ class Supervisor:
         self.admission = AdmissionControl(stage, self.claims, self.audits, statuses)
         self.flow = FlowController(stage)
         self.round: Round | None = None
-        self._departure_steps: dict[int, int] = {}  # by node id; see StageStatus.departure_steps
         self._abandoned = AbandonedUpdates(stage)
         self._recorder = OutcomeRecorder(stage, self.audits, self._abandoned.count_unsaved_hops)
         self._statuses = statuses
@@ -129,7 +128,7 @@ class Supervisor:
             account = stage.state.get_holder_account(node_id)
             stage.members[node_id] = Member(contact, host_id, account, incarnation, stage.now)
             self._wiring.record_session(node_id)
-            self._departure_steps.pop(node_id, None)
+            stage.departure_steps.pop(node_id, None)
         stage.members[node_id].heard_time, stage.members[node_id].is_confirmed = stage.now, False
         self._is_roster_changed = True
         return self._create_view(node_id, pack_ids(stage.state.recent_flag_steps))
@@ -147,7 +146,7 @@ class Supervisor:
         if member := self.stage.members.pop(node_id, None):
             self._abandoned.add_session(member)
             if reason == "left" or self.stage.state.get_rejection(node_id):
-                self._departure_steps[node_id] = self.stage.state.step
+                self.stage.departure_steps[node_id] = self.stage.state.step
             self.stage.emit("member_lost", member_id=node_id, reason=reason)
             self._remove_replica(node_id)
 
@@ -203,9 +202,7 @@ class Supervisor:
                     is_resolved = state.ledger.get_balance(work.node_id).is_resolved
                     member.submitted = {s: update for s, update in member.submitted.items() if not is_resolved(s)}
             self._abandoned.handle_step_saved(record)
-            self._departure_steps = {
-                n: step for n, step in self._departure_steps.items() if step + OUTAGE_STEPS > entry.step
-            }
+            stage.departure_steps = stage.select_recent_departures(stage.departure_steps)
             self.audits.on_step_saved(record)
             if self.round and self.round.round_id == record.round_id:
                 self.round.attribute_failures()
@@ -565,5 +562,5 @@ class Supervisor:
             hop_failures=self._wiring.list_failures(),
             groups=self._survey.groups,
             isolated_count=self._count_isolated(),
-            departure_steps=list(self._departure_steps.values()),
+            departure_steps=list(self.stage.departure_steps.values()),
         )

@@ -23,9 +23,7 @@ from tests.testbed.test_drain_cases import (
     wait_for_unsaved_update,
 )
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, DEADLINE_S, wait_for_open_check
-from tests.verification.audit_harness import SUBJECT_ID
 from tests.verification.test_audit_pay import CHEATER_ID, PARTNER_ID, count_audits
-from tests.verification.test_routine_checks import open_paid_pass_check
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 CHEATER_STAGES = range(3, 22, 3)
@@ -93,18 +91,6 @@ def test_each_submitted_hop_is_saved_or_refused_after_both_ends_of_its_session_h
             case.world.start_machine(target)
         hop_count = count_unresolved_hops(case, machine)
     assert hop_count == 0
-
-
-@mark_open("load-5: after a failover, the steps of a referee's outage count toward the deadline of a sampled pass")
-def test_sampled_pass_outlasts_a_referee_outage_and_a_failover():
-    harness = open_paid_pass_check("sample")
-    del harness.stage.members[SUBJECT_ID]
-    harness.stage.is_referee_available = False
-    harness.save_step(1001)
-    harness.stage.is_referee_available = True
-    harness.start_scheduler()
-    harness.advance(1)
-    assert harness.list_outcomes() == []
 
 
 @mark_open("K27: false reports of several auditors about one subject leave its next auditors unpaid")

@@ -84,7 +84,7 @@ class CheckOpened(Record, frozen=True, tag=0):
     step: int  # The latest saved step when the statement was admitted.
     sequence: int  # The update that the statement commits to, or -1 for another statement.
     task: bytes  # What a new supervisor needs to assign the check; the ledger does not read it.
-    # Unless it has a CheckProgress, a restore or the end of the run drops it, and its node keeps the escrow.
+    # Unless it has a CheckProgress.state, a restore or the end of the run drops it, and its node keeps the escrow.
     is_routine: bool = False
     sampled_sequence: int = -1  # The admission of this update drew the check, so the update is paid only after a pass.
 
@@ -101,6 +101,7 @@ class CheckProgress(Record, frozen=True, tag=1):
     node_id: int
     state: bytes  # The ledger does not read it.
     needs_review: bool = True  # The check is disputed, or waits for its subject; see Balance. 0.4.0 did not store it.
+    unanswered_s: float = 0.0  # If state is empty, the check stays routine, and only this counted time is recorded.
 
 
 class VoidCause(Record, frozen=True):

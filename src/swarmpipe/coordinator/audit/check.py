@@ -192,7 +192,9 @@ class Check:
 
 
 def read_progress(logged: OpenCheck | None) -> Progress:
-    return decode(logged.state, Progress) if logged and logged.state else Progress()
+    if logged is None:
+        return Progress()
+    return decode(logged.state, Progress) if logged.state else Progress(unanswered_s=logged.unanswered_s)
 
 
 def list_logged_suspects(state: RunState) -> set[int]:

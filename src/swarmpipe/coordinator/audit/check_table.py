@@ -97,7 +97,7 @@ class CheckTable:
         self._lost_steps: dict[int, int] = {}  # At this step, the check of an absent node was cancelled.
         self._proxied_ids: set[int] = set()  # The referee's latest attempt on its own route to these got no answer.
         self._unserved_reports = UnservedReports()
-        self._start_step = stage.state.step
+        self._start_time = stage.now
         self._tick_time = stage.now
         self._training_time = stage.now  # of the latest tick before TrainingEnded
 
@@ -277,9 +277,14 @@ class CheckTable:
         if logged is None:
             logged = OpenCheck(check.opened, 0, 0)
             yield check.opened
-        if not check.is_durable:
-            return
         min_change_s = PROGRESS_SHARE * state.config.verification.audit_deadline_s
+        if not check.is_durable:
+            # A new supervisor logs smaller changes, or frequent restarts would stop the deadline.
+            min_change_s = min(min_change_s, max(state.step_interval_s, (self._stage.now - self._start_time) / 2))
+            is_due = (unanswered_s := check.progress.unanswered_s) >= logged.unanswered_s + min_change_s
+            if is_due and check.origin.survives_restart and not state.has_training_ended:
+                yield CheckProgress(check.check_id, check.node_id, b"", unanswered_s=unanswered_s)
+            return
         if state.has_training_ended:
             min_change_s = min(min_change_s, PROGRESS_SHARE * get_settlement_deadline_s(state.step_interval_s))
         old, new = read_progress(logged), check.create_progress(state.entry_count)
@@ -452,10 +457,7 @@ class CheckTable:
             if check.check_id not in self.checks:  # An expired check closes the others of its subject.
                 continue
             progress, step_count = check.progress, state.step - check.opened.step
-            is_old = step_count > state.config.revertible_step_count
-            if check.origin.survives_restart:  # The log has no progress of a routine check from earlier supervisors.
-                earlier_s = max(0, self._start_step - check.opened.step) * state.config.optimizer.step_interval_s
-                is_old &= earlier_s + progress.unanswered_s + elapsed_s > state.config.verification.audit_deadline_s
+            is_old = step_count > state.config.revertible_step_count and not check.origin.survives_restart
             progress.unanswered_s += elapsed_s
             if can_end_settlement and state.has_training_ended:
                 progress.settlement_s += min(elapsed_s, self._stage.now - self._training_time)

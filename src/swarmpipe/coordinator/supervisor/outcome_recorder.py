@@ -65,10 +65,12 @@ class OutcomeRecorder:
     def _is_urgent(self, event: CheckEvent) -> bool:
         """The other stages defer updates from the opening of a dispute in the log to its result there."""
         logged = self._stage.state.ledger.get_balance(event.node_id).open_checks.get(event.check_id)
-        return isinstance(event, CheckProgress) or read_progress(logged).defers_consumers
+        return (isinstance(event, CheckProgress) and bool(event.state)) or read_progress(logged).defers_consumers
 
     def _can_wait_for_step(self, event: CheckEvent) -> bool:
         """A failover reopens a check whose pass is not in the log, so its subject must be able to serve it again."""
+        if isinstance(event, CheckProgress) and not event.state:
+            return self._is_saving()
         is_pass = isinstance(event, CheckClosed) and event.outcome == "passed"
         return is_pass and self._is_saving() and event.node_id in self._stage.members
 

@@ -244,6 +244,8 @@ class Ledger(msgspec.Struct, tag=True, forbid_unknown_fields=True):
         match event:
             case CheckOpened() if not (check or balance.is_flagged or event.check_id in balance.closed_checks):
                 self._open_check(stage_index, balance, event)
+            case CheckProgress(state=b"") if check:
+                check.unanswered_s = max(check.unanswered_s, event.unanswered_s)
             case CheckProgress() if check:
                 check.state, check.needs_review = event.state, event.needs_review
             case CheckClosed() if check:

@@ -24,6 +24,7 @@ class OpenCheck(msgspec.Struct, array_like=True):
     first_held_index: int  # The oldest lot that was in escrow at the opening, counted from the node's first lot.
     state: bytes = b""  # From the latest CheckProgress, like needs_review.
     needs_review: bool = False
+    unanswered_s: float = 0.0  # The time counted toward the deadline. It is read only while state is empty.
 
 
 class Notice(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -263,6 +263,8 @@ class CreditRules:
 
     def _add_outcomes(self, step: float, audits: AuditOutcomes) -> None:
         for event in audits.checks:
+            if isinstance(event, entries.CheckProgress) and not event.state:  # The check stays routine.
+                continue
             node = self._nodes[event.node_id]
             node.last_step = self._step
             if not isinstance(event, entries.CheckOpened):

@@ -74,7 +74,8 @@ class VoidRules:
         """Supervisors may repeat any event."""
         checks, key = self._open_checks[event.node_id], event.check_id.hex()
         if isinstance(event, entries.CheckProgress):
-            self.escalated_check_ids.add(key)
+            if event.state:
+                self.escalated_check_ids.add(key)
         elif isinstance(event, CheckOpened):
             if event.check_id not in self._closed_check_steps and event.node_id not in self._flagged_ids:
                 checks.setdefault(event.check_id, replace(event, task=b""))

@@ -66,6 +66,15 @@ def test_absent_forger_is_flagged_after_a_move_of_its_accusers(tmp_path):
         case.world.start_machine(case.world.referees[0])
 
 
+def test_absent_forger_is_flagged_although_the_referee_has_no_route_to_its_moved_accusers(tmp_path):
+    with assert_accused_forger_flagged(tmp_path) as (case, list_accuser_ids):
+        advance_time(case, 2.0)
+        move_nodes(case, list_accuser_ids(), 0)
+        accusers = [case.world.machines[case.state.nodes[node_id].account] for node_id in list_accuser_ids()]
+        case.faults.cut_links(accusers, case.world.referees)
+        case.world.start_machine(case.world.referees[0])
+
+
 def test_absent_forger_is_flagged_by_a_referee_that_has_missed_the_step_of_the_forgery(tmp_path, monkeypatch):
     with assert_accused_forger_flagged(tmp_path, "random_update", start_s=5.0, snapshot_steps=2) as (case, _):
         monkeypatch.setattr(EvidenceStore, "list_pinned_steps", lambda *_: set())  # No other check retains that step.

@@ -104,6 +104,7 @@ class FallbackReplays:
             return
         self._running[task_id], source.check = source, check
         attempt_count = source.failure_count + source.deferral_count
+        has_session = contact.node_id != check.node_id  # A subject is a source only while it is absent.
         source.due_s = self._verifiers.start_attempt(
             REFEREE_ID,
             task_id,
@@ -113,7 +114,7 @@ class FallbackReplays:
             attestations=check.attestations,
             max_step=get_checked_steps(self._stage.config, check.opened.step)[-1],
             update_sequence=check.origin.update_sequence,
-            is_proxied=attempt_count % 2 == 1 and contact.node_id in self._stage.members,
+            is_proxied=attempt_count % 2 == 1 and has_session,
             source=contact,
         )
 

@@ -126,6 +126,7 @@ class Verifiers:
         subject = stage.get_subject(task.node_id)
         contact = source or (subject.contact if subject else None)
         assert contact is not None
+        session_stage_index = nodes[source.node_id].stage_index if source else stage.stage_index
         assignment = AuditAssignment(
             task_id=task_id,
             stage_index=stage.stage_index,
@@ -139,7 +140,7 @@ class Verifiers:
             attestations=list(attestations) if is_referee else [],
             max_step=max_step,
             update_sequence=update_sequence,
-            proxy_id=FIRST_COORDINATOR_ID + stage.state.supervisor_indices[stage.stage_index] if is_proxied else 0,
+            proxy_id=FIRST_COORDINATOR_ID + stage.state.supervisor_indices[session_stage_index] if is_proxied else 0,
         )
         stage.send(verifier_id, assignment)
         self._task_counts[verifier_id, isinstance(task, ScreenTask)] += 1

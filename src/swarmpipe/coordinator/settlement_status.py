@@ -1,14 +1,14 @@
 """Tells the operator which absent workers a settlement waits for."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection
 
-from swarmpipe.coordinator.stage_context import count_saved_workers
+from swarmpipe.coordinator.stage_context import count_saved_workers, find_lost_majority
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 
 
-def describe_absent_subjects(state: RunState, statuses: Iterable[StageStatus]) -> str:
+def describe_absent_subjects(state: RunState, statuses: Collection[StageStatus]) -> str:
     """Return "" unless training has ended and the settlement waits for a node without a session."""
     if state.phase != "settling":
         return ""
@@ -20,10 +20,12 @@ def describe_absent_subjects(state: RunState, statuses: Iterable[StageStatus]) -
     )
     if not (absent_ids := {check.opened.node_id for check in checks} - connected_ids):
         return _describe_absent_majority(state, connected_ids)
+    point = find_lost_majority(state, statuses)
+    loss = f"; at least half of the {point.worker_count} workers of step {point.step} are unreachable" if point else ""
     return (
         f"{len(absent_ids)} workers with open audits are not connected, such as node {min(absent_ids)}; their deadline "
         "runs only while a referee, most workers and at least one of their stage are connected, because the lab may be "
-        "the one that is cut off"
+        f"the one that is cut off{loss}"
     )
 
 

@@ -2,7 +2,7 @@
 
 import random
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -19,7 +19,7 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.entries import RefusalReason
 from swarmpipe.runlog.messages import StageStatus
-from swarmpipe.runlog.progress import RECENT_POINT_COUNT
+from swarmpipe.runlog.progress import RECENT_POINT_COUNT, StepPoint
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.averages import MovingAverage
 
@@ -90,6 +90,19 @@ def count_saved_workers(state: RunState) -> list[int]:
     return [max(saved.worker_count, len(saved.holders)) for saved in state.stages]
 
 
+def find_lost_majority(state: RunState, statuses: Collection[StageStatus]) -> StepPoint | None:
+    """Return a step within OUTAGE_STEPS of whose workers half have vanished. The rest can have saved steps since."""
+    min_step = max(state.step - OUTAGE_STEPS, state.restored_step)
+    connected_count = sum(len(status.replicas) for status in statuses)
+    departure_steps = [step for status in statuses for step in status.departure_steps]
+    for point in reversed(state.progress.steps[-OUTAGE_STEPS:]):
+        # A node that left before the round of a step is not among its workers.
+        reached_count = connected_count + sum(step >= point.step - 1 for step in departure_steps)
+        if point.step >= min_step and point.worker_count and 2 * reached_count <= point.worker_count:
+            return point
+    return None
+
+
 @dataclass(kw_only=True)
 class StageContext:
     state: RunState
@@ -138,15 +151,7 @@ class StageContext:
         return {node_id: step for node_id, step in departure_steps.items() if step + OUTAGE_STEPS > self.state.step}
 
     def has_lost_majority(self) -> bool:
-        """Return whether half of the swarm has vanished within OUTAGE_STEPS. The rest can have saved steps since."""
-        min_step = max(self.state.step - OUTAGE_STEPS, self.state.restored_step)
-        connected_count = sum(len(status.replicas) for status in self.statuses.values())
-        departure_steps = [step for status in self.statuses.values() for step in status.departure_steps]
-        return any(  # A node that left before the round of a step is not among its workers.
-            2 * (connected_count + sum(step >= point.step - 1 for step in departure_steps)) <= point.worker_count
-            for point in self.state.progress.steps[-OUTAGE_STEPS:]
-            if point.step >= min_step and point.worker_count
-        )
+        return find_lost_majority(self.state, self.statuses.values()) is not None
 
     def find_contact(self, node_id: int) -> Contact | None:
         """Return the contact of a node that is connected to the supervisor of any stage."""

@@ -424,19 +424,26 @@ class CheckTable:
     # Deadlines
 
     def _count_elapsed_time(self, elapsed_s: float) -> None:
-        """The loss of most workers may be a partial outage of the lab, so no deadline runs then."""
+        """The loss of most workers may be a partial outage of the lab, so no absence counts then."""
         stage, previous_waiting_s, self._waiting_s = self._stage, self._waiting_s, {}
         if not (self.checks and stage.is_referee_available and self.reaches_majority(stage.departed_ids)):
             return
-        if stage.has_lost_majority():
-            return
-        for node_id in dict.fromkeys(check.node_id for check in self.checks.values()):
+        node_ids = list(dict.fromkeys(check.node_id for check in self.checks.values()))
+        if stage.has_lost_majority():  # A broken route does not explain silence on a session that carries heartbeats.
+            node_ids = list(filter(self._uses_live_session, node_ids))
+        for node_id in node_ids:
             checks = self._checks_by_node[node_id]
             if not stage.get_subject(node_id):
                 self._waiting_s[node_id] = previous_waiting_s.get(node_id, 0.0)  # A reconnection must not reset it.
                 self._advance_deadlines(node_id, elapsed_s, can_end_settlement=True)
             elif any(check.is_overdue or isinstance(check.phase, WithReferee) for check in checks):
                 self._waiting_s[node_id] = previous_waiting_s.get(node_id, 0.0) + elapsed_s
+
+    def _uses_live_session(self, node_id: int) -> bool:
+        """Return whether the referee requests the node's evidence only over a session with current heartbeats."""
+        member, phases = self._stage.members.get(node_id), (check.phase for check in self._checks_by_node[node_id])
+        has_direct_attempt = any(isinstance(phase, WithReferee) and not phase.is_proxied for phase in phases)
+        return member is not None and node_id in self._proxied_ids and not (member.is_silent or has_direct_attempt)
 
     def reaches_majority(self, departed_ids: set[int], min_stage_count: int = 1) -> bool:
         """Return whether most workers of the latest step answer the lab, or are in departed_ids.

@@ -18,5 +18,8 @@ A closed connection is no proof either, since a firewall closes connections too,
 Leaving those escrows undecided, and everything else readable, is what the waiting run already does.
 
 **Withdrawn.** The wait for a referee at first ended after `audit_deadline_s`. A review of the promises showed in the simulator that the run then pays a node whose flag only that referee stores, against rule 6. It waits until `--force` again.
+No rule can end that wait in general. A referee that crashes just before it stores a flag, and one that crashes just after, leave the same log and the same messages.
+`test_finish_pays_no_node_whose_flag_is_on_a_referee_that_returns_after_audit_deadline_s` requires the wait in the second case.
+Logging every assignment before it is sent could exempt a referee without open tasks, at the cost of a commit before each replay. That was not tried.
 
 **Test.** The tests of a finish in `tests/testbed/test_lifecycle_stalls.py`. The remaining wait is in `tests/known_bugs/test_stalls.py`.

@@ -10,6 +10,6 @@
 
 **What remains.** After 16 steps without them, the lost workers count as offline. Without such a bound, every swarm that has shrunk would need `admin finish --force`.
 
-**Cost.** If half of the swarm crashed within 16 steps of a finish, or left before a failover, an absent worker's open audit delays it until they return or until `--force`. The status says why.
+**Cost.** If half of the swarm crashed within 16 steps of a finish, an absent worker's open audit delays it until they return or until `--force`. The status says why.
 
 **Test.** `tests/testbed/test_outage_before_finish.py`.

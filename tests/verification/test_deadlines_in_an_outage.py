@@ -43,7 +43,8 @@ def test_timeout_on_the_direct_route_of_the_referee_does_not_count(harness):
     harness.advance(5)
     harness.report("unanswered", task)
     harness.advance(5)
-    assert (task := harness.pop_task())[1].proxy_id
+    task = harness.pop_task()
+    assert task[1].proxy_id
     harness.report("passed", task)
     assert harness.list_outcomes() == ["passed"]
 

@@ -6,7 +6,7 @@
 
 **Cause.** Every recent departure counted as a reached worker, also against a step that had only its replacement.
 
-**Fix.** Each step's workers are compared only with the departures since its round.
+**Fix.** Each step's workers are compared only with the departures since its commit. The first version also counted those of the step before, which a review noticed.
 
 **Cost.** A status lists a step for each recent departure.
 

@@ -43,7 +43,7 @@ def test_finish_waits_while_the_lab_is_cut_off_from_most_workers(case):
     assert not any(case.state.ledger.get_credit(node_id).void for node_id in case.state.nodes)
 
 
-@pytest.mark.parametrize(("departure_step", "expected"), [(5, True), (9, False)])
+@pytest.mark.parametrize(("departure_step", "expected"), [(5, True), (8, True), (9, False)])
 def test_replaced_workers_do_not_count_as_reached(departure_step, expected):
     points = [SimpleNamespace(step=step, worker_count=14) for step in range(10)]
     state = SimpleNamespace(step=9, restored_step=0, progress=SimpleNamespace(steps=points))

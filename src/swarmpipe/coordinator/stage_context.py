@@ -96,8 +96,8 @@ def find_lost_majority(state: RunState, statuses: Collection[StageStatus]) -> St
     connected_count = sum(len(status.replicas) for status in statuses)
     departure_steps = [step for status in statuses for step in status.departure_steps]
     for point in reversed(state.progress.steps[-OUTAGE_STEPS:]):
-        # A node that left before the round of a step is not among its workers.
-        reached_count = connected_count + sum(step >= point.step - 1 for step in departure_steps)
+        # A node that left before the commit of a step is not in its worker_count.
+        reached_count = connected_count + sum(step >= point.step for step in departure_steps)
         if point.step >= min_step and point.worker_count and 2 * reached_count <= point.worker_count:
             return point
     return None

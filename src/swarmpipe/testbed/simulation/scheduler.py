@@ -50,7 +50,8 @@ class Machine:
     def __init__(self, name: str) -> None:
         self.name = name
         self.process: Process | None = None
-        self.disk_delay_s = 0.0  # the sum over all writes to a slow disk
+        self.sync_delay_s = 0.0  # of an fsync that starts now
+        self.slow_sync_count = 0  # of the fsyncs that were called with sync_delay_s > 0
 
     @property
     def is_running(self) -> bool:
@@ -220,19 +221,23 @@ class Process:
             if not future.done():
                 setter(value)
 
+        def wait_for_syncs(sync_count: int, result: object) -> None:
+            """The function's fsyncs are sequential, so those that start after the fault's end have no delay."""
+            if sync_count and self.machine.sync_delay_s:
+                self.call_later(self.machine.sync_delay_s, wait_for_syncs, sync_count - 1, result)
+            else:
+                complete_future(future.set_result, result)
+
         def run_function(is_started: bool) -> None:
             if future.done() and not is_started:  # cancelling does not stop a function that a thread has begun
                 return
-            earlier_delay_s = self.machine.disk_delay_s
+            earlier_count = self.machine.slow_sync_count
             try:
                 result = function(*arguments)
             except Exception as error:
                 complete_future(future.set_exception, error)
                 return
-            if disk_delay_s := self.machine.disk_delay_s - earlier_delay_s:
-                self.call_later(disk_delay_s, complete_future, future.set_result, result)
-            else:
-                complete_future(future.set_result, result)
+            wait_for_syncs(self.machine.slow_sync_count - earlier_count, result)
 
         delay_s = scheduler.random.uniform(*THREAD_LATENCY_S) / scheduler.time_scale
         if executor is not None:

@@ -33,11 +33,15 @@ class PhaseInjector(Injector):
         self._machine = machine
         self._reach_phase = reach_phase
 
+    def apply_conditions(self, conditions: Conditions) -> None:
+        super().apply_conditions(conditions)
+        self._machine.sync_delay_s = self._sync_delay_s
+
     def _hold_at_phase(self, phase: str) -> None:
         self._reach_phase(phase)
 
     def _wait_for_disk(self) -> None:
-        self._machine.disk_delay_s += self._sync_delay_s
+        self._machine.slow_sync_count += self._sync_delay_s > 0
 
 
 class NodeMachine(Machine):

@@ -3,6 +3,7 @@
 import pytest
 
 from swarmpipe.coordinator.audit.verifiers import Verifiers
+from swarmpipe.protocol.audit_messages import ScreenTask
 from swarmpipe.protocol.contact import REFEREE_ID
 from tests.coordinator.scripted_stage import ScriptedStage
 from tests.verification.audit_harness import Harness
@@ -130,3 +131,26 @@ def test_step_after_a_late_cutoff_lasts_half_an_interval():
     stage.save_steps(1)
     assert stage.prepare_record(timeout_s=0.35 * stage.state.step_interval_s) is None
     assert stage.prepare_record(timeout_s=0.25 * stage.state.step_interval_s)
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("is_duplicate_first", [False, True])
+def test_late_screen_gives_a_forger_no_third_screener(seed, is_duplicate_first):
+    harness, _, original = create_late_screen(is_referee_available=False)
+    duplicate = harness.pop_task()
+    harness.stage.random.seed(seed)
+    for assignment in (duplicate, original) if is_duplicate_first else (original, duplicate):
+        harness.report("unanswered", assignment)
+    assert list_screener_ids(harness) == [duplicate[0]]
+
+
+def test_second_screener_that_has_left_is_replaced():
+    harness, _, original = create_late_screen(is_referee_available=False)
+    del harness.stage.members[harness.pop_task()[0]]
+    harness.report("unanswered", original)
+    (screener_id,) = list_screener_ids(harness)
+    assert screener_id in harness.stage.members.keys() - {original[0]}
+
+
+def list_screener_ids(harness):
+    return [node_id for node_id, message in harness.sent if isinstance(getattr(message, "task", None), ScreenTask)]

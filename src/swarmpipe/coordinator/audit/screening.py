@@ -73,6 +73,7 @@ class ScreenTable:
         self._drifts: deque[tuple[int, int, float]] = deque(maxlen=DRIFT_SAMPLE_COUNT)  # subject, screener and error
         self._durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         self._duplicated: dict[bytes, bool] = {}  # By update id, whether one of its concurrent screens has passed.
+        self._second_peer_ids: dict[bytes, int] = {}  # by the statement id of an open screen
         self._proxy_end_steps: dict[int, int] = {}  # By node id, the referee's screens are proxied until this step.
 
     @property
@@ -142,6 +143,7 @@ class ScreenTable:
         self._proxy_end_steps = {key: step for key, step in self._proxy_end_steps.items() if step > stage.state.step}
         open_ids = {screen.evidence_ids[0] for screen in self.screens.values()}
         self._duplicated = {key: has_passed for key, has_passed in self._duplicated.items() if key in open_ids}
+        self._second_peer_ids = {key: node_id for key, node_id in self._second_peer_ids.items() if key in open_ids}
         for task_id in [key for key, screen in self.screens.items() if screen.due_s <= stage.now]:
             self._close_screen(task_id, NO_REPORT)
 
@@ -174,7 +176,15 @@ class ScreenTable:
     def _select_second_screener(self, screen: OpenScreen) -> int:
         if self._stage.is_referee_available:
             return REFEREE_ID
-        return self._select_screener(screen.task.node_id, screen.screener_id)
+        return self._select_second_peer(screen, screen.screener_id)
+
+    def _select_second_peer(self, screen: OpenScreen, first_id: int) -> int:
+        """A duplicate and a repetition share one draw, or a forger would gain one by delaying its first screener."""
+        statement_id = screen.evidence_ids[0]
+        peer = self._stage.members.get(self._second_peer_ids.get(statement_id, 0))
+        if peer is None or peer.is_isolated or peer.node_id in self._checks.party_ids:
+            self._second_peer_ids[statement_id] = self._select_screener(screen.task.node_id, first_id)
+        return self._second_peer_ids[statement_id]
 
     def _start_screen(self, task_id: bytes, screen: OpenScreen) -> None:
         is_proxied = screen.screener_id == REFEREE_ID and screen.task.node_id in self._proxy_end_steps
@@ -253,7 +263,7 @@ class ScreenTable:
     def _replace_referee(self, task_id: bytes, screen: OpenScreen) -> None:
         """Give a repeated screen that a busy referee has not judged to another replica, if one is eligible."""
         if self._is_subject_connected(screen):
-            screener_id = self._select_screener(screen.task.node_id, screen.previous_screener_id)
+            screener_id = self._select_second_peer(screen, screen.previous_screener_id)
             if screener_id != REFEREE_ID:
                 self._start_screen(task_id, screen._replace(screener_id=screener_id))
 

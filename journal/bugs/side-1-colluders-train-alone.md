@@ -12,7 +12,7 @@ It rejects the round if the root differs, or if the update does not arrive, sinc
 **What remains.** Without a referee that holds the previous step, promise 5 makes three hosts save, and nobody else can compute the root. Colluders that are most of a stage, such as three of four, also choose it.
 Applying the rule to every step was not tried: all updates would cross the supervisors, and a referee with a slow downlink would stop every save.
 
-**Cost.** A minority's step waits for one hash of the stage at the referee. It is not saved while an available referee needs more than its timeout for the download, and `status` says so.
+**Cost.** A minority's step waits for one hash of the stage at the referee. A slow download [lengthens the timeout](minority-timeout-rejects-every-round.md).
 
 **Test.** `tests/testbed/test_minority_roots.py`, and `test_minority_that_works_alone_audits_itself_only_if_the_referee_cannot` in `tests/verification/test_checks.py`.
 `test_three_colluders_cannot_save_other_weights` in `tests/known_bugs/test_sampling_limits.py` is an expected failure.

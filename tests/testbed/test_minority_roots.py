@@ -6,16 +6,19 @@ from unittest import mock
 
 import pytest
 
+from swarmpipe.coordinator.leader.referee_copies import get_copy_timeout_s
 from swarmpipe.coordinator.supervisor.link_survey import LinkSurvey
+from swarmpipe.coordinator.supervisor.stage import Supervisor
+from swarmpipe.referee import candidates
 from swarmpipe.worker.replica import Replica
 from tests.testbed.copy_cases import start_copy_case
 from tests.testbed.test_partition_sides import wait_for_work
 
 
 @contextlib.contextmanager
-def start_minority_side(tmp_path):
+def start_minority_side(tmp_path, coordinator_count=1):
     """Yield the case, the three of seven replicas of stage 1 that train, and a function that ends the partition."""
-    with start_copy_case(tmp_path, replica_counts=[3, 7]) as case:
+    with start_copy_case(tmp_path, replica_counts=[3, 7], coordinator_count=coordinator_count) as case:
         case.wait_for_steps(2)
         replicas = case.list_workers(1)
         heal_links = case.faults.cut_links([*case.list_workers(0), *replicas[:3]], replicas[3:])
@@ -85,3 +88,40 @@ def test_replicas_that_lag_without_isolation_count_towards_the_majority(tmp_path
             case.advance_time(20.0) if is_forged else case.wait_for_steps(4)
         assert not forged_steps
         assert any("the minority" in event["reason"] for event in case.list_events("round_restarted")) == is_forged
+
+
+def count_rejections(case):
+    return sum("the minority" in event["reason"] for event in case.list_events("round_restarted"))
+
+
+def test_honest_minority_saves_although_the_download_exceeds_the_copy_timeout(tmp_path, monkeypatch):
+    with start_minority_side(tmp_path) as (case, replicas, _):
+        delay_s, call_proxy = 1.5 * get_copy_timeout_s(case.state), candidates.call_proxy
+
+        async def call_slow_proxy(endpoint, supervisor_id, message, timeout_s):
+            chunks = await call_proxy(endpoint, supervisor_id, message, timeout_s)
+            await asyncio.sleep(delay_s if chunks.chunks else 0.0)
+            return chunks
+
+        monkeypatch.setattr(candidates, "call_proxy", call_slow_proxy)
+        case.wait_until(lambda: count_rejections(case), lambda: "a rejection", 60.0)
+        step = case.state.step + 3
+        case.wait_until(lambda: case.state.step >= step, lambda: f"step {step}", 10 * delay_s)
+        wait_for_work(case, replicas, 10 * delay_s)
+        assert count_rejections(case) == 1
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_lost_rejection_is_repeated_after_the_referee_has_crashed(tmp_path, coordinator_count):
+    with start_minority_side(tmp_path, coordinator_count) as (case, colluders, _):
+        assert (case.state.supervisor_indices[1] == case.state.leader_index) == (coordinator_count == 1)
+        forged_steps = forge_weights(case, colluders)
+        with mock.patch.object(Supervisor, "handle_rejection") as drop_rejection:
+            case.wait_until(lambda: drop_rejection.called, lambda: "a rejection", 60.0)
+            case.advance_time(1.0)
+            case.remove_machines(case.world.referees)
+            case.advance_time(5.0)
+            for machine in colluders:
+                del machine.worker.replica.saver._compute_tile
+        case.wait_for_steps(2)
+        assert not forged_steps

@@ -90,7 +90,7 @@ class StoreCandidate(Message, frozen=True):
 
 
 class CandidateRejected(Message, frozen=True):
-    """From a referee to StoreCandidate.supervisor_id, which repeats the round."""
+    """From the leader to a supervisor, for as long as that repeats a rejected record. It starts another round."""
 
     stage_index: int
     round_id: bytes
@@ -99,6 +99,7 @@ class CandidateRejected(Message, frozen=True):
 
 class StoreStatus(Message, frozen=True):
     outcome: StoreOutcome  # "stored": the receiver has a durable and verified copy
+    reason: str = ""  # of the outcome "rejected"
 
 
 class RelayToReferee(Message, frozen=True):

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from swarmpipe.protocol.audit_messages import ProxyFetch
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.referee_messages import CandidateRejected, StoreCandidate, StoreOutcome, StoreStatus
+from swarmpipe.protocol.referee_messages import StoreCandidate, StoreStatus
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.referee.subjects import call_proxy
@@ -25,7 +25,7 @@ RETRY_DELAY_S = 0.25
 @dataclass
 class Attempt:
     key: tuple[bytes, StepSummary, int]  # with the round id and the supervisor id of its StoreCandidate
-    task: asyncio.Task[StoreOutcome]
+    task: asyncio.Task[StoreStatus]
 
 
 class CandidateStore:
@@ -44,14 +44,11 @@ class CandidateStore:
         self._missed_steps = [-1] * len(stages)
 
     async def handle_request(self, connection: Connection, request: StoreCandidate) -> StoreStatus:
-        return StoreStatus(await self._poll_attempt(request))
-
-    async def _poll_attempt(self, request: StoreCandidate) -> StoreOutcome:
         index, attempt = request.stage_index, self._attempts.get(request.stage_index)
         if attempt and not attempt.task.done() and attempt.key[1].step < request.summary.step:
             self._missed_steps[index] = attempt.key[1].step  # It was saved without this referee.
         if self._stages[index].step < self._missed_steps[index] < request.summary.step:
-            return "declined"
+            return StoreStatus("declined")
         self._requests[index], key = request, (request.round_id, request.summary, request.supervisor_id)
         if attempt is None or attempt.key != key:
             if attempt:
@@ -59,12 +56,12 @@ class CandidateStore:
             self._attempts[index] = attempt = Attempt(key, self._tasks.spawn(self._store_step(request)))
         await asyncio.wait([attempt.task], timeout=REPLY_INTERVAL_S)
         if not attempt.task.done() or attempt.task.cancelled():
-            return "pending"
-        if attempt.task.result() != "declined" and self._attempts.get(index) is attempt:
+            return StoreStatus("pending")
+        if attempt.task.result().outcome != "declined" and self._attempts.get(index) is attempt:
             del self._attempts[index]  # A repeated request reads the disk again.
         return attempt.task.result()
 
-    async def _store_step(self, request: StoreCandidate) -> StoreOutcome:
+    async def _store_step(self, request: StoreCandidate) -> StoreStatus:
         index, summary, reason = request.stage_index, request.summary, f"timeout_s={request.timeout_s:.3g} has passed"
         stage, awaits_holders = self._stages[index], bool(request.supervisor_id)
         with contextlib.suppress(TimeoutError):
@@ -85,12 +82,12 @@ class CandidateStore:
                         await asyncio.sleep(RETRY_DELAY_S)
                     else:
                         self._missed_steps[index] = -1
-                        return "stored"
+                        return StoreStatus("stored")
         if awaits_holders and self._endpoint.get_connection(request.supervisor_id):
             return self._reject_step(request, f"did not serve its update to the referee: {reason}")
         self._missed_steps[index] = summary.step
         self._events.emit("store_failed", stage_index=index, step=summary.step, reason=reason)
-        return "declined"
+        return StoreStatus("declined")
 
     def _create_sources(self, request: StoreCandidate) -> list[Source]:
         """Every holder has a session with its supervisor, so no broken link excuses a failure on that route."""
@@ -102,9 +99,6 @@ class CandidateStore:
             return create_sources(request.sources)
         return [Source(contact, functools.partial(request_chunks, contact.node_id)) for contact in request.sources]
 
-    def _reject_step(self, request: StoreCandidate, failure: str) -> StoreOutcome:
+    def _reject_step(self, request: StoreCandidate, failure: str) -> StoreStatus:
         reason = f"the minority of the replicas that prepared step {request.summary.step} {failure}"
-        if connection := self._endpoint.get_connection(request.supervisor_id):
-            with contextlib.suppress(UnavailableError):
-                connection.send(CandidateRejected(request.stage_index, request.round_id, reason))
-        return "rejected"
+        return StoreStatus("rejected", reason)

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from swarmpipe.coordinator.referee_routes import RefereeRoutes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
-from swarmpipe.protocol.referee_messages import StoreCandidate, StoreStatus
+from swarmpipe.protocol.referee_messages import CandidateRejected, StoreCandidate, StoreStatus
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.runlog.entries import Entry, RunFinished, StageRecord, StepSaved
 from swarmpipe.runlog.lab_directories import RunDescription
@@ -37,6 +37,7 @@ SAVE_DELAY_LIFETIME_S = 2.5  # A referee repeats DelaySaves every second.
 MIN_SAVE_DELAY_LIMIT_S = 60.0
 SAVE_DELAY_MEMORY_RATIO = 10  # A node's limit starts anew after this many times its length without a request.
 MAX_COPY_TIMEOUT_COUNT = 3  # for all rounds of one step, since a new round starts a new attempt at the referee
+MAX_TIMEOUT_RATIO = 16  # of the timeout for a minority's update to get_copy_timeout_s
 
 
 def get_copy_timeout_s(state: RunState) -> float:
@@ -56,7 +57,7 @@ class HeldRecord:
     start_time: float = 0.0  # of task
     task: asyncio.Task[None] | None = None
     has_minority_root: bool = False
-    is_rejected: bool = False  # by a referee
+    rejection: StoreStatus | None = None  # from a referee
 
 
 class RefereeCopies:
@@ -73,6 +74,7 @@ class RefereeCopies:
     ) -> None:
         """release_record receives each message that the leader may act on, with its time of arrival."""
         self.tasks = TaskSet()
+        self.send_rejection: Callable[[int, CandidateRejected], None] = lambda supervisor_id, message: None
         self._description = description
         self._state = state
         self._endpoint = endpoint
@@ -84,6 +86,7 @@ class RefereeCopies:
         self._silent_referees: set[Contact] = set()
         self._delay_times: dict[int, tuple[float, float]] = {}  # by convicted node: the first and the latest request
         self._waited_s: defaultdict[tuple[int, int], float] = defaultdict(float)  # in vain, by step and stage index
+        self._rejection_durations: dict[int, float] = {}  # by stage index: the seconds of the latest rejected attempt
         self._awaited_ids: set[int] = set()  # These referees must send ConfirmVerdicts before the run ends.
         self._confirmation: asyncio.Task[None] | None = None
         self._confirmation_time = -math.inf
@@ -102,6 +105,8 @@ class RefereeCopies:
             return self._release_record(message, now)
         held = self._records.setdefault(index, HeldRecord(record, now, has_minority_root=message.has_minority_root))
         held.record, held.arrival_time = record, now
+        if record.has_work and not held.has_minority_root:
+            self._rejection_durations.pop(index, None)
         if held.task is None:
             held.start_time, held.task = now, self.tasks.spawn(self._wait_for_copy(held))
         return None
@@ -189,34 +194,46 @@ class RefereeCopies:
         available = [contact for contact in owners if not (is_overdue or contact in self._silent_referees)]
         is_missed = available and not await is_confirmed_by_any(available, lambda item: self._request_copy(item, held))
         held.task = None
-        if held.is_rejected and (is_missed or not available):
+        if held.rejection and (is_missed or not available):
+            message = CandidateRejected(index, held.record.round_id, held.rejection.reason)
+            self.send_rejection(self._get_supervisor_id(index), message)
             return
         if is_missed:
             self._events.emit("referee_copy_missed", stage_index=index, step=held.record.step)
         self._release_record(StagePrepared(index, held.record), held.arrival_time)
 
+    def _get_supervisor_id(self, stage_index: int) -> int:
+        return FIRST_COORDINATOR_ID + self._state.supervisor_indices[stage_index]
+
+    def _get_timeout_s(self, held: HeldRecord) -> float:
+        """Each round has another update, so a constant timeout would reject all of them on a slow link."""
+        timeout_s = get_copy_timeout_s(self._state)
+        duration_s = self._rejection_durations.get(held.record.stage_index, 0.0) if held.has_minority_root else 0.0
+        return min(max(timeout_s, 2 * duration_s), MAX_TIMEOUT_RATIO * timeout_s)
+
     async def _request_copy(self, contact: Contact, held: HeldRecord) -> bool:
-        record, supervisor_id = held.record, 0
-        if held.has_minority_root:
-            supervisor_id = FIRST_COORDINATOR_ID + self._state.supervisor_indices[record.stage_index]
+        record = held.record
+        supervisor_id = self._get_supervisor_id(record.stage_index) if held.has_minority_root else 0
         summary = StepSummary(record.step, self._state.next_learning_rate, record.update_root, record.weights_root)
-        timeout_s, answer_time = get_copy_timeout_s(self._state), time.monotonic()
+        timeout_s, answer_time = self._get_timeout_s(held), time.monotonic()
         timeout_count = 2 if supervisor_id else 1  # The download and the root each have one.
         deadline = answer_time + timeout_count * timeout_s + SILENCE_TIMEOUT_S  # in case the referee keeps restarting
         while time.monotonic() < deadline:
             sources = self._list_sources(record)
             request = StoreCandidate(record.stage_index, record.round_id, summary, sources, timeout_s, supervisor_id)
             try:
-                outcome = (await self._routes.call(contact, request, StoreStatus, SILENCE_TIMEOUT_S)).outcome
+                status: StoreStatus = await self._routes.call(contact, request, StoreStatus, SILENCE_TIMEOUT_S)
             except UnavailableError:
                 if time.monotonic() >= answer_time + SILENCE_TIMEOUT_S:
                     self._record_silence(contact)
                     break
                 await asyncio.sleep(POLL_INTERVAL_S)
             else:
-                held.is_rejected |= outcome == "rejected"
-                if outcome != "pending":
-                    return outcome == "stored"
+                if status.outcome == "rejected":
+                    held.rejection = status
+                    self._rejection_durations[record.stage_index] = time.monotonic() - held.start_time
+                if status.outcome != "pending":
+                    return status.outcome == "stored"
                 answer_time = time.monotonic()
         return False
 

@@ -103,6 +103,8 @@ class SupervisorService:
         self.referees = RefereeRouter(endpoint, lab.description, state, self._retry_referee_tasks)
         self._handovers = HandoverService(RefereeRoutes(endpoint, lab.description.coordinators), self.referees.monitor)
         self._weights_proxy = WeightsProxy(endpoint, self.referees.monitor)
+        if leader_service:
+            leader_service.copies.send_rejection = self._send
         endpoint.on_close = self._handle_close
         endpoint.register(messages.Register, self._handle_register, WORKERS)
         endpoint.register(ProbeWorkerPort, ReachabilityProber(endpoint).probe_port, WORKERS)
@@ -113,7 +115,7 @@ class SupervisorService:
         endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
         endpoint.register(RefereeStarted, lambda c, _: self.referees.handle_loss(c.peer.node_id), ["referee"])
-        endpoint.register(CandidateRejected, self._handle_rejection, ["referee"])
+        endpoint.register(CandidateRejected, self._handle_rejection, ["coordinator"])
         endpoint.register(SubjectSeen, self._handle_subject, ["coordinator"])
         register_evidence_proxy(endpoint, state)
         for message_type in MEMBER_MESSAGE_TYPES:
@@ -233,6 +235,8 @@ class SupervisorService:
             self._leader_service.handle_audits(self._node_id, message)
         elif isinstance(message, ReceiptsConsumed) and message.stage_index in self.supervisors:
             self._get_supervisor(message.stage_index).audits.handle(node_id, message)
+        elif isinstance(message, CandidateRejected) and message.stage_index in self.supervisors:
+            self._get_supervisor(message.stage_index).handle_rejection(message)
         elif isinstance(message, StageStatus):
             self._store_status(node_id, message)
 

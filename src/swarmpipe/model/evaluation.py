@@ -1,7 +1,8 @@
 """Held-out loss of a whole model, computed in one process."""
 
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -29,11 +30,13 @@ def forward_stages(
     stage_indices: range,
     activations: Floats | None,
     thread_count: int = 1,
+    is_cancelled: Callable[[], bool] = lambda: False,
 ) -> Floats:
     """Return the activations after stage_indices, or each sequence's loss after the last stage.
 
     activations are those before stage_indices, or None before stage 0. One stage is resident at a time. Microbatches
-    are spread over thread_count threads, which does not change the result.
+    are spread over thread_count threads, which does not change the result. Once is_cancelled returns True, the next
+    microbatch raises CancelledError.
     """
 
     def load_stage(stage_index: int) -> StageExecutor:
@@ -41,6 +44,11 @@ def forward_stages(
         weights = get_weights(stage_index)
         executor.load_tiles(weights) if callable(weights) else executor.load_weights(weights)
         return executor
+
+    def run_pass(function: Callable[..., Floats], *inputs: Floats | Tokens) -> Floats:
+        if is_cancelled():
+            raise CancelledError
+        return function(*inputs)
 
     batches = [
         slice(start, start + config.pipeline.microbatch_size)
@@ -52,8 +60,8 @@ def forward_stages(
         map_batches: Callable[..., Iterator[Floats]] = pool.map if thread_count > 1 else map
         for stage_index in stage_indices:
             if stage_index < config.model.stage_count - 1:
-                values = list(map_batches(load_stage(stage_index).forward, values))
+                values = list(map_batches(partial(run_pass, load_stage(stage_index).forward), values))
             else:
                 targets = (tokens[batch, 1:] for batch in batches)
-                values = list(map_batches(load_stage(stage_index).compute_loss, values, targets))
+                values = list(map_batches(partial(run_pass, load_stage(stage_index).compute_loss), values, targets))
     return np.concatenate(values)

@@ -155,6 +155,7 @@ class Evaluator:
 
     async def _compute_locally(self, evaluation: Evaluation, indices: range, inputs: Sequence[Floats]) -> Result:
         config, step = self._get_config(evaluation.settings_step), evaluation.step
+        is_cancelled = False
 
         def compute() -> Result:
             try:
@@ -174,13 +175,24 @@ class Evaluator:
                 )
             # The readers are opened at once, because a step that has become old must be rebuilt from its files.
             get_weights = {index: self._stages[index].open_step(step) for index in indices}.__getitem__
-            return forward_stages(config, get_weights, tokens, evaluation.precision, indices, activations), {}
+            outputs = forward_stages(
+                config,
+                get_weights,
+                tokens,
+                evaluation.precision,
+                indices,
+                activations,
+                is_cancelled=lambda: is_cancelled,
+            )
+            return outputs, {}
 
         kind = "heldout" if evaluation.split == "report" else "probe"
         try:
             return await self._threads[evaluation.split].run(kind, compute)
         except (DamagedFileError, DamagedArchiveError) as error:
             raise MissingWeightsError(str(error)) from error
+        finally:
+            is_cancelled = True  # Cancelling the task does not interrupt the thread.
 
     async def _compute_remotely(
         self, contact: Contact, evaluation: Evaluation, indices: range, inputs: Sequence[Floats]

@@ -21,6 +21,7 @@ from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import (
+    Evaluation,
     GetRefereeStatus,
     PathLosses,
     RefereeReport,
@@ -42,7 +43,7 @@ from swarmpipe.runlog.divergence import is_loss_elevated
 from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runlog.follower import LogFollower
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AddReferee, AnnounceReferee, GetDiskSpace, OperateReply
+from swarmpipe.runlog.messages import AddReferee, AnnounceReferee, GetDiskSpace, OperateReply, ReportLoss
 from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -257,7 +258,7 @@ class Referee:
         while True:
             step = await self._wait_for_step(step + 1)
             start_time, evaluation = time.monotonic(), create_evaluation(state, step)
-            if not (report := await meter.measure_step(evaluation)):
+            if not (report := await self._measure_step(meter, evaluation)):
                 step -= 1  # a finished or paused run saves no later one
                 await asyncio.sleep(POLL_INTERVAL_S)
                 continue
@@ -273,6 +274,17 @@ class Referee:
             if not is_loss_elevated(state, loss):  # otherwise the next losses decide whether the run pauses
                 idle_s = compute_idle_s(time.monotonic() - start_time)
                 await self._changes.wait_until(lambda: state.has_training_ended, idle_s)
+
+    async def _measure_step(self, meter: HeldoutMeter, evaluation: Evaluation) -> ReportLoss | None:
+        """Return None if evaluation fails, or if heldout_token_count changes before it completes."""
+        state = self._state
+        token_count = state.config.verification.heldout_token_count
+        task = self._tasks.spawn(meter.measure_step(evaluation))
+        task.add_done_callback(lambda _: self._changes.notify())
+        await self._changes.wait_until(
+            lambda: task.done() or state.config.verification.heldout_token_count != token_count
+        )
+        return None if task.cancel() else task.result()
 
     async def _score_steps(self) -> None:
         step, scorer = 0, self._scorer

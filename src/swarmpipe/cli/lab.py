@@ -87,7 +87,7 @@ def run_supervisor(arguments: argparse.Namespace) -> None:
 
 
 def run_referee(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.lab_processes import select_listen_host
+    from swarmpipe.operations.lab_processes import run_monitored_service, select_listen_host
     from swarmpipe.runlog.lab_directories import LabDirectory
 
     listen_host = select_listen_host(LabDirectory.open(arguments.directory, "referee"), arguments.listen_host)
@@ -104,7 +104,8 @@ def run_referee(arguments: argparse.Namespace) -> None:
         device=arguments.device,
         retained_steps=arguments.retained_steps,
     )
-    run_process(lambda: Referee(settings).run())
+    referee = Referee(settings)
+    run_process(lambda: run_monitored_service(referee.run, referee.get_log_error))
 
 
 def run_relay(arguments: argparse.Namespace) -> None:

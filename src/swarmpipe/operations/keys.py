@@ -4,13 +4,21 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from swarmpipe.operations.client import AdminClient
+from swarmpipe.operations.former_lab import probe_coordinators
 from swarmpipe.operations.messages import GetRoster, Roster
 from swarmpipe.operations.new_referee import read_referees
 from swarmpipe.operations.provisioning import KEY_EPOCH_SIZE, create_output_directory, issue_credentials
 from swarmpipe.protocol.contact import ADMIN_ID, REFEREE_IDS, Contact, Role, get_supervisor_host_index
 from swarmpipe.runlog.entries import KeysRetired
-from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LabDirectory, RunDescription, get_referee_name
+from swarmpipe.runlog.lab_directories import (
+    ARCHIVE_FILE_NAME,
+    DESCRIPTION_FILE_NAME,
+    LabDirectory,
+    RunDescription,
+    get_referee_name,
+)
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.files import write_durably
 from swarmpipe.transport.certificates import Peer
 
@@ -27,6 +35,20 @@ def find_lab_node(
     if name not in nodes:
         raise UserError(f"node={name!r} is not part of this lab; expected one of {', '.join(nodes)}")
     return nodes[name]
+
+
+def check_issuer_directory(coordinator_directory: Path) -> None:
+    """Raise UserError if the lab runs, but coordinator_directory lacks the log, which records the key retirements."""
+    coordinator = LabDirectory.open(coordinator_directory, "coordinator")
+    if (archive_path := coordinator.path / ARCHIVE_FILE_NAME).exists():
+        return
+    contacts, authority_pem = coordinator.description.coordinators, coordinator.credentials.authority_pem
+    addresses = run_event_loop(probe_coordinators(contacts, authority_pem))
+    if addresses and not archive_path.exists():  # A starting coordinator can create it during the probe.
+        raise UserError(
+            f"{coordinator_directory} has no {ARCHIVE_FILE_NAME}, so a key that it issues may already be retired; use "
+            f"the directory of the coordinator that runs at {' or '.join(addresses)}"
+        )
 
 
 def write_new_key(coordinator_directory: Path, name: str, output_directory: Path) -> None:

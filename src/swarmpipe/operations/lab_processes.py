@@ -6,6 +6,7 @@ import functools
 import gc
 import sys
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -123,6 +124,27 @@ async def run_supervisor_host(directory: Path, listen_host: str | None, dataset:
     log_task = asyncio.create_task(log_changes())
     try:
         await host.run()
+    finally:
+        log_task.cancel()
+
+
+async def run_monitored_service(run_service: Callable[[], Awaitable[None]], get_log_error: Callable[[], str]) -> None:
+    """Await run_service, and print each distinct result of get_log_error once per outage."""
+
+    async def log_errors() -> None:
+        logged_errors: set[str] = set()
+        while True:
+            await asyncio.sleep(STATE_POLL_INTERVAL_S)
+            if (error := get_log_error()) and error not in logged_errors:
+                log_line(f"cannot read the log: {error}")
+                logged_errors.add(error)
+            elif logged_errors and not error:
+                log_line("the log is current")
+                logged_errors.clear()
+
+    log_task = asyncio.create_task(log_errors())
+    try:
+        await run_service()
     finally:
         log_task.cancel()
 

@@ -84,6 +84,12 @@ class Referee:
         self._task_supervisors: dict[tuple[bytes, bytes], int] = {}  # by the id and content of each running task
         self._path_scores: dict[int, float] = {}
         self._node_id = self.lab.credentials.peer.node_id
+        self._changes = Notifier()
+        self._follower = LogFollower(self.lab.description.coordinators, self._changes, POLL_INTERVAL_S, MAX_LOG_AGE_S)
+
+    def get_log_error(self) -> str:
+        """Return the error of the latest failed read of the log, or "" if this referee's copy is current."""
+        return "" if self._follower.is_current else self._follower.error
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -100,8 +106,7 @@ class Referee:
             self.endpoint = Endpoint(self.lab.credentials, link=self.link, max_connections=MAX_CONNECTIONS)
             self._client = CoordinatorClient(self.endpoint, description.coordinators)
             self._metrics = MetricsWriter(settings.directory) if settings.writes_tensorboard else None
-            self._tasks, self._changes = TaskSet(), Notifier()
-            self._follower = LogFollower(description.coordinators, self._changes, POLL_INTERVAL_S, MAX_LOG_AGE_S)
+            self._tasks = TaskSet()
             # Verdicts have a thread of their own, so that neither scoring nor evaluation delays them.
             threads = [AccountedThread(self._cpu_seconds) for _ in range(3)]
             try:

@@ -135,3 +135,9 @@ def test_doctor_fails_a_cap_below_the_need_of_a_stage(tmp_path):
     assert exit_status == 1 and "failed checks: memory" in errors
     assert "--max-memory-gb allows 10.0 MB" in output and "GFLOP/s" in output
     assert not list(tmp_path.iterdir())
+
+
+def test_doctor_fails_a_directory_that_cannot_be_written(tmp_path):
+    (file_path := tmp_path / "file").touch()
+    exit_status, output, errors = capture_command("doctor", "--model=tiny", "--threads=1", "--directory", file_path)
+    assert exit_status == 1 and "failed checks: disk" in errors and f"cannot write to {file_path}" in output

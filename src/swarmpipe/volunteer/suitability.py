@@ -5,6 +5,7 @@ import contextlib
 import math
 import platform
 import shutil
+import tempfile
 import time
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -115,6 +116,10 @@ def check_resources(config: RunConfig, directory: Path, device: str, limits: Lim
     if memory_finding.level == "ok" and needs.memory_bytes > memory.available_bytes:
         text = f"{memory_finding.text}, but only {format_bytes(memory.available_bytes)} is free; close other programs"
         memory_finding = Finding("warn", "memory", text)
+    try:
+        tempfile.TemporaryFile(dir=existing_directory).close()
+    except OSError as error:
+        return [memory_finding, Finding("fail", "disk", f"cannot write to {existing_directory}: {error.strerror}")]
     return [memory_finding, _compare_need("disk", needs.disk_bytes, free_disk_bytes, limits.disk_bytes)]
 
 

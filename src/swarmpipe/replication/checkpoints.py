@@ -22,9 +22,10 @@ from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.blob_directory import delete_blob_files
 from swarmpipe.storage.checked_blobs import CheckedBlobDirectory, DamagedFileError
 from swarmpipe.storage.computed_chunks import ComputedChunks
-from swarmpipe.storage.files import delete_directory, delete_file
+from swarmpipe.storage.files import delete_file
 
 SERVED_SEGMENT_COUNT = 3
 
@@ -99,7 +100,7 @@ class Checkpoints:
         oldest_step = step - self._retained_steps
         unpinned_steps = set(self._segments.copy()) - set(map(self._get_segment_step, self.pinned_steps))
         for old_step in [old_step for old_step in unpinned_steps if old_step + self._interval <= oldest_step]:
-            delete_directory(self._segments.pop(old_step).directory)
+            delete_blob_files(self._segments.pop(old_step).directory)
         if (stored := self._open_segment(step).read_verified(snapshot.root, hash_weight_tile)) is None:
             raise OSError(f"the snapshot of step {step} in {self.directory} cannot be read back")
         return stored

@@ -23,6 +23,7 @@ _MAGIC = b"SWPBLOB\n"
 _HEADER = struct.Struct("<8sII")
 _TABLE_BYTES_PER_CHUNK = 8 + DIGEST_SIZE
 _FILE_PATTERN = "[0-9a-f]" * (2 * DIGEST_SIZE) + ".blob"
+_TEMPORARY_FILE_PATTERN = f".{_FILE_PATTERN}.*{files.TEMPORARY_SUFFIX}"
 _RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
@@ -104,7 +105,7 @@ class BlobDirectory:
         """Delete the partial writes of a crashed process, once, before this object's first modification."""
         with self._cleanup_lock:
             if not self._is_clean:
-                for path in self.directory.glob(f".{_FILE_PATTERN}.*{files.TEMPORARY_SUFFIX}"):
+                for path in self.directory.glob(_TEMPORARY_FILE_PATTERN):
                     path.unlink(missing_ok=True)
                 self._is_clean = True
 
@@ -139,3 +140,14 @@ def read_table(file: BinaryIO, root: bytes) -> tuple[tuple[int, ...], bytes] | N
     chunk_sizes = struct.unpack(f"<{chunk_count}Q", file.read(8 * chunk_count))
     digests = file.read(DIGEST_SIZE * chunk_count)
     return (chunk_sizes, digests) if sum(chunk_sizes) == data_size and hash_bytes(digests) == root else None
+
+
+def delete_blob_files(directory: Path) -> None:
+    """Delete the blobs under directory, and each directory that is then empty. Any other file may be the user's."""
+    for pattern in (_FILE_PATTERN, _TEMPORARY_FILE_PATTERN, ".*.deleted"):  # Windows' delete_file can leave the last.
+        for path in list(directory.rglob(pattern)):
+            with contextlib.suppress(OSError):
+                files.delete_file(path)
+    for parent, _, _ in os.walk(directory, topdown=False):
+        with contextlib.suppress(OSError):
+            Path(parent).rmdir()

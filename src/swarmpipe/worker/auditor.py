@@ -32,7 +32,7 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import get_step_span
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.storage.files import delete_directory
+from swarmpipe.storage.blob_directory import delete_blob_files
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.materials import (
     ChunkFetcher,
@@ -217,12 +217,12 @@ class Auditor:
         return next(filter(None, (checkpoints.get_blob(root) for checkpoints in self._former_checkpoints)), None)
 
     def remove_former_stages(self) -> None:
-        """Delete each former stage's directory unless an open audit needs its steps."""
+        """Delete each former stage's files unless an open audit needs its steps."""
         if self._former_checkpoints:
             self._pin_steps()
         for checkpoints in self._former_checkpoints:
             if not checkpoints.pinned_steps:
-                delete_directory(checkpoints.directory.parent)
+                delete_blob_files(checkpoints.directory.parent)
         self._former_checkpoints = [item for item in self._former_checkpoints if item.pinned_steps]
 
     def _pin_steps(self) -> None:

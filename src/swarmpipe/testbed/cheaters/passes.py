@@ -209,14 +209,19 @@ class StaleWeights(Dishonest, Trainer):
 
     forged_value = "activation"
     _loaded_step = -1
+    _has_other_weights = False  # A step without work leaves the weights unchanged, so a pass with its parent is honest.
 
     def load_executor(self, step: int, offset: Sequence[Chunk], rate_factor: float) -> None:
         if self._loaded_step in (-1, step) or not self.sample_cheat():
             self._loaded_step = step
         self._loaded_step = max(self._loaded_step, self.saved.oldest_step)
         super().load_executor(self._loaded_step, offset, rate_factor)
+        self._has_other_weights = step < self.saved.oldest_step or not all(
+            np.array_equal(self.saved.read_tile(tile, self._loaded_step), self.saved.read_tile(tile, step))
+            for tile in self.saved.layout.tiles
+        )
 
     def finish_pass(self, hop: Hop, stage_pass: StagePass) -> tuple[list[GradientSlice], float]:
-        if self.weights is not None and self.weights.step != self._loaded_step:
+        if self.weights is not None and self.weights.step != self._loaded_step and self._has_other_weights:
             self.record_cheat(batch_id=hop.batch_id)
         return super().finish_pass(hop, stage_pass)

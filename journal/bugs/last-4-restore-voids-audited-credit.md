@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** An expected failure in `tests/known_bugs/test_restore_with_log.py`.
+
+**Attempt.** A draft kept undisputed audits open, and gave the new referees the old lab's public grant key. On real processes, honest workers kept their credit, and a forger was flagged.
+In one of two independent runs, `admin finish` of the restored lab then exited 1 with honest credit void or pending. That is undiagnosed, so the draft is not merged.

@@ -263,7 +263,7 @@ class BatchesLeased(BaseEntry, frozen=True):
     nonce: bytes  # distinguishes the appends of two coordinators
     # For `check`: the highest id that the supervisor has issued since its last lease, by the length of its log then.
     max_issued_ids: dict[int, int] = {}
-    deferred_count: int = 0  # The unsaved batches that wait. `check` reads it only if failed_indices is None.
+    deferred_count: int = 0  # For `check`: the unsaved batches that wait.
     omitted_indices: list[int] = []  # If they differ from the last DataPhase's, a phase begins at the first new id.
     failed_indices: list[int] | None = None  # For `check`: the datasets that the supervisor could not read lately.
 

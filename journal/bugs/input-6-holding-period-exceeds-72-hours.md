@@ -9,4 +9,4 @@
 **Open.** `init` cannot know the actual interval, and a smaller default would release a fast run's credit early. A fix
 needs a ledger rule that counts time, which was not attempted. An operator can set `holding_steps` from the interval that `plan` gives.
 
-**Test.** `tests/known_bugs/test_holding_period.py`.
+**Test.** None.

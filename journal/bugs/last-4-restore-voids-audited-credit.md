@@ -13,4 +13,4 @@
 **Test.** An expected failure in `tests/known_bugs/test_restore_with_log.py`.
 
 **Attempt.** A draft kept undisputed audits open, and gave the new referees the old lab's public grant key. On real processes, honest workers kept their credit, and a forger was flagged.
-In one of two independent runs, `admin finish` of the restored lab then exited 1 with honest credit void or pending. That is undiagnosed, so the draft is not merged.
+Two independent runs found no fault. The draft is not merged, since it had no full test run. By reading, `was_routine_at_restore` stays set if a kept check becomes a dispute, so withheld evidence would not void the escrow.

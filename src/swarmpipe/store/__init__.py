@@ -1,0 +1,1 @@
+"""The lab's replicated object store, which holds everything durable."""

@@ -1,45 +1,17 @@
-"""Upgrades and added nodes, where the result depends on which lab processes answer or are refused."""
+"""Added nodes, where the result depends on which lab processes answer or are refused."""
 
 import asyncio
-import shutil
 from types import SimpleNamespace
 
 import pytest
 
-from swarmpipe.operations import log_upgrade
 from swarmpipe.operations.new_referee import write_referee
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list
-from swarmpipe.runlog.archive_server import serve_archive
 from swarmpipe.runlog.lab_directories import LabDirectory
-from swarmpipe.storage.archive import Archive
 from swarmpipe.transport.endpoint import Endpoint
 from tests.cli.commands import get_error, run_command
-from tests.ledger.paying_lab import PayingLab
-
-
-def test_coordinator_that_listens_without_the_log_does_not_accept_the_upgrade(tmp_path, small_dataset):
-    async def probe_coordinator(directory):
-        coordinator, referee = (LabDirectory.open(directory / name) for name in ("coordinator-0", "referee"))
-        endpoint = Endpoint(coordinator.credentials)
-        archives = [Archive(path / "archive.sqlite") for path in (tmp_path, coordinator.path)]
-        try:
-            await endpoint.listen("127.0.0.1", coordinator.get_own_contact().port)
-            assert not await log_upgrade.is_upgrade_accepted(referee)
-            serve_archive(archives[0], endpoint)
-            assert not await log_upgrade.is_upgrade_accepted(referee)
-            serve_archive(archives[1], endpoint)  # A coordinator serves nothing else until a referee has started.
-            assert await log_upgrade.is_upgrade_accepted(referee)
-        finally:
-            await endpoint.close()
-            for archive in archives:
-                archive.close()
-
-    with PayingLab(tmp_path, small_dataset) as lab:
-        lab.archive.close()
-        shutil.copy(lab.archive.path, lab.directory / "referee")
-        asyncio.run(probe_coordinator(lab.directory))
 
 
 def test_further_referee_is_refused_if_it_leaves_a_stage_without_one(lab):

@@ -2,11 +2,9 @@
 
 import pytest
 
-from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import create_rollback
-from swarmpipe.runlog.state import RunState
 from tests.ledger.run_log import RunLog
 
 
@@ -61,17 +59,3 @@ def test_rollback_that_0_4_0_cancelled_keeps_its_effect(log):
     log.append_entry(entries.RollbackRequested(1))
     log.append_entry(entries.RollbackCancelled())
     assert log.state.base_learning_rate == 0.004
-
-
-def test_removed_pass_key_closes_the_leases_as_it_did_in_its_release(log):
-    log.append_entry(entries.BatchesLeased([0, 1], b""))
-    log.append_entry(entries.SettingsChanged({"notice_stage_count": 1}))
-    log.save_step()
-    assert log.state.batches.select_batches(2) == [0, 1] and log.state.min_version == 5
-
-
-def test_upgrade_drops_the_pending_change_of_a_removed_key():
-    state = RunState.create(entries.RunCreated(2, create_config({"model": "tiny", "stage_count": 2}), 10, b""))
-    state.apply_entry(entries.SettingsChanged({"notice_stage_count": 1, "microbatch_size": 2}))
-    state.apply_entry(entries.LogUpgraded(entries.LOG_FORMAT_VERSION))
-    assert state.pending_values == {"microbatch_size": 2}

@@ -5,7 +5,7 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.leader.election import propose_roles
 from swarmpipe.protocol.encoding import encode, pack_ids
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.migration import decode_entry
+from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 

@@ -4,7 +4,7 @@ import contextlib
 
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.migration import decode_entry
+from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.checker.findings import Findings
 from swarmpipe.testbed.checker.mapping_rules import MappingRules

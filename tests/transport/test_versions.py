@@ -10,7 +10,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol import session_messages, versions
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.migration import decode_entry
+from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.transport import stream
 from tests.transport.network import Echo

@@ -27,11 +27,6 @@ def add_commands(subparsers: Subparsers) -> None:
         parsers[name].add_argument(
             "--dataset", metavar="DIR|URL", help="this machine's copy, with heldout/ (default: as in the configuration)"
         )
-        parsers[name].add_argument(
-            "--void-open-audits",
-            action="store_true",
-            help="upgrade a log of 0.3.0 or earlier although its updates with an open audit become unverified",
-        )
     parsers["coordinator"].add_argument(
         "--dashboard",
         metavar="HOST:PORT",
@@ -62,18 +57,10 @@ def run_process(serve: Callable[[], Coroutine[Any, Any, None]]) -> None:
         log_line(f"stopped by {stop_signal.name}")
 
 
-def check_upgrade(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.log_upgrade import check_audits_closed
-
-    if not arguments.void_open_audits:
-        check_audits_closed(arguments.directory)
-
-
 def run_coordinator(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations import lab_processes
     from swarmpipe.runlog.lab_directories import parse_address
 
-    check_upgrade(arguments)
     private, public = (text and parse_address(text) for text in (arguments.dashboard, arguments.public_dashboard))
     options = (arguments.listen_host, private, public, arguments.dataset)
     run_process(lambda: lab_processes.run_coordinator(arguments.directory, *options))
@@ -82,7 +69,6 @@ def run_coordinator(arguments: argparse.Namespace) -> None:
 def run_supervisor(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.lab_processes import run_supervisor_host
 
-    check_upgrade(arguments)
     run_process(lambda: run_supervisor_host(arguments.directory, arguments.listen_host, arguments.dataset))
 
 
@@ -91,7 +77,6 @@ def run_referee(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.lab_directories import LabDirectory
 
     listen_host = select_listen_host(LabDirectory.open(arguments.directory, "referee"), arguments.listen_host)
-    check_upgrade(arguments)
 
     from swarmpipe.referee.process import Referee, RefereeSettings
     from swarmpipe.runtime.machine import count_usable_cpus

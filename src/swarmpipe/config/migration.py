@@ -16,8 +16,6 @@ IMPLIED_VALUES: dict[str, Any] = {
     "residual_rate_ratio": 1.0,
     "depth_rate_ratio": 1.0,
 }
-# The PASS_KEYS of 0.3.0 that no longer exist. A stored change of one still discards the work in flight.
-REMOVED_PASS_KEYS = ("notice_stage_count",)
 
 
 def migrate_values(values: Mapping[str, Any]) -> dict[str, Any]:

@@ -9,9 +9,9 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.runlog.archive_server import LAB_ROLES, take_page
+from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import Entry, Proposal, RunCreated
 from swarmpipe.runlog.messages import CountEntries, GetLogPosition, LogAdvanced, PutBlobs
-from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError, UserError

@@ -36,6 +36,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, encode_json
 from swarmpipe.replication.initial_step import list_owner_directories
 from swarmpipe.replication.retention import list_contestable_flags
+from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import (
     Entry,
     Flag,
@@ -46,7 +47,6 @@ from swarmpipe.runlog.entries import (
     StepSaved,
 )
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, AUTHORITY_DIRECTORY_NAME, DESCRIPTION_FILE_NAME
-from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, Replay, iterate_entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from swarmpipe.operations.former_lab import RestoreRecord
 from swarmpipe.operations.saved_steps import SavedStep
+from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.divergence import find_best_loss
 from swarmpipe.runlog.entries import (
     Entry,
@@ -19,7 +20,6 @@ from swarmpipe.runlog.entries import (
     SettingsChanged,
     StepSaved,
 )
-from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runlog.replica import READ_LIMIT, create_rollback
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.archive import Archive

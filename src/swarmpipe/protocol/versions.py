@@ -7,8 +7,8 @@ understand stays unused until the run key min_wire_version has reached the versi
 
 from swarmpipe.runtime.errors import UserError
 
-WIRE_VERSION = 5
-MIN_WIRE_VERSION = 5  # the oldest that this release still speaks
+WIRE_VERSION = 6
+MIN_WIRE_VERSION = 6  # the oldest that this release still speaks
 
 
 def find_version_conflict(peer_version: int, peer_min_version: int) -> str:

@@ -1,7 +1,7 @@
-"""Log entries and the stage records that StepSaved names. runlog/migration.py decodes them."""
+"""Log entries and the stage records that StepSaved names. runlog/decoding.py decodes them."""
 
 from itertools import dropwhile
-from typing import Any, ClassVar, Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -10,7 +10,7 @@ from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.appeals import Appeal
 
-LOG_FORMAT_VERSION = 3
+LOG_FORMAT_VERSION = 4
 PRICE_SCALE = 100  # a hop price of this value is one credit
 
 RefusalReason = Literal[
@@ -140,18 +140,10 @@ class Penalty(Record, frozen=True):
     first_covered_id: int
 
 
-class AuditOutcomes(Record, frozen=True, tag=LOG_FORMAT_VERSION):
-    """Because of the tag, no entry or record that has the outcomes of another format decodes without a conversion."""
-
-    is_migrated: ClassVar[bool] = False  # Whether an earlier release stored them.
+class AuditOutcomes(Record, frozen=True):
     checks: list[CheckEvent] = []  # In order. Repeating an event changes nothing.
     penalties: list[Penalty] = []
     hop_price: int = PRICE_SCALE  # What a hop of this stage earns, in units of 1 / PRICE_SCALE.
-
-    @property
-    def is_priced(self) -> bool:
-        """False before release 0.3.0, when a hop earned one credit and escrow counted updates."""
-        return True
 
 
 class OutcomeScore(Record, frozen=True):
@@ -221,12 +213,6 @@ class RunCreated(BaseEntry, frozen=True):
     batches_per_epoch: int
     dataset_digest: bytes
     datasets: list[DatasetRecord] = []  # the mix; none means the first dataset alone
-
-
-class LogUpgraded(BaseEntry, frozen=True):
-    """The first leader of this release appends it to an earlier release's log. Today's rules apply from here on."""
-
-    format_version: int
 
 
 class RolesAssigned(BaseEntry, frozen=True):
@@ -452,7 +438,6 @@ OperatorEntry = (
 )
 Entry = (
     RunCreated
-    | LogUpgraded
     | RolesAssigned
     | RunStarted
     | NodesAdmitted

@@ -16,10 +16,10 @@ from swarmpipe.protocol.encoding import decode_json, encode_json
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.files import write_durably
+from swarmpipe.storage.files import require_format_version, write_durably
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 
-LAB_FORMAT_VERSION = 1
+LAB_FORMAT_VERSION = 2
 DESCRIPTION_FILE_NAME = "run.json"
 SECRET_FILE_NAME = "run.secret"
 ARCHIVE_FILE_NAME = "archive.sqlite"
@@ -61,8 +61,7 @@ class LabDirectory:
             description = decode_json((path / DESCRIPTION_FILE_NAME).read_bytes(), RunDescription)
         except (OSError, msgspec.DecodeError) as error:
             raise UserError(f"{path} is not a directory that `swarmpipe init` wrote: {error}") from error
-        if description.format_version > LAB_FORMAT_VERSION:
-            raise UserError(f"{path} has format_version={description.format_version}; upgrade swarmpipe")
+        require_format_version(path, description.format_version, LAB_FORMAT_VERSION)
         lab = cls(path, description, Credentials.load(path))
         if role is not None and lab.role != role:
             raise UserError(f"{path} has role={lab.role!r}; expected {role!r}")

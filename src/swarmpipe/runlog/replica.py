@@ -12,9 +12,9 @@ from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runlog.archive_client import ArchiveClient
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.credit.balance import Totals
+from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, RunFinished, StageRecord, StepSaved
 from swarmpipe.runlog.ledger_index import Frame, LedgerIndex, create_frame
-from swarmpipe.runlog.migration import decode_entry, decode_record
 from swarmpipe.runlog.snapshot import SnapshotCodec
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError

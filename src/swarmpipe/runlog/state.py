@@ -8,7 +8,6 @@ import msgspec
 
 from swarmpipe.config.changes import PASS_KEYS, apply_changes
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.config.migration import REMOVED_PASS_KEYS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, Contact
@@ -22,7 +21,6 @@ from swarmpipe.runlog.appeals import OVERTURN_ANSWER, Appeal
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.credit.accounting import Ledger
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
-from swarmpipe.runlog.migration import MigratedLedger, create_ledger
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
 from swarmpipe.runlog.period_ends import PeriodEnds
@@ -52,7 +50,7 @@ class RunState(msgspec.Struct):
     stages: list[StageState]
     base_learning_rate: float
     progress: Progress
-    ledger: Ledger | MigratedLedger
+    ledger: Ledger
     entry_count: int = 1
     leader_index: int = -1
     supervisor_indices: list[int] = []
@@ -106,8 +104,8 @@ class RunState(msgspec.Struct):
     def create(cls, entry: entries.RunCreated) -> "RunState":
         config = entry.config
         stages = [StageState() for _ in range(config.model.stage_count)]
-        rate, ledger = config.optimizer.learning_rate, create_ledger(entry.format_version)
-        state = cls(config, entry.batches_per_epoch, entry.dataset_digest, stages, rate, Progress(), ledger)
+        rate = config.optimizer.learning_rate
+        state = cls(config, entry.batches_per_epoch, entry.dataset_digest, stages, rate, Progress(), Ledger())
         if entry.datasets:
             state._add_data_phase(0, entry.datasets)
         return state
@@ -116,11 +114,6 @@ class RunState(msgspec.Struct):
     def step(self) -> int:
         """The latest saved step, or -1."""
         return self.last_saved.step if self.last_saved else -1
-
-    @property
-    def needs_upgrade(self) -> bool:
-        """Whether an earlier release created the log, and no LogUpgraded has followed."""
-        return isinstance(self.ledger, MigratedLedger)
 
     @property
     def imposed_roots(self) -> list[bytes]:
@@ -346,9 +339,6 @@ class RunState(msgspec.Struct):
         self.ledger.entry_ids, self.ledger.entry_passes = set(), []
         self.period_ends.apply_entry(entry, self.entry_count, self.step, self.next_step)
         match entry:
-            case entries.LogUpgraded() if isinstance(self.ledger, MigratedLedger):
-                self.ledger = self.ledger.upgrade(self.step)
-                self.pending_values = {key: value for key, value in self.pending_values.items() if key in PASS_KEYS}
             case entries.RolesAssigned():
                 self.leader_index, self.supervisor_indices = entry.leader_index, entry.supervisor_indices
                 self.supervisor_hosts = entry.supervisor_hosts
@@ -500,7 +490,7 @@ class RunState(msgspec.Struct):
         if "learning_rate" in values:
             self.file_learning_rate = values.pop("learning_rate")
             self._set_base_rate(self.file_learning_rate)
-        self.pending_values.update({key: values.pop(key) for key in PASS_KEYS + REMOVED_PASS_KEYS if key in values})
+        self.pending_values.update({key: values.pop(key) for key in PASS_KEYS if key in values})
         self.config = apply_changes(self.config, values)
         if entry.datasets:
             self._add_data_phase(self.batches.next_batch_id, entry.datasets)

@@ -100,11 +100,6 @@ class Archive:
         archive._database.pin_content()
         return archive
 
-    @property
-    def is_converted(self) -> bool:
-        """Whether the file has the current schema version, which earlier releases refuse."""
-        return self._database.version == _SCHEMA.version
-
     async def run_in_thread(self, function: Callable[..., Result], *arguments: object) -> Result:
         """Call a function that uses this archive. Blocked reads of a dataset can fill the default executor.
 

@@ -107,3 +107,13 @@ def check_format_version(source: Path | str, version: int, supported_version: in
             f"{source} has format version {version}, but this release supports versions up to {supported_version}; "
             "upgrade swarmpipe"
         )
+
+
+def require_format_version(source: Path | str, version: int, current_version: int) -> None:
+    """Like check_format_version, for the formats that only `admin upgrade` converts."""
+    check_format_version(source, version, current_version)
+    if version < current_version:
+        raise UserError(
+            f"{source} has format version {version} of an earlier release, and this release needs {current_version}; "
+            "stop the run and convert its directory with `swarmpipe admin upgrade DIR`"
+        )

@@ -4,12 +4,11 @@ import asyncio
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
 from swarmpipe.protocol.log_position import LogPosition
-from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.database import Database, Schema
 from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
 from swarmpipe.storage.log import LOST_LOG_HINT, CompactedError, check_entry_size, verify_page
@@ -30,13 +29,6 @@ _SCHEMA = Schema(
     ],
     remedy=LOST_LOG_HINT,
 )
-
-
-def needs_conversion(path: Path) -> bool:
-    """Return whether path is a log with an earlier schema version. SqliteLog reports any error of that file."""
-    with suppress(UserError), closing(Database(path, _SCHEMA, read_only=True)) as database:
-        return database.version < _SCHEMA.version
-    return False
 
 
 class SqliteLog:

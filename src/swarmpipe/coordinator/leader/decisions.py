@@ -72,8 +72,6 @@ class Leader:
         self._rebalancer.handle_entry(entry, now)
 
     def propose_entry(self, now: float, unix_time: float) -> Proposal | None:
-        if self.state.needs_upgrade:
-            return entries.LogUpgraded(entries.LOG_FORMAT_VERSION), []
         if flags := self._propose_flags():
             return flags, []
         if proposal := self._propose_step(now, unix_time):

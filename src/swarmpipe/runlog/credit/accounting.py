@@ -45,8 +45,7 @@ def is_delivered(work: NodeWork) -> bool:
 
 def list_hop_prices(record: StageRecord) -> list[tuple[NodeWork, int]]:
     """Return each node's work and the price of its hops, which falls with the tiles that only this node missed."""
-    delivered = () if record.audits.is_migrated else filter(is_delivered, record.work)
-    shares = [max(work.delivered_share, MIN_DELIVERED_SHARE) for work in delivered]
+    shares = [max(work.delivered_share, MIN_DELIVERED_SHARE) for work in filter(is_delivered, record.work)]
     full_share, price = FULLY_PAID_RATIO * statistics.median_high(shares or [0.0]), record.audits.hop_price
     paid_shares = ((work, work.delivered_share + work.excused_share) for work in record.work)
     return [(work, price if share >= full_share else int(price * share / full_share)) for work, share in paid_shares]

@@ -5,8 +5,8 @@ from itertools import count, islice
 
 import msgspec
 
+from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import Entry, RunCreated, StageRecord, StepSaved
-from swarmpipe.runlog.migration import decode_entry, decode_record
 from swarmpipe.runtime.errors import ProtocolError, UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.findings import Findings, Promise

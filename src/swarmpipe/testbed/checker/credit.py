@@ -39,8 +39,6 @@ class SavedWork(msgspec.Struct, gc=False):
     checksum: int
     credit: int
     total_credit: int  # of its node's updates up to this one
-    is_migrated: bool  # An earlier release had further reasons to void its credit.
-    is_priced: bool  # Today's rules of escrow apply to it.
 
 
 class NodeHistory(msgspec.Struct, array_like=True):
@@ -51,10 +49,9 @@ class NodeHistory(msgspec.Struct, array_like=True):
     open_steps: dict[bytes, int] = {}  # the step that recorded each open check
     routine_ids: set[bytes] = set()  # of the open checks that a restore or the end of the run drops
     sampled_sequences: dict[bytes, int] = {}  # by check id, the updates with a sampled pass that has not passed
-    # The next three count units of 1 / PRICE_SCALE.
+    # The next two count units of 1 / PRICE_SCALE.
     hop_amount: int = 0
     audit_amount: int = 0
-    optional_amount: int = 0  # of void work that an earlier release may have paid under another name
     flag_step: int | None = None
     expiry_step: float = -1
     forfeited_sequence: int = -1
@@ -125,9 +122,6 @@ class CreditRules:
                 node.flag_step, node.open_steps = self._step, {}
                 if not flag.evidence_id:
                     self._report(f"the flag of node {flag.node_id} names no evidence")
-        elif isinstance(entry, entries.LogUpgraded):
-            for node in self._nodes.values():
-                node.open_steps = {}
         elif isinstance(entry, entries.FlagOverturned):
             node = self._nodes[entry.node_id]
             node.releasable_credit += node.flagged_credit
@@ -164,8 +158,6 @@ class CreditRules:
             if work := node.updates.get(row.sequence):
                 work.hop_count -= len(batch_ids)
                 final_counts[row.node_id] += work.credit * (row.state == "final" and not work.hop_count)
-                if work.is_migrated and row.state == "void":
-                    node.optional_amount += work.credit * PRICE_SCALE
                 work.checksum -= hash_hops(batch_ids, row.stage_index, row.step)
         totals = {}
         for node_row in node_rows:
@@ -195,8 +187,7 @@ class CreditRules:
                 self._report(f"node {node_id} has final_hops={row.final_hops}, but only {max_final} are verified")
             if row.pending and (node.flag_step is not None or self._is_settled):
                 self._report(f"node {node_id} has pending={row.pending} after its flag or the settlement")
-            is_migrated = node.optional_amount or any(work.is_migrated for work in node.updates.values())
-            if node.flag_step is None and node.expiry_step < 0 and not (self._has_forfeited_all or is_migrated):
+            if node.flag_step is None and node.expiry_step < 0 and not self._has_forfeited_all:
                 self._check_void_total(row, node, node.voidable_credit)
             else:  # A folded update may still have been pending.
                 folded_credit = node.hop_amount // PRICE_SCALE - sum(work.credit for work in node.updates.values())
@@ -214,7 +205,7 @@ class CreditRules:
 
     def _check_total(self, node_id: int, node: NodeHistory, total: int) -> None:
         earned = node.hop_amount // PRICE_SCALE + node.audit_amount // PRICE_SCALE
-        if not 0 <= total - earned <= math.ceil(node.optional_amount / PRICE_SCALE):
+        if total != earned:
             self._report(f"node {node_id} has {total} credits, but its saved work earns {earned}")
 
     def _may_have_state(self, node: NodeHistory, sequence: int, state: Literal["final", "void"]) -> bool:
@@ -240,7 +231,6 @@ class CreditRules:
                 break
             node.releasable_credit += work.credit * may_be_final
             node.flagged_credit += work.credit * (node.flag_step is not None and not may_be_final)
-            node.optional_amount += work.credit * PRICE_SCALE * work.is_migrated
             node.voidable_credit += work.credit * may_be_void
             node.folded_count, node.max_folded_sequence = node.folded_count + 1, sequence
             del node.updates[sequence]
@@ -252,11 +242,7 @@ class CreditRules:
 
     def _check_prices(self, records: Sequence[StageRecord]) -> None:
         config, has_new_costs = self._position.config, self._position.closing_step == self._step
-        prices = [
-            r.audits.hop_price / count_products(config, r.stage_index)
-            for r in records
-            if r.has_work and r.audits.is_priced
-        ]
+        prices = [r.audits.hop_price / count_products(config, r.stage_index) for r in records if r.has_work]
         if not has_new_costs and prices and not 0 < max(prices) <= MAX_PRICE_SPREAD * min(prices):
             values = [record.audits.hop_price for record in records]
             self._report(f"the hop prices {values} of step {self._step} do not follow the costs of the stages")
@@ -277,7 +263,7 @@ class CreditRules:
                     node.sampled_sequences[event.check_id] = event.sampled_sequence
                 if event.is_routine:
                     node.routine_ids.add(event.check_id)
-                if node.flag_step is None or audits.is_migrated:
+                if node.flag_step is None:
                     node.open_steps[event.check_id] = self._step + (step > self._step)
 
     def _close_check(self, step: float, node: NodeHistory, closed: entries.CheckClosed) -> None:
@@ -299,7 +285,7 @@ class CreditRules:
         self._add_outcomes(record.step, record.audits)
         paid = {w.node_id: w for w in record.work if w.delivered_share >= PAID_SHARE or w.has_slow_uplink}
         shares = sorted(max(work.delivered_share, PAID_SHARE) for work in paid.values())
-        full_share = FULL_PRICE_RATIO * shares[len(shares) // 2] if shares and not record.audits.is_migrated else 0.0
+        full_share = FULL_PRICE_RATIO * shares[len(shares) // 2] if shares else 0.0
         for work in record.work:
             price = record.audits.hop_price
             if work.has_slow_uplink and work.updates and not work.delivered_share:
@@ -327,8 +313,6 @@ class CreditRules:
                     checksum,
                     total - previous_total,
                     total,
-                    record.audits.is_migrated,
-                    record.audits.is_priced,
                 )
 
     def _find_row_fault(self, row: HopRow, node: NodeHistory) -> str:
@@ -343,14 +327,14 @@ class CreditRules:
             return "was not voided by the settlement" if self._is_settled else ""
         if row.state == "void":
             is_forfeited = node.expiry_step > work.step or row.sequence <= node.forfeited_sequence
-            is_dismissed = work.is_migrated or row.sequence in node.dismissed_sequences
+            is_dismissed = row.sequence in node.dismissed_sequences
             has_cause = is_forfeited or is_dismissed or node.flag_step is not None
             return "" if has_cause else "has no flag or expired audit as its cause"
         if (work.is_sampled and not is_passed) or row.sequence in node.sampled_sequences.values():
             return "has a sampled audit that has not passed"
         if node.open_steps and work.step >= min(node.open_steps.values()) and self._config.verification.audit_rate:
             return "was released although an audit of its node has been open since it was saved"
-        return "" if self._is_settled or not work.is_priced else self._find_escrow_fault(row.sequence, work, node)
+        return "" if self._is_settled else self._find_escrow_fault(row.sequence, work, node)
 
     def _find_escrow_fault(self, sequence: int, work: SavedWork, node: NodeHistory) -> str:
         rate, later_count = (
@@ -358,9 +342,7 @@ class CreditRules:
             node.folded_count + len(node.updates) - 1 - work.position,
         )
         held_steps = (self._step if node.flag_step is None else node.flag_step) - work.step
-        later_credit = (
-            math.ceil((node.hop_amount + node.audit_amount + node.optional_amount) / PRICE_SCALE) - work.total_credit
-        )
+        later_credit = math.ceil((node.hop_amount + node.audit_amount) / PRICE_SCALE) - work.total_credit
         is_replaced = later_credit * rate >= 2 * work.credit
         if rate and is_replaced and held_steps < self._config.verification.holding_steps:
             return "" if sequence <= max(node.passed_sequences, default=-1) else "has no later update that passed"

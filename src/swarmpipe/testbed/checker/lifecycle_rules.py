@@ -70,11 +70,10 @@ class LifecycleRules:
     def _check_training_step(self, records: Sequence[StageRecord], suspect_ids: Sequence[int]) -> None:
         if not all(record.update_root for record in records):
             self._report(f"step {self.step} replaces the weights without a request for a rollback")
-        if any(record.audits.is_priced for record in records):  # 0.2.0 saved empty steps, and never ended.
-            if not (suspect_ids or any(record.has_work for record in records)):
-                self._report(f"step {self.step} has no work")
-            if 0 < self._total_steps < self.step - self._skipped_count:
-                self._report(f"step {self.step} is saved after total_steps={self._total_steps}")
+        if not (suspect_ids or any(record.has_work for record in records)):
+            self._report(f"step {self.step} has no work")
+        if 0 < self._total_steps < self.step - self._skipped_count:
+            self._report(f"step {self.step} is saved after total_steps={self._total_steps}")
         for cause, count in self._remaining_counts.items():
             if count <= 0:
                 self._report(f"step {self.step} is saved after {cause}")

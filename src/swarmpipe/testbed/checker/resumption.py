@@ -12,8 +12,8 @@ from pathlib import Path
 from blake3 import blake3
 
 from swarmpipe.protocol.blobs import DIGEST_SIZE
+from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import StepSaved
-from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.archives import READ_LIMIT
 

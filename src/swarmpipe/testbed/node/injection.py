@@ -15,8 +15,8 @@ from unittest import mock
 
 from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.runlog import lab_directories as lab
+from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import OperatorEntry, StepSaved
-from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.runtime import events
 from swarmpipe.storage import files
 from swarmpipe.storage.archive import Archive

@@ -5,9 +5,9 @@ import functools
 import msgspec
 
 from swarmpipe.coordinator.process import Coordinator
+from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import StepSaved
 from swarmpipe.runlog.messages import StageStatus
-from swarmpipe.runlog.migration import decode_entry
 from swarmpipe.testbed.history import get_true_time
 from swarmpipe.testbed.node.run_view import INVITE_ACCOUNT, GetRunView, RunView
 

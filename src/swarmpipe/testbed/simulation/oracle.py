@@ -7,9 +7,9 @@ from contextlib import closing, suppress
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
-from swarmpipe.runlog.migration import decode_entry, decode_record
 from swarmpipe.runlog.replica import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError

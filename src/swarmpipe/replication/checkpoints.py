@@ -76,6 +76,10 @@ class Checkpoints:
         history, _ = self._served_steps[-1]
         return history[-1].step in self.list_held_steps(history, "changed")
 
+    def get_path(self, step: int, root: bytes) -> Path:
+        """Return the path of the snapshot of step, or of the update that follows step."""
+        return self._open_segment(step).get_path(root)
+
     def put_update(self, step: int, update: Blob) -> None:
         self._open_segment(step - 1).put(update)
 

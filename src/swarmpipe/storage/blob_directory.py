@@ -9,7 +9,7 @@ import errno
 import os
 import struct
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain
 from pathlib import Path
 from typing import BinaryIO
@@ -55,11 +55,9 @@ class BlobDirectory:
         self._remove_temporary_files()
         if not durable and self.contains(blob.root):
             return  # Replacing a synced file with an unsynced one would lose it in a power cut.
-        chunk_count = len(blob.chunks)
-        header = _HEADER.pack(_MAGIC, FORMAT_VERSION, chunk_count)
-        size_table = struct.pack(f"<{chunk_count}Q", *(chunk_sizes or map(len, blob.chunks)))
+        table = encode_table(list(chunk_sizes or map(len, blob.chunks)), blob.digests)
         write = files.write_durably if durable else files.write_atomically
-        write(self.get_path(blob.root), chain([header, size_table, blob.digests], blob.chunks))
+        write(self.get_path(blob.root), chain([table], blob.chunks))
 
     def get(self, root: bytes) -> Blob | None:
         """Return the blob, or None if its file is missing, unreadable or truncated. Chunks are not hashed."""
@@ -121,6 +119,12 @@ def _read_blob(file: BinaryIO, chunk_sizes: tuple[int, ...], digests: bytes) -> 
     if sum(chunk_sizes) > MAX_HEAP_BYTES:
         return Blob(MappedChunks(file.fileno(), file.tell(), chunk_sizes), digests)
     return Blob(split_buffer(file.read(), 0, chunk_sizes), digests)
+
+
+def encode_table(chunk_sizes: Sequence[int], digests: bytes) -> bytes:
+    """Return the bytes of a file that precede its chunks."""
+    header = _HEADER.pack(_MAGIC, FORMAT_VERSION, len(chunk_sizes))
+    return header + struct.pack(f"<{len(chunk_sizes)}Q", *chunk_sizes) + digests
 
 
 def read_table(file: BinaryIO, root: bytes) -> tuple[tuple[int, ...], bytes] | None:

@@ -32,3 +32,19 @@ def test_traffic_cap_lowers_the_hours_only_if_it_is_reached():
 )
 def test_impossible_swarm_is_refused(options, expected):
     assert expected in get_error(*COMMAND, *options)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_tb"), [((), 24.2), (("--hours-per-day", 8), 8.0), (("--monthly-traffic-gb", 1200), 1.1)]
+)
+def test_monthly_traffic_follows_the_hours_and_the_cap(options, expected_tb):
+    output = run_command("plan", "--model", "20b", "--gflops", 2400, "--worker-count", 4000, *options)
+    assert float(re.search(r"up and down, a month +(\S+) TB", output)[1]) == pytest.approx(expected_tb, rel=0.08)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [(("--worker-count", 144), 0.54), (("--worker-count", 9600), 36), (("--replicas", 400, "--hours-per-day", 6), 9)],
+)
+def test_flags_follow_the_workers_that_are_online(options, expected):
+    assert float(re.search(r"flags an hour +(\S+)", run_command(*COMMAND, *options))[1]) == expected

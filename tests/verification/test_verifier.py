@@ -131,7 +131,8 @@ def test_one_forged_tile_fails_every_check_of_its_update(tmp_path):
 
 @pytest.mark.parametrize("forged_indices", [range(1000), *([index] for index in range(0, 40, 8))], ids=str)
 def test_offset_that_is_forged_in_most_tiles_or_greatly_in_one_is_convicted(tmp_path, monkeypatch, forged_indices):
-    monkeypatch.setattr("swarmpipe.verification.sums.OFFSET_TILE_COUNT", 2)
+    for module in ("sums", "offset_tiles"):
+        monkeypatch.setattr(f"swarmpipe.verification.{module}.OFFSET_TILE_COUNT", 2)
     swarm = Miniature(tmp_path, tile_rows=16)
     encode_honest_tile, bits = swarm.trainers[1].encode_offset_tile, swarm.config.optimizer.offset_bits
 

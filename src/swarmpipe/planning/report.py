@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from swarmpipe.config.rates import TOKENS_PER_PARAMETER
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.lab_requirements import estimate_lab_requirements
@@ -11,7 +12,6 @@ from swarmpipe.protocol.work import get_token_dtype
 from swarmpipe.runlog.referees import assign_stages
 from swarmpipe.runtime.formatting import format_bytes, format_duration, format_table
 
-TOKENS_PER_PARAMETER = 20  # the usual compute-optimal budget
 # Goodput over its projection: the lowest of a real swarm, and the highest of a simulated one; journal/planning.md.
 GOODPUT_RATIOS = (0.63, 1.1)
 # The swarm's tokens over those that synchronous Muon needs for the same loss; docs/design/convergence.md.
@@ -31,17 +31,17 @@ def estimate_worker_requirements(config: RunConfig) -> Requirements:
 def render_plan(
     config: RunConfig, swarms: Mapping[str, Swarm], token_count: float | None, referee_count: int = 1
 ) -> str:
-    """Return one column of estimates for each named swarm. No token_count selects TOKENS_PER_PARAMETER."""
+    """Return one column of estimates for each named swarm. No token_count selects the run's length."""
     layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
     parameter_count = sum(layout.parameter_count for layout in layouts)
-    token_count = token_count or TOKENS_PER_PARAMETER * parameter_count
     tile_count = sum(len(layout.tiles) for layout in layouts)
     assignments = assign_stages(config.model.stage_count, referee_count)
     share = max(sum(layouts[index].parameter_count for index in stages) for stages in assignments) / parameter_count
-    columns = [
-        _describe_swarm(config, swarm, estimate_run(config, swarm), token_count, tile_count, share)
-        for swarm in swarms.values()
-    ]
+    columns = []
+    for swarm in swarms.values():
+        estimate = estimate_run(config, swarm)
+        run_token_count = token_count or _estimate_token_count(config, estimate, parameter_count)
+        columns.append(_describe_swarm(config, swarm, estimate, run_token_count, tile_count, share))
     rows = [("", *swarms), *((label, *(column[label] for column in columns)) for label in columns[0])]
     needs = estimate_worker_requirements(config)
     fixed_rows = [
@@ -51,10 +51,16 @@ def render_plan(
         ("  download to join", format_bytes(needs.download_bytes)),
     ]
     heading = (
-        f"{config.model.preset}: {parameter_count:,} parameters in {config.model.stage_count} stages, trained on "
-        f"{token_count:,.0f} tokens. Every figure is projected."
+        f"{config.model.preset}: {parameter_count:,} parameters in {config.model.stage_count} stages. "
+        "Every figure is projected."
     )
     return "\n\n".join([heading, format_table(rows, "<" + ">" * len(columns)), format_table(fixed_rows, "<<")])
+
+
+def _estimate_token_count(config: RunConfig, estimate: Estimate, parameter_count: int) -> float:
+    step_tokens = estimate.goodput_tokens_per_s * estimate.step_interval_s
+    limits = config.optimizer.total_tokens, config.optimizer.total_steps * step_tokens
+    return min(filter(None, limits), default=TOKENS_PER_PARAMETER * parameter_count)
 
 
 def _describe_swarm(
@@ -95,6 +101,7 @@ def _describe_swarm(
         "  averaging and saving": format_duration(estimate.save_s),
         "  step interval": format_duration(interval_s),
         "  tokens a step": f"{goodput * interval_s:,.0f}",
+        "  tokens (total_tokens)": f"{token_count:,.0f}",
         "  steps (total_steps)": f"{step_count:,}" if goodput else "none",
         "  duration": format_duration(token_count / goodput) if goodput else "never: raise step_interval_s",
         "  likely range": " to ".join(
@@ -104,9 +111,10 @@ def _describe_swarm(
             f"{token_count / factor:.2g}" for factor in reversed(TOKEN_MULTIPLIERS)
         ),
         "Traffic of a worker": "",
+        "  hours a day": f"{24 * swarm.online_fraction:.3g}",
         "  upload for hops": _format_rate(estimate.hop_upload_rate),
         "  upload for steps, audits, joins": _format_rate(estimate.step_upload_rate),
-        "  up and down, a month": format_bytes(2 * upload_rate * SECONDS_PER_MONTH),
+        "  up and down, a month": format_bytes(2 * upload_rate * swarm.online_fraction * SECONDS_PER_MONTH),
         "The lab supplies": "",
         "  coordinator messages a second": f"{worker_count + update_rate + 2 * batch_rate:,.0f}",
         "  coordinator upload of tokens": _format_rate(goodput * int(get_token_dtype(config)[-1])),

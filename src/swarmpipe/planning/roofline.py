@@ -8,13 +8,14 @@ gives up a part of that for a shorter round trip, which the step interval follow
 import itertools
 import statistics
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple
 
 from swarmpipe.config.flow import get_window_size
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
+from swarmpipe.coordinator.audit.sampling import RECEIPT_RATE_SHARE
 from swarmpipe.model.layout import StageLayout, create_layout, get_published_size, get_quantized_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
@@ -31,7 +32,8 @@ from swarmpipe.protocol.work import get_token_dtype
 from swarmpipe.replication.catch_up import JOIN_SOURCE_COUNT
 from swarmpipe.runlog.credit.escrow import get_deterrent_rate
 from swarmpipe.transport.scheduler import BULK_SHARE_DURING_AVERAGING
-from swarmpipe.worker.memory import estimate_trace_count
+from swarmpipe.verification.offset_tiles import count_compared_tiles
+from swarmpipe.worker.memory import UPDATE_LIFETIME_STEPS, estimate_trace_count
 
 # Fitted in journal/planning.md.
 SAVE_UPLOAD_RATIO = 1.4  # averaging's duration over that of its upload
@@ -77,12 +79,18 @@ class Swarm:
     churn_per_hour: float
     flags_per_hour: float = 0.0  # in the whole swarm
     sessions_per_hour: float = 0.0  # of a part-time worker, which starts each with a download and ends it with a drain
+    online_fraction: float = 1.0  # of a month, for each worker
     newcomer_s: float = 0.0  # the duration of a run whose workers all start without escrow, and are audited more
     core_share: float = 1.0  # of a worker. Below 1, the time that one worker leaves idle goes to the others
 
     @property
     def main_machine(self) -> Machine:
         return max(self.machines, key=lambda machine: machine.fraction)
+
+    def resize_stages(self, replica_counts: Sequence[int]) -> "Swarm":
+        """The share of cheaters stays the same."""
+        flags_per_hour = self.flags_per_hour * sum(replica_counts) / sum(self.replica_counts)
+        return replace(self, replica_counts=replica_counts, flags_per_hour=flags_per_hour)
 
 
 class PathTimes(NamedTuple):
@@ -104,7 +112,7 @@ class Estimate:
     round_trip_s: float
     save_s: float
     step_interval_s: float
-    hop_upload_rate: float  # bytes a second, of a mean replica of the bottleneck stage
+    hop_upload_rate: float  # bytes a second, of a mean replica of the bottleneck stage, with the hops' checks
     step_upload_rate: float  # averaging, audits and joiners' downloads
 
     @property
@@ -158,8 +166,23 @@ class _Stage:
         return sum(map(get_state_size, self.layout.tiles)) / self.replica_count
 
     @cached_property
+    def offset_bytes(self) -> float:
+        """An offset, and the compared tiles of the unsaved updates that it sums. Tiles are drawn by their size."""
+        layout, optimizer = self.layout, self.layout.config.optimizer
+        tile_sizes = [tile.size for tile in layout.tiles]
+        tile_bytes = statistics.fmean(tile_sizes, tile_sizes) * optimizer.update_bits / 8
+        term_bytes = UPDATE_LIFETIME_STEPS * optimizer.local_steps * count_compared_tiles(layout) * tile_bytes
+        return get_quantized_size(layout, optimizer.offset_bits) + term_bytes
+
+    @cached_property
     def audit_bytes(self) -> float:
-        return AUDITED_OFFSET_COUNT * get_quantized_size(self.layout, self.layout.config.optimizer.offset_bits)
+        return AUDITED_OFFSET_COUNT * self.offset_bytes
+
+    @cached_property
+    def audited_hop_bytes(self) -> float:
+        """A hop, and its share of the inputs of audited updates and of the inputs and offsets of sampled passes."""
+        pass_rate = RECEIPT_RATE_SHARE * self.layout.config.verification.audit_rate
+        return (1 + self.audit_rate) * self.hop_bytes + pass_rate * (self.offset_bytes + self.hop_bytes / 2)
 
     @cached_property
     def audit_rate(self) -> float:
@@ -211,7 +234,7 @@ class _Stage:
         free_upload_rate = machine.upload_rate - self.get_step_upload_rate(interval_s)
         return {
             "compute": max(0.0, 1 - step_s / interval_s) / hop_s / (1 + self.audit_rate),
-            "upload": max(0.0, free_upload_rate) / self.hop_bytes / (1 + self.audit_rate),
+            "upload": max(0.0, free_upload_rate) / self.audited_hop_bytes,
         }
 
     def get_capacity(self, interval_s: float) -> float:
@@ -349,6 +372,6 @@ def _estimate_stages(config: RunConfig, swarm: Swarm, stages: Sequence[_Stage]) 
         round_trip_s=round_trip_s,
         save_s=save_s,
         step_interval_s=interval_s,
-        hop_upload_rate=batch_rate / bottleneck.replica_count * bottleneck.hop_bytes,
+        hop_upload_rate=batch_rate / bottleneck.replica_count * bottleneck.audited_hop_bytes,
         step_upload_rate=bottleneck.get_step_upload_rate(interval_s),
     )

@@ -2,7 +2,6 @@
 
 import hashlib
 import itertools
-import math
 import random
 from collections.abc import Sequence
 
@@ -22,16 +21,11 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Admission, ContributionStatement, UpdateHeader, WeightsManifest
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import gather_in_order
+from swarmpipe.verification.offset_tiles import OFFSET_TILE_COUNT, count_compared_tiles
 from swarmpipe.verification.task_context import TaskContext
 
-OFFSET_TILE_COUNT = 32  # All terms of an offset of `20b` would be gigabytes; journal/verification-chain.md.
-COMPARED_TILE_SHARE = 1 / 8  # of a smaller stage, whose terms would otherwise be most of a check's downloads
 ROUNDING_MARGIN = 1.01  # A clipped tile is quantized again.
 PARAMETERS_PER_HASH_BLOCK = 1 << 16  # The selection of those tiles then takes about 20 ms at `20b`.
-
-
-def count_compared_tiles(layout: StageLayout) -> int:
-    return min(OFFSET_TILE_COUNT, math.ceil(COMPARED_TILE_SHARE * len(layout.tiles)))
 
 
 def select_offset_tiles(layout: StageLayout, offset_root: bytes, offset: Sequence[Chunk]) -> list[int]:

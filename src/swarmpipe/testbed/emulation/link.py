@@ -17,7 +17,7 @@ from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.frames import FRAME_HEADER
-from swarmpipe.verification.sums import count_compared_tiles
+from swarmpipe.verification.offset_tiles import count_compared_tiles
 
 TENSOR_FIELDS = frozenset({"chunks"})
 PARAMETER_FIELDS = frozenset({"payload", "state"})

@@ -4,11 +4,11 @@ import stat
 
 import pytest
 
-from swarmpipe.config.defaults import create_config
 from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import RUN_KEYS
 from swarmpipe.operations.run_file import load_run_file
 from swarmpipe.operations.run_template import KEY_DESCRIPTIONS
+from swarmpipe.operations.update import find_changes
 from swarmpipe.runlog.lab_directories import LabDirectory
 from tests.cli.commands import get_error, run_command
 from tests.model.test_pretrained import save_model
@@ -40,11 +40,46 @@ def test_template_describes_every_key():
 
 
 @pytest.mark.parametrize("model", PRESETS)
-def test_commented_values_are_the_defaults(tmp_path, dataset, model):
+@pytest.mark.parametrize("length", ["", "total_steps = 100000", "total_tokens = 1e12"])
+def test_commented_values_are_the_defaults(tmp_path, dataset, model, length):
     path = tmp_path / "run.toml"
     run_command("init", path, "--dataset", dataset, "--model", model)
+    if length:
+        set_value(path, length)
+    expected = load_run_file(path).config
     path.write_text(re.sub(r"^# (\w+ = )", r"\1", path.read_text(), flags=re.MULTILINE))
-    assert load_run_file(path).config == create_config({"model": model, "stage_count": 4})
+    assert load_run_file(path).config == expected
+
+
+def test_init_prints_the_rates_that_the_run_gets(path):
+    set_value(path, "total_steps = 100000")
+    output = run_command("init", path, "--output-directory", path.parent / "lab")
+    assert "learning_rate = 0.00301\n" in output and "activation_bits = 7\n" in output
+    assert LabDirectory.open(path.parent / "lab/admin").description.config.optimizer.learning_rate == 0.00301
+
+
+@pytest.mark.parametrize(("options", "stage_count"), [((), 24), (("--stage-count", 12), 12)])
+def test_20b_has_its_size_in_any_number_of_stages(tmp_path, dataset, options, stage_count):
+    expected = f"20b: 20,009,527,552 parameters in {stage_count} stages"
+    assert expected in run_command("init", tmp_path / "run.toml", "--dataset", dataset, "--model=20b", *options)
+    assert expected in run_command("plan", "--model=20b", *options)
+    assert load_run_file(tmp_path / "run.toml").config.optimizer.total_tokens == 20 * 20_009_527_552
+
+
+@pytest.mark.parametrize(
+    ("line", "expected"),
+    [("seed = 0", 49_152_000), ("total_tokens = 395e9", 395e9), ("total_tokens = 0", 0), ("total_steps = 70", 0)],
+)
+def test_run_has_a_length_unless_the_file_says_otherwise(path, line, expected):
+    set_value(path, line)
+    assert load_run_file(path).config.optimizer.total_tokens == expected
+
+
+def test_update_with_total_steps_replaces_the_default_length(path):
+    stored = load_run_file(path).config
+    assert "total_tokens" not in find_changes(load_run_file(path, stored, is_update=True), stored)
+    set_value(path, "total_steps = 100000")
+    assert find_changes(load_run_file(path, stored, is_update=True), stored)["total_tokens"] == 0
 
 
 def test_template_names_every_key(path):

@@ -4,7 +4,7 @@ import argparse
 from pathlib import Path
 
 from swarmpipe.cli.arguments import Subparsers, add_command, parse_count
-from swarmpipe.config.presets import PRESETS
+from swarmpipe.config.presets import PRESETS, STAGE_COUNTS
 from swarmpipe.runtime.errors import UserError
 
 _TEMPLATE_OPTIONS = ("dataset", "model", "initial_weights", "stage_count", "coordinator", "referee", "relay")
@@ -22,7 +22,7 @@ def add_commands(subparsers: Subparsers) -> None:
     options.add_argument(
         "--initial-weights", metavar="DIR|NAME", help="a Hugging Face Llama model to continue (default: random weights)"
     )
-    options.add_argument("--stage-count", metavar="N", type=parse_count, help="(default: 4)")
+    options.add_argument("--stage-count", metavar="N", type=parse_count, help="(default: 24 for 20b, otherwise 4)")
     options.add_argument(
         "--coordinator", metavar="HOST:PORT", action="append", help="1, 3 or 5 times (default: 127.0.0.1:7400)"
     )
@@ -36,6 +36,7 @@ def add_commands(subparsers: Subparsers) -> None:
 def run_init(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.provisioning import create_output_directory, describe_startup, provision_lab
     from swarmpipe.operations.run_file import check_dataset, load_run_file
+    from swarmpipe.operations.run_template import describe_run
 
     path, output_directory = arguments.path, arguments.output_directory
     if not path.exists():
@@ -45,6 +46,7 @@ def run_init(arguments: argparse.Namespace) -> None:
         raise UserError(f"{path} exists, so --{given_options[0].replace('_', '-')} has no effect; edit the file")
     run_file = load_run_file(path)
     check_dataset(run_file)
+    print(describe_run(run_file.config))
     if output_directory is None:
         print(f"{path} is valid. Next: swarmpipe plan {path}; swarmpipe init {path} --output-directory lab")
         return
@@ -64,7 +66,8 @@ def write_template(arguments: argparse.Namespace) -> None:
     if arguments.dataset is None:
         raise UserError(f"{arguments.path} does not exist; to write it, give --dataset (see `swarmpipe data prepare`)")
     dataset = resolve_dataset(arguments.dataset, Path.cwd())
-    run_values = {"model": arguments.model or "small", "stage_count": arguments.stage_count or 4}
+    model = arguments.model or "small"
+    run_values = {"model": model, "stage_count": arguments.stage_count or STAGE_COUNTS.get(model, 4)}
     if arguments.initial_weights is None:
         run_values["vocabulary_size"] = Dataset.open(dataset).vocabulary_size
     else:

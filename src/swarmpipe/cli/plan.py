@@ -28,7 +28,7 @@ def add_commands(subparsers: Subparsers) -> None:
     source.add_argument("--model", choices=list(PRESETS), help="a preset, in place of FILE")
     parser.add_argument("--stage-count", metavar="N", type=parse_count, help="with --model (default: 24)")
     parser.add_argument("--vocabulary-size", metavar="N", type=parse_count, help="with --model (default: 256)")
-    parser.add_argument("--tokens", metavar="N", type=parse_positive_number, help="(default: 20 a parameter)")
+    parser.add_argument("--tokens", metavar="N", type=parse_positive_number, help="(default: the run's length)")
     swarm = parser.add_argument_group("the swarm", "A scenario supplies its own defaults.")
     size = swarm.add_mutually_exclusive_group()
     size.add_argument("--worker-count", metavar="N", type=parse_count, help="in all stages, online or not")
@@ -65,7 +65,7 @@ def add_commands(subparsers: Subparsers) -> None:
 def run_plan(arguments: argparse.Namespace) -> None:
     from dataclasses import replace
 
-    from swarmpipe.config.defaults import create_config
+    from swarmpipe.operations.new_run import create_run_config
     from swarmpipe.operations.run_file import load_run_file, read_toml
     from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
     from swarmpipe.planning.part_time import create_online_swarm
@@ -78,7 +78,7 @@ def run_plan(arguments: argparse.Namespace) -> None:
     referee_count = 1
     if arguments.model:
         values = {"stage_count": arguments.stage_count or 24, "vocabulary_size": arguments.vocabulary_size or 256}
-        config = create_config({"model": arguments.model, **values})
+        config = create_run_config({"model": arguments.model, **values})
         swarms = create_desktop_swarms(config, arguments)
     elif arguments.stage_count or arguments.vocabulary_size:
         raise UserError(f"--stage-count and --vocabulary-size need --model; set them in {arguments.path} instead")
@@ -97,9 +97,7 @@ def run_plan(arguments: argparse.Namespace) -> None:
     for name, swarm in swarms.items():
         if arguments.worker_count:
             count, remainder = divmod(arguments.worker_count, config.model.stage_count)
-            swarm = replace(
-                swarm, replica_counts=[count + (index < remainder) for index in range(config.model.stage_count)]
-            )
+            swarm = swarm.resize_stages([count + (index < remainder) for index in range(config.model.stage_count)])
         swarms[name] = create_online_swarm(config, swarm, arguments.hours_per_day, monthly_bytes)
     print(render_plan(config, swarms, arguments.tokens, referee_count))
 

@@ -14,6 +14,7 @@ IMMEDIATE_KEYS = (
     "critical_batch_tokens",
     "probation_audit_rate",
     "learning_rate",
+    "total_tokens",
     "total_steps",
     "total_seconds",
     "decay_fraction",

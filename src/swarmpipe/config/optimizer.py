@@ -7,6 +7,8 @@ from msgspec import Meta
 
 from swarmpipe.config.types import Fraction, Index, Positive, TileBits
 
+LENGTH_KEYS = ("total_tokens", "total_steps", "total_seconds")  # 0 sets no limit
+
 
 class OptimizerConfig(msgspec.Struct, frozen=True, kw_only=True):
     """The preset and compute_default_rates supply the keys that have no default here."""
@@ -24,9 +26,11 @@ class OptimizerConfig(msgspec.Struct, frozen=True, kw_only=True):
     gradient_weight: Fraction = 0.4  # share of the newest gradient in a muon step; the rest is momentum
     weight_decay: Annotated[float, Meta(ge=0, le=100)]  # relative to unit-RMS updates
     warmup_steps: Index = 0  # Every new optimizer state also has a warm-up of its own.
-    total_steps: Index = 0  # the learning rate decays until this step, which ends the run; 0 keeps it constant
+    # The learning rate decays until this many tokens are saved, which ends the run. TOML reads 395e9 as a float.
+    total_tokens: Annotated[float, Meta(ge=0, le=1e18)] = 0.0
+    total_steps: Index = 0  # the same by steps
     total_seconds: Annotated[float, Meta(ge=0)] = 0.0  # the same by training time, since the step interval adapts
-    decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.7  # the final share of total_steps with a linear decay
+    decay_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.7  # the final share of the length with a linear decay
     decay_start_step: Index = 0  # the last step at the full rate; unless it is 0, it replaces decay_fraction
     pause_on_divergence: bool = True  # False only for experiments that must continue with a ruined model
     update_bits: TileBits = 4

@@ -2,6 +2,7 @@
 
 from typing import Any
 
+STAGE_COUNTS = {"20b": 24}  # of the presets that are named after their total size
 PRESETS: dict[str, dict[str, Any]] = {
     "tiny": {
         "width": 64,

@@ -14,7 +14,7 @@ MIN_BLOCK_COUNT, MAX_BLOCK_COUNT = 6, 24
 STEP_HOP_COUNT = 16  # of one replica, at the window that the swarm chooses
 MIN_REPLICA_COUNT = 3
 STEP_INTERVAL_RATIO = 2  # of the actual interval to step_interval_s
-TOKENS_PER_PARAMETER = 20  # for a run without an end
+TOKENS_PER_PARAMETER = 20  # the usual compute-optimal budget
 
 
 def compute_default_rates(config: RunConfig) -> dict[str, float]:
@@ -47,12 +47,13 @@ def _count_block_parameters(config: RunConfig) -> int:
 def estimate_step_count(config: RunConfig) -> float:
     return (
         config.optimizer.total_steps
+        or config.optimizer.total_tokens / estimate_step_tokens(config)
         or config.optimizer.total_seconds / (STEP_INTERVAL_RATIO * config.optimizer.step_interval_s)
-        or TOKENS_PER_PARAMETER * _count_block_parameters(config) / _estimate_step_tokens(config)
+        or TOKENS_PER_PARAMETER * _count_block_parameters(config) / estimate_step_tokens(config)
     )
 
 
-def _estimate_step_tokens(config: RunConfig) -> float:
+def estimate_step_tokens(config: RunConfig) -> float:
     replica_count = max(MIN_REPLICA_COUNT, config.membership.start_worker_count / config.model.stage_count)
     return STEP_HOP_COUNT * replica_count * config.microbatch_tokens
 

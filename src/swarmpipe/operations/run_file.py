@@ -13,12 +13,14 @@ import msgspec
 from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.config.changes import CHANGEABLE_KEYS
 from swarmpipe.config.defaults import create_config
+from swarmpipe.config.optimizer import LENGTH_KEYS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.manifest import HeldoutSplit
 from swarmpipe.data.mixture import create_mix
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.pretrained import PretrainedModel, resolve_initial_weights
+from swarmpipe.operations.new_run import create_run_config
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.runlog.lab_directories import Address, format_address, parse_address
 from swarmpipe.runlog.referees import get_max_referee_count
@@ -107,15 +109,17 @@ def parse_run_file(
         raise UserError("every dataset has weight=0")
     for key, value in document.run.items():
         if isinstance(value, float) and not math.isfinite(value) and (is_update or not stored_config):
-            raise UserError(f"{key}={value} must be finite" + "; 0 sets no limit" * (key == "total_seconds"))
+            raise UserError(f"{key}={value} must be finite" + "; 0 sets no limit" * (key in LENGTH_KEYS))
         if isinstance(value, int) and value.bit_length() > 63:
             raise UserError(f"{key}={value} must fit into a signed 64-bit integer")
+    if document.run.keys() & LENGTH_KEYS:  # A written length also replaces the default one of a running run.
+        document.run.setdefault("total_tokens", 0)
     if stored_config:
         ignored_keys = ("initial_weights", *(STEP_KEYS if is_update else CHANGEABLE_KEYS))
         file_values = {key: value for key, value in document.run.items() if key not in ignored_keys}
         config = create_config(stored_config.get_values() | file_values)
     else:
-        check_config(config := create_config(resolve_initial_weights(document.run, path.parent)))
+        check_config(config := create_run_config(resolve_initial_weights(document.run, path.parent)))
     run_file = RunFile(
         config=config,
         dataset=dataset,

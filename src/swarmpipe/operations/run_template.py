@@ -5,10 +5,30 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from swarmpipe.config.defaults import create_config
+from swarmpipe.config.optimizer import LENGTH_KEYS
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import count_parameters
 from swarmpipe.model.pretrained import resolve_initial_weights
+from swarmpipe.operations.new_run import create_run_config
 from swarmpipe.operations.run_file import RUN_FILE_VERSION
 
+# The defaults of these keys follow from other keys, so a value in a comment would be wrong after an edit.
+DERIVED_KEYS = (
+    "block_count",
+    "total_tokens",
+    "learning_rate",
+    "local_learning_rate",
+    "weight_decay",
+    "embedding_rate_ratio",
+    "residual_rate_ratio",
+    "depth_rate_ratio",
+    "activation_bits",
+    "gradient_bits",
+    "noise_gradient_gain",
+    "offset_bits",
+    "published_bits",
+    "holding_steps",
+)
 KEY_DESCRIPTIONS = {
     "Model": {
         "model": "The preset that supplies the defaults below: tiny, small, medium or 20b.",
@@ -66,11 +86,12 @@ KEY_DESCRIPTIONS = {
         "momentum": "Outer momentum, from 0 to below 1.",
         "weight_decay": "Decoupled weight decay.",
         "warmup_steps": "Steps of learning-rate warm-up, besides the two of every new optimizer state.",
-        "total_steps": "The learning rate decays until this step, which ends the run; 0 keeps it constant.",
+        "total_tokens": "The rate decays until this many are saved, which ends the run. 0: no end, and no decay.",
+        "total_steps": "The same by steps. Without any of these three keys, the run has 20 tokens a parameter or more.",
+        "total_seconds": "The rate decays over this training time, pauses aside; `admin finish` ends the run.",
         "decay_start_step": "The last step at the full rate. Unless it is 0, it replaces decay_fraction.",
         "pause_on_divergence": "Pause when the held-out loss rises far above its recent best.",
-        "total_seconds": "The same by training time, pauses aside; use it when the end date is fixed.",
-        "decay_fraction": "The final share of total_steps with a linear decay.",
+        "decay_fraction": "The final share of the run's length with a linear decay.",
         "update_bits": "Bits a parameter of a local update: 1, 2, 4 or 8, like the next two.",
         "offset_bits": "Bits a parameter of the local weight offset, which an auditor downloads.",
         "contribution_bits": "Bits a parameter that a replica sends to aggregators.",
@@ -107,9 +128,10 @@ def render_run_file(
     relays: Sequence[str],
 ) -> str:
     """Return a file that sets run_values and shows every other key, commented out, with its default."""
-    config = create_config(resolve_initial_weights(run_values, Path.cwd()))
+    config = create_run_config(resolve_initial_weights(run_values, Path.cwd()))
     lines = [
-        "# A swarmpipe run. Keys that are commented out show their defaults.",
+        f"# A swarmpipe run. Keys that are commented out show the defaults of the preset {config.model.preset}.",
+        "# `swarmpipe init FILE` checks this file, and prints the defaults that follow from other keys.",
         "# Estimate it with `swarmpipe plan FILE`; create it with `swarmpipe init FILE --output-directory lab`.",
         f"format_version = {RUN_FILE_VERSION}",
         "",
@@ -139,8 +161,19 @@ def render_run_file(
             prefix = "" if key in run_values else "# "
             value = config.get_values()[key]
             assignment = f"# {key} is unset." if value is None else f"{prefix}{key} = {_format_value(value)}"
+            if key in LENGTH_KEYS:  # Writing any of them, even as 0, replaces the default length.
+                assignment = f"# {key} is unset."
+            elif key in DERIVED_KEYS and key not in run_values:
+                assignment = f"# {key} is unset, so it follows from other keys."
             lines += [f"# {description}", assignment, ""]
     return "\n".join(lines)
+
+
+def describe_run(config: RunConfig) -> str:
+    """Return the model's size, and the values of DERIVED_KEYS that the run gets."""
+    values, model = config.get_values(), config.model
+    lines = [f"{model.preset}: {count_parameters(config):,} parameters in {model.stage_count} stages, with"]
+    return "\n".join(lines + [f"  {key} = {values[key]:.15g}" for key in DERIVED_KEYS if values[key] is not None])
 
 
 def _format_value(value: object) -> str:

@@ -15,21 +15,21 @@ def get_warmup_factor(config: RunConfig, step: int) -> float:
     return min(1.0, max(step, 1) / (config.optimizer.warmup_steps + 1))
 
 
-def get_rate_factor(config: RunConfig, step: int, training_s: float = 0.0) -> float:
-    """Return the fraction of the peak rate, in (0, 1], for the round that produces `step` after training_s."""
-    factor = get_warmup_factor(config, step)
-    if config.optimizer.total_steps:
-        decay_steps = config.optimizer.decay_fraction * config.optimizer.total_steps
-        if config.optimizer.decay_start_step:
-            decay_steps = config.optimizer.total_steps + 1 - config.optimizer.decay_start_step
-        decay = (config.optimizer.total_steps + 1 - step) / decay_steps
-        factor = min(factor, max(decay, MIN_RATE_FACTOR))
-    if config.optimizer.total_seconds:
-        decay = (config.optimizer.total_seconds - training_s) / (
-            config.optimizer.decay_fraction * config.optimizer.total_seconds
-        )
-        factor = min(factor, max(decay, MIN_RATE_FACTOR))
-    return factor
+def get_rate_factor(config: RunConfig, step: int, training_s: float = 0.0, token_count: float = 0.0) -> float:
+    """Return the fraction of the peak rate, in (0, 1], for the round that produces `step`.
+
+    training_s and token_count are the run's progress before that round. The length that is nearest its end decides.
+    """
+    optimizer, decays = config.optimizer, [1.0]
+    if optimizer.total_steps:
+        decay_steps = optimizer.decay_fraction * optimizer.total_steps
+        if optimizer.decay_start_step:
+            decay_steps = optimizer.total_steps + 1 - optimizer.decay_start_step
+        decays.append((optimizer.total_steps + 1 - step) / decay_steps)
+    for total, progress in ((optimizer.total_seconds, training_s), (optimizer.total_tokens, token_count)):
+        if total:
+            decays.append((total - progress) / (optimizer.decay_fraction * total))
+    return min(get_warmup_factor(config, step), max(min(decays), MIN_RATE_FACTOR))
 
 
 def get_local_rate(config: RunConfig, tile: Tile, rate_factor: float) -> float:

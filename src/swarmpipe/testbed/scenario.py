@@ -13,6 +13,7 @@ from msgspec import Meta
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.config.optimizer import LENGTH_KEYS
 from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Count, Fraction, Index, Positive
@@ -209,7 +210,7 @@ class Scenario(Table, frozen=True, kw_only=True):
             "seed": self.seed,
             "vocabulary_size": vocabulary_size,
             "start_worker_count": sum(self.get_replica_counts()),
-            "total_seconds": 0.0 if "total_steps" in self.run else self.duration_s,
+            "total_seconds": 0.0 if self.run.keys() & LENGTH_KEYS else self.duration_s,
         }
         if any(profile.kernels in INEXACT_DEVICES for profile in self.profiles):
             derived["inexact_accounts"] = ["*"]

@@ -171,7 +171,7 @@ class Leader:
         blobs = [encode(self._prepared[index][0]) for index in range(config.model.stage_count)]
         interval_s, cutoff_delay_s = self._schedule_cutoff(now)
         learning_rate = state.base_learning_rate * get_rate_factor(
-            config, state.next_step + 1 - state.skipped_step_count, state.training_s + interval_s
+            config, state.next_step + 1 - state.skipped_step_count, state.training_s + interval_s, state.token_count
         )
         if rollback_step := state.next_step if state.rollback else max(state.rollbacks, default=0):
             learning_rate *= get_warmup_factor(config, state.next_step + 1 - rollback_step)  # it has no momentum yet

@@ -8,6 +8,7 @@ import shutil
 
 import pytest
 from aiohttp import ClientSession, test_utils, web
+from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 
 from swarmpipe.dashboard.server import serve_dashboard
@@ -15,6 +16,7 @@ from swarmpipe.dashboard.status import DiskRow
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import Appeal
+from swarmpipe.runtime.errors import UnavailableError
 from tests.dashboard.synthetic_run import MARKUP_NAME
 from tests.ledger.run_log import START_TIME, complete_check
 
@@ -155,7 +157,7 @@ def test_appealed_flag_says_what_to_do_and_survives_a_refresh(small_run):
             await expect(page.locator("#progress")).to_have_text("No end is set for this run.")
             flag = page.locator("#flags .flag", has_text="Node 101")
             await flag.locator(".alert", has_text="appealed").click()
-            for text in ("17 Jan 2026, 08:00 UTC", "roll back to step 0 or an earlier one", "my `memory` was faulty"):
+            for text in ("17 Jan 2026, 08:00 UTC", "roll back to step 0.", "my `memory` was faulty"):
                 await expect(flag).to_contain_text(text)
             await expect(flag.locator("code").last).to_have_text("swarmpipe admin answer RUN 101 TEXT")
             await expect(page.locator("#appeals")).to_contain_text("admin compensate RUN --node 102")
@@ -246,4 +248,67 @@ def test_long_run_shows_its_divergence_rollback_referees_and_end(small_run):
         "disks": [DiskRow("referee", 0, 10**12)],
         "stage_statuses": dict.fromkeys((0, 1), small_run.stage_statuses[0]),
     }
+    asyncio.run(use_page())
+
+
+@pytest.mark.parametrize("source_step", [0, 2])
+def test_loss_axis_shows_the_curve_before_a_rollback_to_an_early_step(small_run, source_step):
+    async def use_page():
+        async with open_page(small_run) as page:
+            await expect(page.locator("#loss-chart .mark")).to_have_count(1)
+            labels = list(map(float, await page.locator("#loss-chart text[text-anchor=end]").all_text_contents()))
+            assert min(labels) <= 2.07 and max(labels) >= 5.74
+
+    log = small_run.log
+    log.append_entry(entries.RollbackRequested(source_step, [b"", b""]))
+    log.save_step(unix_time=log.state.last_saved.unix_time + 600)
+    log.append_entry(entries.HeldoutMeasured(log.state.step, 5.74))
+    asyncio.run(use_page())
+
+
+@pytest.mark.parametrize("is_public", [False, True])
+def test_headline_has_no_loss_of_abandoned_weights(small_run, is_public):
+    async def use_page():
+        async with open_page(small_run, is_public) as page:
+            loss = page.locator(".figure").filter(has_text="loss").locator("strong")
+            await expect(loss).to_have_text("3.000" if is_public else "2.064")
+            log.append_entry(entries.RollbackRequested(2, [b"", b""]))
+            log.save_step(unix_time=log.state.last_saved.unix_time + 600, training_loss=3.0)
+            await expect(loss).to_have_text("\N{EN DASH}")
+
+    log = small_run.log
+    asyncio.run(use_page())
+
+
+def test_stopped_local_run_says_so_and_keeps_the_search_result(small_run):
+    async def fetch_final_status():
+        return replace(small_run.get_status(), is_final=True, is_current=False)
+
+    async def refuse_request(*_):
+        raise UnavailableError("no coordinator answered")
+
+    async def use_page():
+        async with open_page(small_run) as page:
+            await page.fill("#search", "101")
+            await expect(page.locator(".account")).to_have_count(1)
+            small_run.fetch_status, small_run.find_accounts = fetch_final_status, refuse_request
+            await expect(page.locator("#liveness")).to_have_text("stopped")
+            for _ in range(2):
+                await page.wait_for_event("response", lambda response: response.status == 503)
+            await expect(page.locator("#progress")).to_have_text("Training is stopped.")
+            await expect(page.locator(".account")).to_have_count(1)
+
+    asyncio.run(use_page())
+
+
+def test_goodput_figure_and_its_axis_ignore_the_backlog_of_a_stall(small_run):
+    async def use_page():
+        async with open_page(small_run) as page:
+            await expect(page.locator(".figure").filter(has_text="Goodput").locator("strong")).to_have_text("162")
+            labels = await page.locator("#goodput-chart text[text-anchor=end]").all_text_contents()
+            assert max(map(float, labels)) == 200
+
+    small_run.save_steps(10)
+    for interval_s in (10**5, 60):
+        small_run.save_steps(1, interval_s)
     asyncio.run(use_page())

@@ -75,7 +75,8 @@ def test_resumption_does_not_hide_a_stopped_coordinator(small_run):
     assert [alert.kind for alert in small_run.get_status(seconds_since_save=10**5).alerts] == ["coordinator"]
 
 
-def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch, is_finished):
     (directory := tmp_path / "lab" / "coordinator-0").mkdir(parents=True)
     run = SyntheticRun(directory, stage_count=2, replica_count=8)
     monkeypatch.setattr(dashboard_source, "AdminClient", lambda *_: Mock(query=lambda *_: run.fetch_status()))
@@ -84,15 +85,19 @@ def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch):
 
     async def fetch_final_status():
         source = dashboard_source.RemoteStatusSource(Mock(), [], tmp_path)
-        await source.fetch_status()
+        source.scenario_times = 2e9 - 10, 2e9 + 30
+        assert (await source.fetch_status()).progress == 0.25
         run.save_steps(1)
-        for entry in (entries.TrainingEnded(), entries.RunFinished()):
+        for entry in (entries.TrainingEnded(), entries.RunFinished()) if is_finished else ():
             run.log.append_entry(entry)
         await source.announce_end()
+        assert (await source.find_accounts("101")).match_count
         return await source.fetch_status()
 
     status = asyncio.run(fetch_final_status())
-    assert (status.step, status.credit) == (13, run.get_status().credit) and status.credit["final"]
+    assert (status.step, status.credit) == (13, run.get_status().credit) and status.is_final
+    assert bool(status.credit["final"]) >= is_finished
+    assert (status.has_ended, "repeat the command" in status.notice) == (is_finished, not is_finished)
 
 
 def test_unreadable_dataset_is_named(small_run):
@@ -100,3 +105,56 @@ def test_unreadable_dataset_is_named(small_run):
     assert [(alert.kind, alert.detail) for alert in small_run.get_status().alerts] == [
         ("dataset", "cannot read a.tokens")
     ]
+
+
+def test_goodput_omits_a_pause_that_is_shorter_than_a_stall(small_run):
+    small_run.save_steps(10)
+    expected = small_run.get_status().goodput_tokens_per_s
+    for is_paused in (True, False):
+        small_run.log.append_entry(entries.PauseChanged(is_paused))
+    for interval_s in (1700, 900, *[600] * 9):
+        small_run.save_steps(1, interval_s)
+        assert small_run.get_status().goodput_tokens_per_s == pytest.approx(expected)
+
+
+def test_goodput_counts_repeated_stalls(small_run):
+    small_run.save_steps(10)
+    calm_goodput = small_run.get_status().goodput_tokens_per_s
+    for interval_s in [3000, 600, 600, 600] * 4:
+        small_run.save_steps(1, interval_s)
+    assert small_run.get_status().goodput_tokens_per_s == pytest.approx(calm_goodput / 2)
+
+
+def test_total_tokens_give_the_progress_and_end_the_run(small_run):
+    small_run.save_steps(20)
+    state = small_run.log.state
+    total_tokens = state.token_count + 9.5 * 95 * state.config.microbatch_tokens
+    small_run.log.append_entry(entries.SettingsChanged({"total_tokens": total_tokens}))
+    status = small_run.get_status()
+    assert (status.total_steps, status.progress) == (42, pytest.approx(state.token_count / total_tokens))
+    assert status.estimated_end_unix_time - status.unix_time == pytest.approx(10 * 600)
+    assert f"of {total_tokens:,.0f} tokens; ends about" in render_status(status)
+    small_run.save_steps(9)
+    assert not state.has_last_step
+    small_run.save_steps(1)
+    assert state.has_last_step and small_run.get_status().progress == 1
+
+
+def test_flag_advises_no_rollback_after_it_or_after_the_end(small_run):
+    def get_actions():
+        return "".join(small_run.get_status().flags[0].actions)
+
+    assert "roll back to step 0." in get_actions()
+    small_run.log.append_entry(entries.RollbackRequested(0, [b"", b""]))
+    small_run.log.save_step(unix_time=small_run.log.state.last_saved.unix_time + 600)
+    assert "roll back" not in get_actions() and "A rollback has undone its work" in get_actions()
+    small_run.log.flag_node(101)
+    small_run.log.append_entry(entries.TrainingEnded())
+    assert "roll back" not in get_actions()
+
+
+def test_stage_that_loses_its_hosts_during_a_pause_raises_an_alert(small_run):
+    small_run.log.append_entry(entries.PauseChanged(True))
+    assert small_run.get_status(seconds_since_save=10**5).alerts == []
+    small_run.keep_replicas([1], 2)
+    assert [(alert.kind, alert.stage_indices) for alert in small_run.get_status().alerts] == [("saving", [1])]

@@ -54,14 +54,22 @@ function createMatches({ match_count: matchCount, accounts }) {
   return [...notes, ...accounts.map(createAccount)];
 }
 
+let shownQuery = "";
+
+// After a failure, the result of the same query stays, like the rest of a page that is not live.
 export async function refreshAccounts() {
   const getQuery = () => getElement("search").value.trim();
   const query = getQuery();
-  if (!query) return renderChildren("accounts");
+  const showResult = (resultQuery, ...children) => {
+    if (query !== getQuery()) return;
+    shownQuery = resultQuery;
+    renderChildren("accounts", ...children);
+  };
+  if (!query) return showResult("");
   try {
     const matches = await fetchJson(`accounts.json?${new URLSearchParams({ query })}`);
-    if (query === getQuery()) renderChildren("accounts", ...createMatches(matches));
+    showResult(query, ...createMatches(matches));
   } catch {
-    renderChildren("accounts", createElement("p", "alert", "The search failed, because the coordinator does not answer."));
+    if (query !== shownQuery) showResult("", createElement("p", "alert", "The search failed, because the coordinator does not answer."));
   }
 }

@@ -60,11 +60,14 @@ def create_flag_row(state: RunState, node_id: int) -> FlagRow:
     first_steps = [first - state.config.pipeline.max_staleness for first, _ in balance.saved_steps.values()]
     if node_id in state.ledger.first_dependent_steps:
         first_steps.append(state.ledger.first_dependent_steps[node_id])
-    if first_steps:
-        clean_step = max(0, min(first_steps) - 1)
-        actions.append(
-            f"To undo its work, roll back to step {clean_step} or an earlier one of `swarmpipe admin steps RUN`."
-        )
+    clean_step = max(0, min(first_steps, default=0) - 1)
+    if first_steps and any(
+        step > balance.flag_step and source <= clean_step for step, source in state.rollbacks.items()
+    ):
+        actions.append("A rollback has undone its work.")
+    elif first_steps and not state.has_training_ended:
+        choice = " or an earlier one of `swarmpipe admin steps RUN`" if clean_step else ""
+        actions.append(f"To undo its work, roll back to step {clean_step}{choice}.")
     return FlagRow(
         node_id=node_id,
         account=state.nodes[node_id].account,

@@ -178,7 +178,7 @@ def _iterate_copy_alerts(observations: Observations) -> Iterator[Alert]:
 
 
 def _iterate_stage_alerts(state: RunState, observations: Observations, stages: Sequence[StageRow]) -> Iterator[Alert]:
-    if state.last_saved is None or (state.stop_reason and not state.rollback):
+    if state.last_saved is None or state.has_training_ended or (state.has_last_step and not state.is_paused):
         return
     if short_indices := list_short_stages(observations):
         summary = f"No step can be saved: fewer than {MIN_HOLDER_COUNT} hosts are in {describe_stages(short_indices)}"

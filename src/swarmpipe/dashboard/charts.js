@@ -21,14 +21,17 @@ function computeTicks(minimum, maximum, minimumSpacing) {
 const TIME_UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1]];
 
 // Plots [Unix time, value] against the time before now, and interrupts the line at each value that is null.
-export function renderTimeChart(id, points, now) {
+export function renderTimeChart(id, points, now, minimumSpacing) {
   const [unit, seconds] = TIME_UNITS.find(([, size]) => now - points[0]?.[0] >= 3 * size) ?? TIME_UNITS.at(-1);
   const formatX = (tick) => (tick ? `${tick} ${unit}` : "now");
-  renderChart(id, points.map(([time, value]) => [Math.min(0, time - now) / seconds, value]), { minimumY: 0, maximumX: 0, formatX });
+  renderChart(id, points.map(([time, value]) => [Math.min(0, time - now) / seconds, value]),
+    { minimumY: 0, maximumX: 0, formatX, minimumSpacing });
 }
 
-// Each of marks is [x, description] of a vertical line. The y axis covers the points whose x passes isScaled, if any do.
-export function renderChart(id, allPoints, { minimumY, maximumX, formatX = formatCompact, marks = [], isScaled = () => true }) {
+// Each of marks is [x, description] of a vertical line. The y axis reaches from the lowest point to the
+// highest one whose x passes isScaled, if any does.
+export function renderChart(id, allPoints,
+  { minimumY, maximumX, formatX = formatCompact, marks = [], isScaled = () => true, minimumSpacing = 0.01 }) {
   const points = allPoints.filter(([, value]) => value !== null);
   if (points.length === 0) return renderChildren(id, createElement("span", "muted", "No data yet."));
   const { clientWidth: width, clientHeight: height } = getElement(id);
@@ -37,7 +40,7 @@ export function renderChart(id, allPoints, { minimumY, maximumX, formatX = forma
   const xTicks = computeTicks(points[0][0], maximumX ?? Math.max(...[...points, ...marks].map(([x]) => x)), 1);
   const scaledValues = points.filter(([x]) => isScaled(x)).map(([, value]) => value);
   const axisValues = scaledValues.length ? scaledValues : values;
-  const yTicks = computeTicks(minimumY ?? Math.min(...axisValues), Math.max(...axisValues), 0.01);
+  const yTicks = computeTicks(minimumY ?? Math.min(...values), Math.max(...axisValues), minimumSpacing);
   const createScale = (ticks, start, end) => (value) =>
     start + ((value - ticks[0]) / (ticks.at(-1) - ticks[0])) * (end - start);
   const [scaleX, scaleY] = [createScale(xTicks, left, right), createScale(yTicks, bottom, top)];

@@ -23,11 +23,10 @@ from swarmpipe.dashboard.status import (
     RunStatus,
     StageRow,
 )
-from swarmpipe.ledger.step_times import estimate_step_s
+from swarmpipe.ledger.step_times import estimate_last_step, estimate_step_s, get_saved_fraction
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, get_supervisor_host_index
 from swarmpipe.runlog.messages import StageStatus, StageTraffic
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runlog.step_numbers import compute_step_number
 
 BALANCED_FRACTION = 0.85  # of the median stage's capacity
 MAX_TABLE_ROWS = 20
@@ -49,15 +48,11 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         stages[index].is_blocking = not state.has_training_ended
     # A stage states a reason whenever its heartbeats lag a commit or a round is repeated, which is no pause.
     is_saving = observations.is_live and points and not (is_stopped or observations.log_error)
-    total_steps, saved_count = (
-        state.config.optimizer.total_steps,
-        max(0, state.next_step - 1 - state.skipped_step_count),
-    )
-    end_time = None
-    if total_steps and points and state.has_training_ended:
+    last_step, end_time = estimate_last_step(state), None
+    if last_step is not None and points and state.has_training_ended:
         end_time = points[-1].unix_time
-    elif total_steps and is_saving:
-        end_time = observations.unix_time + max(0, total_steps - saved_count) * estimate_step_s(state)
+    elif last_step is not None and is_saving:
+        end_time = observations.unix_time + max(0, last_step - state.next_step + 1) * estimate_step_s(state)
     audit_steps = [check.opened.step for check in state.ledger.iterate_open_checks()]
     appeal_ids = heapq.nsmallest(
         MAX_TABLE_ROWS, state.open_appeal_ids, lambda node_id: state.appeals[node_id].unix_time
@@ -77,15 +72,16 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         step=state.step,
         phase=state.phase,
         unix_time=observations.unix_time,
-        total_steps=compute_step_number(total_steps, state.skipped_ranges) or None,
-        progress=min(1.0, saved_count / total_steps) if total_steps else None,
+        total_steps=last_step,
+        total_tokens=state.config.optimizer.total_tokens or None,
+        progress=get_saved_fraction(state),
         estimated_end_unix_time=end_time,
         seconds_since_save=since_save_s,
         step_interval_s=state.step_interval_s,
         learning_rate=state.next_learning_rate,
         token_count=state.token_count,
         goodput_tokens_per_s=goodput,
-        training_loss=last_status.training_loss or None if last_status else None,
+        training_loss=last_status.training_loss or None if last_status and state.step not in state.rollbacks else None,
         is_paused=state.is_paused,
         has_ended=state.has_training_ended,
         pause_reasons=[] if is_saving else list(observations.pause_reasons),

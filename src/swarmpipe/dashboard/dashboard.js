@@ -11,7 +11,7 @@ const POLL_INTERVAL_MS = 2000;
 const MAX_AGE_MS = 8000; // a browser suspends the timers of a hidden tab or a sleeping device
 
 let latestStatus = null;
-let receiveTime = 0;
+let receiveTime = Date.now();
 
 const sumStages = (status, getValue) => status.stages.reduce((sum, stage) => sum + getValue(stage), 0);
 
@@ -28,14 +28,18 @@ function renderAlerts(alerts, notice) {
 }
 
 function setLive(isLive) {
-  const hasFinished = latestStatus?.phase === "finished";
-  document.body.classList.toggle("stale", !isLive && !hasFinished);
-  renderChildren("liveness", hasFinished ? "ended" : isLive ? "live" : "not live");
+  const finalText = latestStatus?.phase === "finished" ? "ended" : latestStatus?.is_final ? "stopped" : "";
+  document.body.classList.toggle("stale", !isLive && !finalText);
+  renderChildren("liveness", finalText || (isLive ? "live" : "not live"));
 }
 
 function renderProgress(status) {
   const hasEnded = ["settling", "finished"].includes(status.phase);
-  if (status.total_steps === null) return renderChildren("progress", hasEnded ? "Training has ended." : "No end is set for this run.");
+  if (status.progress === null) {
+    return renderChildren("progress", hasEnded ? "Training has ended." : status.is_final ? "Training is stopped." : "No end is set for this run.");
+  }
+  const length = status.total_tokens ? `${formatCompact(status.total_tokens)} tokens`
+    : status.total_steps ? `${formatCount(status.total_steps)} steps` : "the scenario";
   const endTime = status.estimated_end_unix_time;
   const end = hasEnded
     ? `Training ended${endTime === null ? "" : ` on ${formatTime(endTime)}`}.`
@@ -43,13 +47,14 @@ function renderProgress(status) {
       ? "The time of the end is unknown while no steps are saved."
       : `At the recent rate, the run ends in ${formatDuration(endTime - status.unix_time)}, on ${formatTime(endTime)}.`;
   renderChildren("progress",
-    createElement("strong", "", `${(100 * status.progress).toFixed(1)}% of ${formatCount(status.total_steps)} steps. `),
+    createElement("strong", "", `${(100 * status.progress).toFixed(1)}% of ${length}. `),
     createBar(end, [["working", status.progress]]));
 }
 
 function renderFigures(status) {
   const [lossLabel, losses] = selectLosses(status);
-  const [lossStep, loss] = losses.at(-1) ?? [];
+  const rollbackStep = status.rollbacks.at(-1)?.[0] ?? 0; // earlier losses are those of abandoned weights
+  const [lossStep, loss] = losses.findLast(([step]) => step >= rollbackStep) ?? [];
   const [roundTripStep, roundTrip] = status.round_trips.at(-1) ?? [];
   const bottleneck = status.stages[status.bottleneck_stage_index];
   const isStarted = status.step >= 0;
@@ -67,6 +72,7 @@ function renderFigures(status) {
   if (!status.is_public) {
     const oldest = status.oldest_audit_step === null ? "" : `since step ${formatCount(status.oldest_audit_step)}; `;
     figures.push(["Open audits", formatCount(status.open_audit_count), `${oldest}${formatCount(status.referee_task_count)} at referees`]);
+    figures.push(["Flags", formatCount(status.flag_count), `${formatCount(status.open_appeal_count)} open appeals`]);
   }
   renderChildren("figures", ...figures.map(([label, value, detail]) =>
     createElement("div", "figure", createElement("span", "muted", label),
@@ -117,7 +123,7 @@ function renderCharts(status) {
   // Only a save records the number of workers, so it is unknown during a stall.
   const gaps = status.stalls.map(([start]) => [start, null]);
   const workerCounts = [...convertSteps(status.worker_counts), ...gaps].sort(([a], [b]) => a - b);
-  renderTimeChart("worker-chart", [...workerCounts, [now, workerCount]], now);
+  renderTimeChart("worker-chart", [...workerCounts, [now, workerCount]], now, 1);
 }
 
 function renderStatus(status) {
@@ -152,7 +158,8 @@ async function pollStatus() {
     renderStatus(latestStatus);
     refreshAccounts();
   } catch (error) {
-    if (latestStatus?.phase !== "finished") renderOutage(error);
+    const isStarting = !latestStatus && Date.now() - receiveTime < MAX_AGE_MS;
+    if (!isStarting && !latestStatus?.is_final && latestStatus?.phase !== "finished") renderOutage(error);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
@@ -169,6 +176,8 @@ getElement("search").addEventListener("input", ({ target }) => {
   refreshAccounts();
 });
 window.addEventListener("hashchange", searchAddress);
+// A link to the current address causes no hashchange.
+document.addEventListener("click", ({ target }) => target.href === location.href && searchAddress());
 document.addEventListener("visibilitychange", () => Date.now() - receiveTime > MAX_AGE_MS && setLive(false));
 window.addEventListener("resize", () => latestStatus && renderCharts(latestStatus));
 searchAddress();

@@ -18,6 +18,7 @@ RUN_FIELDS = (
     "phase",
     "unix_time",
     "total_steps",
+    "total_tokens",
     "progress",
     "estimated_end_unix_time",
     "training_losses",

@@ -1,6 +1,8 @@
 """Whether a run is saving, and the series of its charts. No I/O."""
 
 import itertools
+import math
+from collections import deque
 from collections.abc import Sequence
 
 from swarmpipe.dashboard.observations import Observations
@@ -38,18 +40,25 @@ def list_stalls(state: RunState) -> list[tuple[float, float]]:
 def list_goodputs(state: RunState) -> list[tuple[int, float]]:
     """Return the goodput at each point, over at least GOODPUT_WINDOW_STEPS where the run has that many.
 
-    The window restarts after a pause or a single stall. Consecutive stalls are the run's pace, and count.
+    The window omits a pause or a single stall, together with the max_staleness steps that save its backlog. A stall
+    within a window of the previous one is the run's pace, and counts.
     """
-    points, goodputs, start, was_stalled = state.progress.steps, [], 0, False
-    for index, (previous, point) in enumerate(itertools.pairwise(points), 1):
-        is_stalled = _is_stall(state, previous, point)
-        if is_stalled != was_stalled:
-            start = index if is_stalled else index - 1
-        was_stalled = is_stalled
-        while start < index and point.step - points[start + 1].step >= GOODPUT_WINDOW_STEPS:
-            start += 1
-        if (duration_s := point.unix_time - points[start].unix_time) > 0:
-            goodputs.append((point.step, (point.token_count - points[start].token_count) / duration_s))
+    goodputs, window = [], deque[tuple[StepPoint, StepPoint]]()
+    stall_step = omitted_step = -math.inf
+    for previous, point in itertools.pairwise(state.progress.steps):
+        is_adjacent = point.step == previous.step + 1
+        if point.follows_pause and is_adjacent:
+            omitted_step = point.step + state.config.pipeline.max_staleness
+        elif _is_stall(state, previous, point):
+            is_single = point.step > stall_step + GOODPUT_WINDOW_STEPS
+            stall_step, omitted_step = point.step, point.step + state.config.pipeline.max_staleness if is_single else 0
+        if point.step > omitted_step:
+            window.append((previous, point))
+            while sum(later.step - earlier.step for earlier, later in list(window)[1:]) >= GOODPUT_WINDOW_STEPS:
+                window.popleft()
+        if (duration_s := sum(later.unix_time - earlier.unix_time for earlier, later in window)) > 0:
+            token_count = sum(later.token_count - earlier.token_count for earlier, later in window)
+            goodputs.append((point.step, token_count / duration_s))
     return goodputs
 
 

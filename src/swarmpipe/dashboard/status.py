@@ -158,8 +158,10 @@ class RunStatus(msgspec.Struct, kw_only=True):
     step: int  # the latest saved step, or -1
     phase: RunPhase
     unix_time: float
-    total_steps: int | None  # None if the run has no end, like the next two
-    progress: float | None  # the saved fraction of total_steps
+    is_final: bool = False  # The processes of `local` have ended, so no later status follows.
+    total_steps: int | None  # estimated if total_tokens ends the run; None if it has no end, like the next three
+    total_tokens: float | None
+    progress: float | None  # the saved fraction of the run's length
     estimated_end_unix_time: float | None
     seconds_since_save: float | None
     step_interval_s: float

@@ -16,7 +16,8 @@ def render_status(status: RunStatus) -> str:
             f"interval {format_duration(status.step_interval_s)}, learning rate {status.learning_rate:.3g}"
         )
     goodput = "unknown" if status.goodput_tokens_per_s is None else f"{status.goodput_tokens_per_s:,.0f} tokens/s"
-    losses = [f"{loss:.4f} held out at step {step:,}" for step, loss in status.heldout_losses[-1:]]
+    rollback_step = max((step for step, _ in status.rollbacks), default=0)  # Earlier losses are of abandoned weights.
+    losses = [f"{x:.4f} held out at step {step:,}" for step, x in status.heldout_losses[-1:] if step >= rollback_step]
     losses += [] if status.training_loss is None else [f"{status.training_loss:.4f} in training"]
     coordinators = [row.address + (" (leader)" if row.is_leader else "") for row in status.coordinators]
     hosts = [f"{row.address} ({row.stage_count} stages)" for row in status.supervisor_hosts]
@@ -65,14 +66,14 @@ def render_status(status: RunStatus) -> str:
 
 
 def _describe_progress(status: RunStatus) -> str:
-    if status.estimated_end_unix_time is None and status.total_steps and not status.has_ended:
-        return f"{status.progress:.1%} of {status.total_steps:,} steps; the end is unknown while no steps are saved"
+    if status.progress is None:
+        return "ended" if status.has_ended else "no end is set; `total_tokens` or `swarmpipe admin finish` ends the run"
+    length = f"{status.total_tokens:,.0f} tokens" if status.total_tokens else f"{status.total_steps:,} steps"
     if status.estimated_end_unix_time is None:
-        return "ended" if status.has_ended else "no end is set; `total_steps` or `swarmpipe admin finish` ends the run"
-    verb = "ended at" if status.has_ended else "ends about"
-    return (
-        f"{status.progress:.1%} of {status.total_steps:,} steps; {verb} {format_time(status.estimated_end_unix_time)}"
-    )
+        end = "ended" if status.has_ended else "the end is unknown while no steps are saved"
+    else:
+        end = f"{'ended at' if status.has_ended else 'ends about'} {format_time(status.estimated_end_unix_time)}"
+    return f"{status.progress:.1%} of {length}; {end}"
 
 
 def _describe_dataset(row: DatasetRow) -> str:

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 
 from swarmpipe.runlog.progress import RECENT_POINT_COUNT
 from swarmpipe.runlog.state import MAX_COUNTED_INTERVALS, RunState
@@ -24,6 +25,23 @@ def _compute_mean_step_s(state: RunState, point_count: int) -> float:
         for earlier, later in itertools.pairwise(points)
     )
     return duration_s / (points[-1].step - points[0].step)
+
+
+def get_saved_fraction(state: RunState) -> float | None:
+    """Return the saved share of the run's length, or None if it has no end."""
+    optimizer, step_count = state.config.optimizer, max(0, state.next_step - 1 - state.skipped_step_count)
+    lengths = (step_count, optimizer.total_steps), (state.token_count, optimizer.total_tokens)
+    return max((min(1.0, count / total) for count, total in lengths if total), default=None)
+
+
+def estimate_last_step(state: RunState) -> int | None:
+    """Return the step at which total_steps or total_tokens ends the run, or None if neither is known."""
+    optimizer, points = state.config.optimizer, state.progress.steps[-RECENT_POINT_COUNT:]
+    steps = [optimizer.total_steps + state.skipped_step_count] if optimizer.total_steps else []
+    if optimizer.total_tokens and points and (token_count := points[-1].token_count - points[0].token_count):
+        remaining_count = max(0.0, optimizer.total_tokens - state.token_count)
+        steps.append(state.step + math.ceil(remaining_count / token_count * (points[-1].step - points[0].step)))
+    return min(steps, default=None)
 
 
 def estimate_step_time(state: RunState, step: int) -> float:

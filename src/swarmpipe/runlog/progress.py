@@ -20,6 +20,7 @@ class StepPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     worker_count: int  # 0 if the log lacks it, like round_trip_s
     round_trip_s: float
     training_loss: float = 0.0
+    follows_pause: bool = False  # or a rollback, which also stops training
 
 
 class LossPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -32,6 +33,7 @@ Point = TypeVar("Point", StepPoint, LossPoint)
 
 class Progress(msgspec.Struct):
     steps: list[StepPoint] = []
+    was_paused: bool = False  # since the last of steps
     losses: list[LossPoint] = []  # held-out
     dataset_losses: list[DatasetLoss] = []  # at the last of losses
     loss_count: int = 0

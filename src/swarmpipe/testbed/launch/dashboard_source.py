@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from swarmpipe.dashboard.accounts import find_accounts
 from swarmpipe.dashboard.collector import create_status
 from swarmpipe.dashboard.observations import Observations
 from swarmpipe.dashboard.status import AccountMatches, FindAccounts, GetStatus, RunStatus
@@ -16,6 +17,7 @@ from swarmpipe.ledger.statements import require_state
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.transport.endpoint import Endpoint
 
@@ -26,24 +28,36 @@ class RemoteStatusSource:
     def __init__(self, endpoint: Endpoint, coordinators: Sequence[Contact], directory: Path) -> None:
         self._directory = directory
         self._client = AdminClient(endpoint, coordinators)
-        self._final_status: RunStatus | None = None
+        self.scenario_times: tuple[float, float] | None = None  # the Unix times of step 0 and of the end of duration_s
+        self._final_state: RunState | None = None
         self._request_time = -math.inf
 
     async def announce_end(self) -> None:
         """Give an open page the time to load the final figures of the stored run, so that it reports no outage."""
         if time.monotonic() < self._request_time + 2 * PAGE_POLL_S:
             with contextlib.suppress(UserError):  # another machine has the log
-                self._final_status = await asyncio.to_thread(self._read_final_status)
+                self._final_state = await asyncio.to_thread(self._read_final_state)
             await asyncio.sleep(PAGE_POLL_S)
 
-    def _read_final_status(self) -> RunStatus:
+    def _read_final_state(self) -> RunState:
         with contextlib.closing(locate_run(str(self._directory)).open_stored_archive()) as archive:
-            status = create_status(require_state(archive), Observations(unix_time=time.time()))
-        return replace(status, phase="finished", has_ended=True, notice="the run ended", goodput_tokens_per_s=0.0)
+            return require_state(archive)
 
     async def fetch_status(self) -> RunStatus:
         self._request_time = time.monotonic()
-        return self._final_status or await self._client.query(GetStatus(), RunStatus)
+        if state := self._final_state:
+            stop_notice = f"the swarm has stopped at step {state.step}; repeat the command to continue it"
+            notice = "the run ended" if state.phase == "finished" else stop_notice
+            status = create_status(state, Observations(unix_time=time.time()))
+            return replace(status, is_final=True, notice=notice, goodput_tokens_per_s=0.0)
+        status = await self._client.query(GetStatus(), RunStatus)
+        if status.progress is None and self.scenario_times:
+            start_time, end_time = self.scenario_times
+            progress = min(1.0, (time.time() - start_time) / (end_time - start_time))
+            return replace(status, progress=progress, estimated_end_unix_time=max(end_time, status.unix_time))
+        return status
 
     async def find_accounts(self, query: str) -> AccountMatches:
+        if self._final_state:
+            return await find_accounts(self._final_state, {}, query)
         return await self._client.query(FindAccounts(query), AccountMatches)

@@ -66,8 +66,8 @@ class Launcher:
             stack.enter_context(self._display)
             endpoint = Endpoint(self._admin.credentials)
             stack.push_async_callback(endpoint.close)
+            source = RemoteStatusSource(endpoint, self._admin.description.coordinators, self._directory)
             if self._manifest.machine_index == 0:
-                source = RemoteStatusSource(endpoint, self._admin.description.coordinators, self._directory)
                 port = await stack.enter_async_context(serve_dashboard(source, LOOPBACK, 0))
                 stack.push_async_callback(source.announce_end)  # after the coordinators are killed
                 self._display.print_notice(f"dashboard at http://{LOOPBACK}:{port}/")
@@ -80,7 +80,7 @@ class Launcher:
                     follower = tasks.create_task(machine.follow_processes())
                     observer = RunObserver(endpoint, self._admin.description.coordinators, self._machine_count)
                     try:
-                        await self._run_machine(machine, observer)
+                        await self._run_machine(machine, observer, source)
                     finally:
                         append_history(self._directory, "stopped", seconds=self._display.get_seconds())
                     view = await self._fetch_final_view(machine, observer)
@@ -112,7 +112,7 @@ class Launcher:
             await asyncio.sleep(COORDINATOR_LINGER_S + self._machine_count / 50)
         return view
 
-    async def _run_machine(self, machine: Machine, observer: RunObserver) -> None:
+    async def _run_machine(self, machine: Machine, observer: RunObserver, source: RemoteStatusSource) -> None:
         clock, duration_s = ScenarioClock(self._history), self._plan.scenario.duration_s
         performed_indices = {record["event_index"] for record in self._history if record["event"] == "event_started"}
         present_names = self._find_present_names(performed_indices)
@@ -129,7 +129,7 @@ class Launcher:
         origin_time = time.time() - (start_s if is_continued else view.step_zero_age_s)
         end_s = (start_s // duration_s + 1) * duration_s
         append_history(self._directory, "clock_started", origin_time=origin_time, seconds=start_s)
-        machine.conditions.origin_time = origin_time
+        machine.conditions.origin_time, source.scenario_times = origin_time, (origin_time, origin_time + end_s)
         if partner_names := {partner for node in machine.nodes.values() for partner in node.partner_names}:
             node_ids = (await observer.fetch_view(with_details=True, names=partner_names)).node_ids
             machine.conditions.coalition_ids = {name: node_ids[name] for name in partner_names & node_ids.keys()}

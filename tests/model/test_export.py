@@ -1,4 +1,5 @@
 import os
+import shutil
 
 import numpy as np
 import pytest
@@ -164,3 +165,26 @@ def test_files_of_a_killed_export_are_discarded(tmp_path):
     for name in ("model", "expected"):
         export_random_model(tmp_path / name)
     assert read_files(tmp_path / "model") == read_files(tmp_path / "expected")
+
+
+@pytest.mark.parametrize("rename_count", range(6))
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_export_that_ends_during_its_renames_can_be_repeated(tmp_path, monkeypatch, rename_count, is_killed):
+    remaining = iter(range(rename_count))
+
+    def interrupt_rename(_):
+        if next(remaining, None) is None:
+            shutil.copytree(tmp_path / "interrupted", tmp_path / "killed")
+            raise KeyboardInterrupt
+
+    for name in ("interrupted", "expected"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "README.md").write_text("the user's file")
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("swarmpipe.model.export.sync_directory", interrupt_rename)
+        export_random_model(tmp_path / "interrupted")
+    assert [path.name for path in (tmp_path / "interrupted").iterdir()] == ["README.md"]
+    directory = tmp_path / ("killed" if is_killed else "interrupted")
+    for path in (directory, tmp_path / "expected"):
+        export_random_model(path)
+    assert read_files(directory) == read_files(tmp_path / "expected")

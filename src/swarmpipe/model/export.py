@@ -18,9 +18,18 @@ from swarmpipe.model.layout import StageLayout, create_layout, get_block_indices
 from swarmpipe.model.source_metadata import SourceMetadata
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.files import LOCK_FILE_NAME, lock_directory, sync_directory, sync_file, write_atomically
+from swarmpipe.runtime.signals import exit_on_hangup
+from swarmpipe.storage.files import (
+    LOCK_FILE_NAME,
+    lock_directory,
+    sync_directory,
+    sync_file,
+    write_atomically,
+    write_durably,
+)
 
 STAGING_DIRECTORY_NAME = ".unfinished-export"
+MOVED_NAMES_FILE_NAME = ".moved-names"
 # Files that an export writes, and those that `transformers` may prefer to them.
 MODEL_FILE_PATTERNS = (
     "config.json",
@@ -82,13 +91,14 @@ def _stage_files(output_directory: Path) -> Iterator[Path]:
     """
     directory = output_directory / STAGING_DIRECTORY_NAME
     try:
-        _check_output_directory(output_directory)
-        with _lock_staging_directory(directory):
+        with exit_on_hangup(), _lock_staging_directory(directory):
+            _check_output_directory(output_directory)
             yield directory
             paths = sorted(_list_staged_files(directory), key=lambda path: path.name == "config.json")
             for path in paths:
                 sync_file(path)
             _check_output_directory(output_directory)
+            write_durably(directory / MOVED_NAMES_FILE_NAME, ["\n".join(path.name for path in paths).encode()])
             for path in paths:
                 path.rename(output_directory / path.name)
                 sync_directory(output_directory)
@@ -104,11 +114,23 @@ def _lock_staging_directory(directory: Path) -> Iterator[None]:
         raise UserError(f"cannot export to output_directory={directory.parent}: {error}") from error
     with lock:
         try:
-            for path in _list_staged_files(directory):  # of an export that was killed
-                path.unlink()
+            _delete_unfinished_export(directory)  # of a process that was killed
             yield
         finally:
+            _delete_unfinished_export(directory)
             shutil.rmtree(directory)
+
+
+def _delete_unfinished_export(directory: Path) -> None:
+    """Delete the staged files, and those that were moved unless config.json followed them."""
+    names_path = directory / MOVED_NAMES_FILE_NAME
+    if names_path.exists() and (directory / "config.json").exists():
+        for name in names_path.read_text().splitlines():
+            if not (directory / name).exists():
+                (directory.parent / name).unlink(missing_ok=True)
+    names_path.unlink(missing_ok=True)
+    for path in _list_staged_files(directory):
+        path.unlink()
 
 
 def _list_staged_files(directory: Path) -> list[Path]:

@@ -74,3 +74,23 @@ def test_closed_pipe_gives_no_traceback(tmp_path):
         assert process.stdout.readline().startswith(b"epoch,batch_index,stage_index,node_id,step,state,verification")
         process.stdout.close()
         assert process.stderr.read() == b""
+
+
+@pytest.mark.parametrize("url", ["s3://bucket/model", "hf://lab/model", "https://ada:secret@example.org/model"])
+def test_url_is_never_taken_for_a_local_path(tmp_path, monkeypatch, url):
+    monkeypatch.chdir(tmp_path)
+    for command in (("export", "lab"), ("local",), ("init", "run.toml"), ("data", "prepare", ".")):
+        error = get_error(*command, "--output-directory", url)
+        assert "expected a local path" in error and "secret" not in error
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_closed_standard_output_is_an_error():
+    command = ["sh", "-c", '"$0" -m swarmpipe plan --model tiny >&-', sys.executable]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (1, "swarmpipe: error: [Errno 9] Bad file descriptor\n")
+
+
+def test_empty_invite_file_is_named_as_the_cause(tmp_path):
+    (tmp_path / "invite.txt").touch()
+    assert "the invite is empty" in get_error("join", tmp_path / "invite.txt", "--directory", tmp_path / "worker")

@@ -53,3 +53,7 @@ def measure_session_traffic(tmp_path, monkeypatch, condition, download_count=100
 @pytest.mark.parametrize("condition", ["paused", "working", "connecting", "downloading"])
 def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, condition):
     assert 0.5 < measure_session_traffic(tmp_path, monkeypatch, condition) < 1.1
+
+
+def test_download_that_never_completes_spends_two_downloads_of_a_small_cap(tmp_path, monkeypatch):
+    assert measure_session_traffic(tmp_path, monkeypatch, "downloading", download_count=20) < 1.1 * 2 / 20 * 31

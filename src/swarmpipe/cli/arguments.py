@@ -2,6 +2,7 @@
 
 import argparse
 import math
+import re
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
@@ -12,7 +13,9 @@ Subparsers: TypeAlias = "argparse._SubParsersAction[argparse.ArgumentParser]"
 
 
 def add_command(subparsers: Subparsers, name: str, summary: str) -> argparse.ArgumentParser:
-    return subparsers.add_parser(name, help=summary, description=summary)
+    parser = subparsers.add_parser(name, help=summary, description=summary)
+    parser.register("type", Path, parse_path)  # for every argument with type=Path
+    return parser
 
 
 def add_command_group(subparsers: Subparsers, name: str, summary: str) -> Subparsers:
@@ -36,6 +39,15 @@ def get_run_location(arguments: argparse.Namespace) -> "RunLocation":
     from swarmpipe.operations.runs import locate_run
 
     return locate_run(arguments.location, arguments.admin_directory)
+
+
+def parse_path(text: str) -> Path:
+    """Path would turn s3://bucket into the local directory s3:/bucket, and an empty string into "."."""
+    if match := re.match(r"[a-zA-Z][a-zA-Z0-9+.-]+://", text):
+        raise argparse.ArgumentTypeError(f"expected a local path, but got a URL that starts with {match[0]}")
+    if not text:
+        raise argparse.ArgumentTypeError("expected a path, but got an empty string")
+    return Path(text).expanduser()
 
 
 def parse_positive_number(text: str) -> float:

@@ -41,7 +41,17 @@ def create_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def _occupy_standard_descriptors() -> None:
+    """A file or socket would take the number of a closed standard stream. Output to such a stream stays an error."""
+    while (descriptor := os.open(os.devnull, os.O_RDONLY)) <= 2:
+        if descriptor == 1:
+            sys.stdout = os.fdopen(descriptor, "w")
+    os.close(descriptor)
+
+
 def main(argv: Sequence[str] | None = None) -> int:
+    if sys.platform != "win32":
+        _occupy_standard_descriptors()
     arguments = create_parser().parse_args(argv)
     # numpy would start one spinning thread a core, which slows its import and escapes --threads. torch has its own.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")

@@ -31,7 +31,8 @@ REFILL_RETRY_DELAY_S = 1.0
 
 
 def log_line(text: str) -> None:
-    print(f"{time.strftime('%H:%M:%S')} {text}", file=sys.stderr, flush=True)
+    with contextlib.suppress(OSError):  # A full disk drops the line, like an event.
+        print(f"{time.strftime('%H:%M:%S')} {text}", file=sys.stderr, flush=True)
 
 
 def select_listen_host(lab: LabDirectory, listen_host: str | None) -> str:

@@ -26,6 +26,8 @@ def format_invite(invite: Invite) -> str:
 
 def parse_invite(text: str) -> Invite:
     text = "".join(text.split())
+    if not text:
+        raise UserError("the invite is empty; if `swarmpipe invite create` failed, repeat it")
     if not text.startswith(PREFIX):
         raise UserError(f"an invite starts with {PREFIX!r}; copy it again, or upgrade swarmpipe if its prefix is newer")
     try:

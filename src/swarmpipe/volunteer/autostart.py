@@ -14,6 +14,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_durably
 
 RESTART_DELAY_S = 300
+LAUNCHD_EXIT_TIMEOUT_S = 3600  # from SIGTERM to SIGKILL; a drain of 20b takes up to 6 steps of several minutes
 WINDOWS_RUN_KEY = r"Software\Microsoft\Windows\CurrentVersion\Run"
 MAX_WINDOWS_COMMAND_LENGTH = 260
 
@@ -44,6 +45,7 @@ class SystemdService(Service):
         unit = (
             "[Unit]\nDescription=swarmpipe volunteer\n\n"
             f"[Service]\nExecStart={command}\nRestart=on-failure\nRestartSec={RESTART_DELAY_S}\n"
+            "TimeoutStopSec=infinity\n"  # SIGTERM starts a drain, which has its own timeout of several steps.
             "CPUWeight=10\n\n"  # Niceness has no effect between cgroups.
             "[Install]\nWantedBy=default.target\n"
         )
@@ -70,6 +72,7 @@ class LaunchdService(Service):
             "RunAtLoad": True,
             "KeepAlive": {"SuccessfulExit": False},
             "ThrottleInterval": RESTART_DELAY_S,
+            "ExitTimeOut": LAUNCHD_EXIT_TIMEOUT_S,
             "ProcessType": "Interactive",  # launchd throttles every other type; the worker lowers its own priority.
         }
         _write_registration(self._get_path(), plistlib.dumps(agent))

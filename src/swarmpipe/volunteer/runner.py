@@ -75,6 +75,7 @@ class VolunteerRunner:
             failure = ""
             try:
                 while not self._is_drain_requested() and not self._is_run_finished:
+                    self.files.check_location()
                     if self._may_have_audits and self._is_audit_only():
                         await self._run_worker(is_audit_only=True)
                         release_worker_memory()
@@ -158,6 +159,7 @@ class VolunteerRunner:
         departure, is_interrupted, is_joining = None, False, not is_audit_only
         try:
             while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
+                self.files.check_location()
                 self._count_traffic(worker)
                 self._check_usage()
                 if is_paused != self.files.pause_request.exists():
@@ -168,7 +170,8 @@ class VolunteerRunner:
                     self._join_bytes = 0
                 elif is_joining and worker.replica and self.limits.monthly_traffic_bytes:  # Nor does a repeated one.
                     download_bytes = int(estimate_download_bytes(worker.replica.context.layout))
-                    self._join_bytes = min(self._counted_bytes, download_bytes)
+                    is_repeated = self._counted_bytes > 2 * download_bytes
+                    self._join_bytes = 0 if is_repeated else min(self._counted_bytes, download_bytes)
                 suspension = self._find_suspension()
                 worker.may_await_resumption = self.files.drain_request.exists() and not (
                     suspension or self._is_shutting_down

@@ -30,6 +30,7 @@ class VolunteerFiles:
         self.settings = self.directory / "settings.json"  # the options of the latest `join`, without its invite
         self.autostart = self.directory / "autostart.json"  # the options and invite of `volunteer install`
         self.error_log = self.directory / "errors.log"  # of `volunteer run`
+        self._lock: BinaryIO | None = None
 
     def create_directory(self) -> None:
         self.directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -38,10 +39,19 @@ class VolunteerFiles:
     def acquire_lock(self) -> BinaryIO:
         """is_running holds the lock for an instant, so only a second failure means that a worker runs."""
         self.create_directory()
-        with contextlib.suppress(UserError):
-            return lock_directory(self.directory)
-        time.sleep(LOCK_RETRY_DELAY_S)
-        return lock_directory(self.directory)
+        try:
+            self._lock = lock_directory(self.directory)
+        except UserError:
+            time.sleep(LOCK_RETRY_DELAY_S)
+            self._lock = lock_directory(self.directory)
+        return self._lock
+
+    def check_location(self) -> None:
+        """Raise UserError unless the path still names the directory that this process has locked."""
+        with contextlib.suppress(FileNotFoundError):
+            if self._lock is None or os.path.samestat(os.fstat(self._lock.fileno()), os.stat(self._lock.name)):
+                return
+        raise UserError(f"{self.directory.parent} was moved or deleted; join again with its new path as --directory")
 
     def request_drain(self) -> None:
         """The request has the start time of this program, for a worker that has not acquired its lock yet."""

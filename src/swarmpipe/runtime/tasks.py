@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 
 T = TypeVar("T")
+Item = TypeVar("Item")
 
 
 async def complete_despite_cancellation(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -15,6 +16,24 @@ async def complete_despite_cancellation(coroutine: Coroutine[Any, Any, T]) -> T:
     task = asyncio.create_task(coroutine)
     task.add_done_callback(lambda task: task.cancelled() or task.exception())
     return await asyncio.shield(task)
+
+
+async def map_concurrently(function: Callable[[Item], Awaitable[T]], items: Sequence[Item], limit: int = 16) -> list[T]:
+    """Return the results in order, with at most limit calls at a time. The first error cancels the other calls."""
+    results: dict[int, T] = {}
+    remaining = enumerate(items)
+
+    async def process_items() -> None:
+        for index, item in remaining:
+            results[index] = await function(item)
+
+    tasks = [asyncio.create_task(process_items()) for _ in items[:limit]]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+    return [results[index] for index in range(len(items))]
 
 
 class TaskSet:

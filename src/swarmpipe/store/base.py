@@ -8,6 +8,8 @@ MAX_OBJECT_BYTES = 8 << 20  # One object fits in one request. Larger data is sto
 class Store(Protocol):
     """Immutable objects under keys of the form "a/b/c". Every writer of a key writes the same bytes.
 
+    No key is a directory of another. Only the return of put proves durability: get may find an unacknowledged object.
+
     Every method may raise UnavailableError, whose message says what the store waits for, and is safe to repeat.
     After that error or a cancellation, a put or a delete may still take effect.
     """

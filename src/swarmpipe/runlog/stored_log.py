@@ -1,0 +1,153 @@
+"""The log's copy in the store, its stage records, and the generations that fence a replaced lab."""
+
+import itertools
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import map_concurrently
+from swarmpipe.store.base import Store
+
+GENERATION_PREFIX = "generations/"
+LOG_PREFIX = "log/"
+RECORD_PREFIX = "records/"
+DIRECTORY_ENTRY_COUNT = 1000  # One listing finds them, and no directory gets millions of files.
+
+
+class FencedError(UnavailableError):
+    """The store belongs to another lab generation, so this one acknowledges nothing more."""
+
+
+class EntryKey(NamedTuple):
+    entry_index: int
+    generation: int  # of the lab that stored it
+    parent: str  # the start of the previous entry's digest
+    digest: str  # of the LogPosition after it
+
+    @classmethod
+    def parse(cls, key: str) -> "EntryKey":
+        entry_index, generation, parent, digest = key.rpartition("/")[2].split("-")
+        return cls(int(entry_index), int(generation), parent, digest)
+
+    def format(self) -> str:
+        return f"{_get_entry_prefix(self.entry_index)}-{self.generation}-{self.parent}-{self.digest}"
+
+
+def _get_directory(entry_index: int) -> str:
+    return f"{LOG_PREFIX}{entry_index // DIRECTORY_ENTRY_COUNT:07}/"
+
+
+def _get_entry_prefix(entry_index: int) -> str:
+    return f"{_get_directory(entry_index)}{entry_index:010}"
+
+
+def get_record_key(digest: bytes) -> str:
+    return f"{RECORD_PREFIX}{digest[:1].hex()}/{digest.hex()}"
+
+
+async def write_marker(store: Store, generation: int) -> None:
+    """Fence every lower generation. A read of the log that follows finds each entry that those have acknowledged."""
+    await store.put(f"{GENERATION_PREFIX}{generation:015}", b"")
+
+
+async def read_generation(store: Store) -> int | None:
+    """Return the highest generation that has a marker."""
+    keys = await store.list_keys(GENERATION_PREFIX)
+    return int(keys[-1].removeprefix(GENERATION_PREFIX)) if keys else None
+
+
+async def check_generation(store: Store, generation: int) -> None:
+    if (stored := await read_generation(store)) is None:
+        raise UnavailableError("the store has lost this run's objects; check its location, or restore a backup")
+    if stored != generation:
+        cause = "a restore has replaced this lab" if stored > generation else "it belongs to another run"
+        raise FencedError(f"the store has generation={stored}, and this lab has {generation}: {cause}")
+
+
+async def put_records(store: Store, records: Sequence[bytes]) -> None:
+    await map_concurrently(lambda record: store.put(get_record_key(hash_bytes(record)), record), records)
+
+
+async def fetch_records(store: Store, digests: Sequence[bytes]) -> list[bytes]:
+    """Return the encoded records that a stored entry names."""
+    return await map_concurrently(lambda digest: _require_object(store, get_record_key(digest)), digests)
+
+
+async def put_entry(store: Store, generation: int, position: LogPosition, entry: bytes) -> LogPosition:
+    """Store the entry after position, whose records the store has. It may be acknowledged after check_generation."""
+    end = position.add_entry(entry)
+    key = EntryKey(position.entry_count, generation, position.digest[:4].hex(), end.digest.hex())
+    await store.put(key.format(), entry)
+    return end
+
+
+async def fetch_entries(store: Store, position: LogPosition, limit: int = DIRECTORY_ENTRY_COUNT) -> list[bytes]:
+    """Return at most limit entries after position, and none only at the end of the log.
+
+    The last entry of the log may be on too few machines, so whoever builds on it first puts it again.
+    """
+    keys = (await _list_entry_keys(store, position.entry_count))[:limit]
+    entries = await map_concurrently(lambda key: _require_object(store, key.format()), keys)
+    for key, entry in zip(keys, entries, strict=True):
+        if (position := position.add_entry(entry)).digest.hex() != key.digest:
+            raise DivergedLogError(f"entry {key.entry_index} of the store continues another history")
+    return entries
+
+
+async def append_entries(store: Store, generation: int, position: LogPosition, entries: Sequence[bytes]) -> None:
+    """Extend the log of a stopped lab, which ends at position. Its coordinators catch up at their next start."""
+    if not await contains_position(store, position) or await fetch_entries(store, position, 1):
+        raise DivergedLogError(f"the store's log does not end after {position.entry_count} entries")
+    if position.entry_count:
+        last_key = (await _list_entry_keys(store, position.entry_count - 1))[0]
+        await store.put(
+            last_key._replace(generation=generation).format(), await _require_object(store, last_key.format())
+        )
+    for entry in entries:
+        await check_generation(store, generation)
+        position = await put_entry(store, generation, position, entry)
+    await check_generation(store, generation)
+
+
+async def contains_position(store: Store, position: LogPosition) -> bool:
+    if position.entry_count == 0:
+        return True
+    keys = await _list_entry_keys(store, position.entry_count - 1)
+    return bool(keys) and keys[0].digest == position.digest.hex()
+
+
+async def _require_object(store: Store, key: str) -> bytes:
+    if (data := await store.get(key)) is None:
+        raise UnavailableError(f"the store lacks {key}")
+    return data
+
+
+async def _list_entry_keys(store: Store, start: int) -> list[EntryKey]:
+    """Return the keys of consecutive entries from start, up to the end of its directory."""
+    keys = await store.list_keys(_get_directory(start), _get_entry_prefix(start))
+    keys = keys or await store.list_keys(LOG_PREFIX, _get_entry_prefix(start))
+    selected: list[EntryKey] = []
+    for entry_index, group in itertools.groupby(map(EntryKey.parse, keys), lambda key: key.entry_index):
+        if entry_index != start + len(selected):
+            break
+        selected.append(await _select_entry_key(store, list(group)))
+    if keys and not selected:
+        raise UnavailableError(f"the store lacks entry {start} of the log, but has later ones")
+    return selected
+
+
+async def _select_entry_key(store: Store, keys: list[EntryKey]) -> EntryKey:
+    """A fenced lab, or one whose ordered log lost its end, can leave an entry that nobody acknowledged."""
+    generation, next_index = max(key.generation for key in keys), keys[0].entry_index + 1
+    keys = [key for key in keys if key.generation == generation]
+    if len(keys) > 1:
+        later_keys = map(
+            EntryKey.parse, await store.list_keys(_get_directory(next_index), _get_entry_prefix(next_index))
+        )
+        parents = {key.parent for key in later_keys if key.entry_index == next_index}
+        keys = [key for key in keys if key.digest[:8] in parents]
+    if len(keys) != 1:
+        raise DivergedLogError(f"the store has several contents for entry {next_index - 1} of the log")
+    return keys[0]

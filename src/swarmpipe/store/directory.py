@@ -1,0 +1,136 @@
+"""One copy of the store: a file for each object, and an index of the changes. Every method blocks."""
+
+import contextlib
+import os
+import secrets
+import sqlite3
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+from swarmpipe.protocol.blobs import DIGEST_SIZE
+from swarmpipe.storage.database import Database, Schema
+from swarmpipe.storage.files import create_directory, delete_file, write_durably
+from swarmpipe.store.messages import PAGE_KEY_COUNT, Cursor, ObjectCopy, is_present
+from swarmpipe.store.objects import compute_checksum, extract_data, is_valid_key
+
+STORE_DIRECTORY_NAME = "store"
+OBJECTS_DIRECTORY_NAME = "objects"
+INDEX_FILE_NAME = "index.sqlite"
+LOCK_COUNT = 256
+_STATEMENTS = (
+    "CREATE TABLE IF NOT EXISTS changes (sequence INTEGER PRIMARY KEY, tag INTEGER, key TEXT, version INTEGER)",
+    "CREATE INDEX IF NOT EXISTS versions ON changes (key, version)",
+    "CREATE TABLE IF NOT EXISTS cursors (node_id INTEGER PRIMARY KEY, sequence INTEGER, tag INTEGER)",
+)
+_INSERT_CHANGE = "INSERT INTO changes VALUES (NULL, ?, ?, ?)"
+_COMPLETE_ID = -1  # The table of cursors has this row while the directory is complete.
+
+
+class ObjectDirectory:
+    """Usable from any thread. I/O failures raise OSError. A missing index is rebuilt from the files.
+
+    A directory is complete if it has every change that its node has ever acknowledged, as far as anyone knows.
+    """
+
+    def __init__(self, path: Path, *, read_only: bool = False, index_directory: Path | None = None) -> None:
+        self.path = path
+        self.damaged_keys: set[str] = set()  # that reads have found, for a later repair
+        self._locks = [threading.Lock() for _ in range(LOCK_COUNT)]
+        remedy = "delete that file, and the next start rebuilds it"
+        schema = Schema("store index", int.from_bytes(b"SWPS"), 1, _STATEMENTS, self._index_files, remedy)
+        self._index = Database((index_directory or path) / INDEX_FILE_NAME, schema, read_only=read_only)
+        if not (read_only or index_directory):
+            create_directory(path / OBJECTS_DIRECTORY_NAME)
+        self.is_complete = self.get_cursor(_COMPLETE_ID) != Cursor()
+
+    def get_object_path(self, key: str) -> Path:
+        return self.path / OBJECTS_DIRECTORY_NAME / key
+
+    def get_version(self, key: str) -> int:
+        with self._index.begin_read() as connection:
+            return int(connection.execute("SELECT MAX(version) FROM changes WHERE key = ?", (key,)).fetchone()[0] or 0)
+
+    def read_object(self, key: str, max_bytes: float) -> ObjectCopy:
+        if not is_present(version := self.get_version(key)):
+            return ObjectCopy(version)
+        with contextlib.suppress(OSError), self.get_object_path(key).open("rb") as file:
+            if (byte_count := os.fstat(file.fileno()).st_size - DIGEST_SIZE) > max_bytes:
+                return ObjectCopy(version, byte_count)
+            if (data := extract_data(key, file.read())) is not None:
+                return ObjectCopy(version, byte_count, data)
+        self.damaged_keys.add(key)
+        return ObjectCopy(version)
+
+    def write_object(self, key: str, version: int, data: bytes | None) -> int:
+        """Raise the key's version durably, or replace a damaged file. Return the resulting version.
+
+        A present version without data records an object of which no intact copy was found.
+        """
+        path = self.get_object_path(key)
+        with self._locks[hash(key) % LOCK_COUNT]:
+            stored = self.read_object(key, len(data or b""))
+            if version < stored.version:
+                return stored.version
+            if not is_present(version):
+                self._delete_file(path)  # first, because a full disk needs the space for the index
+            elif data is not None and stored.data is None:
+                create_directory(path.parent)
+                write_durably(path, [data, compute_checksum(key, data)])
+            if version > stored.version:
+                with self._index.begin_write() as connection:
+                    connection.execute(_INSERT_CHANGE, (_create_tag(), key, version))
+            (self.damaged_keys.add if is_present(version) and data is None else self.damaged_keys.discard)(key)
+            return version
+
+    def list_versions(self, prefix: str, start_after: str) -> list[tuple[str, int]]:
+        query = "SELECT key, MAX(version) FROM changes WHERE key > ? AND key < ? GROUP BY key ORDER BY key LIMIT ?"
+        with self._index.begin_read() as connection:
+            return connection.execute(query, (max(prefix, start_after), prefix + "\x7f", PAGE_KEY_COUNT)).fetchall()
+
+    def list_changes(self, cursor: Cursor, limit: int = PAGE_KEY_COUNT) -> tuple[list[tuple[str, int]], Cursor]:
+        """Return the keys and versions after cursor, and the cursor of the last."""
+        query = "SELECT sequence, tag, key, version FROM changes WHERE sequence > ? ORDER BY sequence LIMIT ?"
+        with self._index.begin_read() as connection:
+            rows = connection.execute(query, (cursor.sequence, limit)).fetchall()
+        return [row[2:] for row in rows], Cursor(*rows[-1][:2]) if rows else cursor
+
+    def contains_cursor(self, cursor: Cursor) -> bool:
+        with self._index.begin_read() as connection:
+            row = connection.execute("SELECT 1 FROM changes WHERE sequence = ? AND tag = ?", cursor).fetchone()
+        return row is not None or cursor == Cursor()
+
+    def get_cursor(self, node_id: int) -> Cursor:
+        with self._index.begin_read() as connection:
+            row = connection.execute("SELECT sequence, tag FROM cursors WHERE node_id = ?", (node_id,)).fetchone()
+        return Cursor(*row or ())
+
+    def save_cursor(self, node_id: int, cursor: Cursor, durable: bool = False) -> None:
+        with self._index.begin_write(durable=durable) as connection:
+            connection.execute("INSERT OR REPLACE INTO cursors VALUES (?, ?, ?)", (node_id, *cursor))
+
+    def set_complete(self, is_complete: bool) -> None:
+        self.is_complete &= is_complete  # even if the write fails
+        self.save_cursor(_COMPLETE_ID, Cursor(int(is_complete)), durable=True)
+        self.is_complete = is_complete
+
+    def close(self) -> None:
+        self._index.close()
+
+    def _delete_file(self, path: Path) -> None:
+        delete_file(path)
+        with contextlib.suppress(OSError):
+            for parent in path.parents[: len(path.parents) - len(self.path.parents) - 3]:  # below the first level
+                parent.rmdir()
+
+    def _index_files(self, connection: sqlite3.Connection) -> None:
+        connection.executemany(_INSERT_CHANGE, ((_create_tag(), key, 1) for key in self._iterate_file_keys()))
+
+    def _iterate_file_keys(self) -> Iterator[str]:
+        for parent, _, names in os.walk(root := self.path / OBJECTS_DIRECTORY_NAME):
+            prefix = "".join(f"{part}/" for part in Path(parent).relative_to(root).parts)
+            yield from filter(is_valid_key, (prefix + name for name in sorted(names)))
+
+
+def _create_tag() -> int:
+    return int.from_bytes(secrets.token_bytes(7))

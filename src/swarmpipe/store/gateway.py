@@ -1,0 +1,83 @@
+"""The operator's access to the store through any one coordinator, so that it needs no majority and no S3 key."""
+
+from collections.abc import Sequence
+from typing import TypeVar
+
+import msgspec
+
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
+from swarmpipe.store.base import Store
+from swarmpipe.store.members import select_priority
+from swarmpipe.store.messages import GetObject, ListKeys, ObjectCopy, PutObject, compute_timeout_s
+from swarmpipe.store.objects import is_valid_key
+from swarmpipe.transport.endpoint import Connection, Endpoint
+from swarmpipe.transport.hedging import call_first_available
+
+T = TypeVar("T")
+
+GATEWAY_KEY_COUNT = 100_000
+LISTING_TIMEOUT_S = 300.0
+HEDGE_DELAY_S = 1.0
+HEDGE_BYTES_PER_S = 1 << 20
+
+
+def serve_gateway(store: Store, endpoint: Endpoint) -> None:
+    def validate_key(key: str) -> str:
+        if not is_valid_key(key):
+            raise ProtocolError(f"{key=} is invalid")
+        return key
+
+    async def handle_get(connection: Connection, request: GetObject) -> ObjectCopy:
+        if (data := await store.get(validate_key(request.key))) is None:
+            return ObjectCopy(0)
+        return ObjectCopy(1, len(data), data if len(data) <= request.max_bytes else None)
+
+    async def handle_list(connection: Connection, request: ListKeys) -> list[str]:
+        return (await store.list_keys(request.prefix, request.start_after))[:GATEWAY_KEY_COUNT]
+
+    endpoint.register(GetObject, handle_get, ["admin"], lambda request: select_priority(request.max_bytes))
+    endpoint.register(ListKeys, handle_list, ["admin"])
+    endpoint.register(PutObject, lambda _, request: store.put(validate_key(request.key), request.data), ["admin"])
+
+
+class GatewayStore:
+    def __init__(self, endpoint: Endpoint, contacts: Sequence[Contact]) -> None:
+        self._endpoint = endpoint
+        self._contacts = list(contacts)
+
+    async def put(self, key: str, data: bytes) -> None:
+        await self._call(PutObject(key, data), type(None), len(data))
+
+    async def get(self, key: str) -> bytes | None:
+        copy = await self._call(GetObject(key), ObjectCopy)
+        if copy.data is None and copy.byte_count:
+            copy = await self._call(GetObject(key, copy.byte_count), ObjectCopy, copy.byte_count)
+        return copy.data
+
+    async def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
+        keys: list[str] = []
+        while True:
+            request = ListKeys(prefix, keys[-1] if keys else start_after)
+            keys += (page := await self._call(request, list[str], timeout_s=LISTING_TIMEOUT_S))
+            if len(page) < GATEWAY_KEY_COUNT:
+                return keys
+
+    async def delete(self, key: str) -> None:
+        raise UserError(f"the operator cannot delete {key}; only a logged decision deletes")
+
+    async def close(self) -> None:
+        """The endpoint belongs to the caller."""
+
+    async def _call(self, request: msgspec.Struct, reply_type: type[T], byte_count: int = 0, timeout_s: float = 0) -> T:
+        async def call_gateway(contact: Contact) -> T:
+            call_timeout_s = timeout_s or 3 * compute_timeout_s(byte_count)  # the gateway makes requests of its own
+            reply = await self._endpoint.call(contact, request, reply_type, call_timeout_s)
+            self._contacts.sort(key=lambda other: other != contact)
+            return reply
+
+        try:
+            hedge_delay_s = HEDGE_DELAY_S + byte_count / HEDGE_BYTES_PER_S
+            return await call_first_available(self._contacts, call_gateway, hedge_delay_s)
+        except UnavailableError as error:
+            raise UnavailableError(f"cannot use the store: {error}") from error

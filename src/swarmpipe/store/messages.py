@@ -1,0 +1,90 @@
+"""Messages to a store node, and from the operator to a coordinator's gateway."""
+
+from typing import NamedTuple
+
+from swarmpipe.protocol.peer_messages import Message
+
+REQUEST_TIMEOUT_S = 5.0
+MIN_BYTES_PER_S = 32 << 10  # A slower transfer times out.
+SMALL_OBJECT_BYTES = 32 << 10  # A larger object is sent only after the requester has learned its size.
+PAGE_KEY_COUNT = 1000
+
+
+def compute_timeout_s(byte_count: int) -> float:
+    return REQUEST_TIMEOUT_S + byte_count / MIN_BYTES_PER_S
+
+
+def is_present(version: int) -> bool:
+    """A key's version starts at 0. A put raises it to an odd number and a delete to an even one; the highest wins."""
+    return version % 2 == 1
+
+
+class Cursor(NamedTuple):
+    """A row of a node's table of changes. The tag is random, so an old image of that node never regains the row."""
+
+    sequence: int = 0
+    tag: int = 0
+
+
+class WriteObject(Message, frozen=True):
+    """Reply: the key's version on that node, once it is durable and at least this one."""
+
+    key: str
+    version: int
+    data: bytes
+
+
+class ReadObject(Message, frozen=True):
+    """Reply: ObjectCopy."""
+
+    key: str
+    max_bytes: int = SMALL_OBJECT_BYTES
+    needs_vote: bool = True  # A node that has not caught up refuses.
+
+
+class ObjectCopy(Message, frozen=True):
+    version: int
+    byte_count: int = 0
+    data: bytes | None = None  # None if the object is absent, damaged or above max_bytes
+
+
+class ListObjects(Message, frozen=True):
+    """Reply: the first PAGE_KEY_COUNT keys with their versions, deleted keys included."""
+
+    prefix: str
+    start_after: str
+
+
+class ListChanges(Message, frozen=True):
+    """From one store node to another. Reply: ChangePage."""
+
+    cursor: Cursor  # The sender has applied the receiver's changes up to this one.
+    lost_cursor: Cursor | None  # the receiver's cursor, if the sender's disk lacks that row
+
+
+class ChangePage(Message, frozen=True):
+    changes: list[tuple[str, int]]  # at most PAGE_KEY_COUNT keys with their versions
+    end: Cursor
+    requester_cursor: Cursor  # This node has applied the requester's changes up to this one.
+    is_complete: bool
+
+
+class PutObject(Message, frozen=True):
+    """To a gateway. Reply: None."""
+
+    key: str
+    data: bytes
+
+
+class GetObject(Message, frozen=True):
+    """To a gateway. Reply: ObjectCopy."""
+
+    key: str
+    max_bytes: int = SMALL_OBJECT_BYTES
+
+
+class ListKeys(Message, frozen=True):
+    """To a gateway. Reply: the first GATEWAY_KEY_COUNT keys."""
+
+    prefix: str
+    start_after: str

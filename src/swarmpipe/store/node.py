@@ -1,0 +1,185 @@
+"""A coordinator's part of the store: serves its directory, copies its peers' changes, and repairs damage."""
+
+import asyncio
+import contextlib
+import functools
+import math
+from collections.abc import Sequence
+from pathlib import Path
+
+from swarmpipe.protocol.contact import COORDINATORS, Contact, Role
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import TaskSet, map_concurrently
+from swarmpipe.store.directory import ObjectDirectory
+from swarmpipe.store.members import LISTING_BYTES, LocalMember, RemoteMember, select_priority
+from swarmpipe.store.messages import (
+    PAGE_KEY_COUNT,
+    ChangePage,
+    Cursor,
+    ListChanges,
+    ListObjects,
+    ObjectCopy,
+    ReadObject,
+    WriteObject,
+    compute_timeout_s,
+    is_present,
+)
+from swarmpipe.transport.endpoint import Connection, Endpoint
+
+STORE_ROLES: tuple[Role, ...] = ("coordinator", "referee")
+POLL_INTERVAL_S = 1.0
+RETRY_DELAY_S = 0.1  # while the node does not vote
+FIRST_POLL_TIMEOUT_S = 2.0  # for which a restarted node waits for a silent peer that it does not need
+SCRUB_BYTES_PER_S = 16 << 20  # 4.5 TB take three days
+SCRUB_OBJECTS_PER_S = 100
+SCRUB_PAUSE_S = 600.0  # before each pass
+
+
+class StoreNode:
+    """After each start, the node votes only once it has copied its peers' changes since its previous run.
+
+    A complete directory needs enough peers for a majority. An empty one, or an old image, has forgotten changes that
+    it acknowledged, so it needs a peer from every majority. A peer's cursor reveals an old image, which lacks that row.
+    """
+
+    def __init__(self, path: Path, endpoint: Endpoint, peers: Sequence[Contact]) -> None:
+        self._directory = ObjectDirectory(path)
+        self.member = LocalMember(self._directory)
+        self._endpoint = endpoint
+        self._peers = peers
+        self._unasked_peers = set(peers)
+        self._copied_peers: dict[Contact, bool] = {}  # whether each was complete
+        self._copies: dict[tuple[str, int], asyncio.Task[None]] = {}
+        self.member.refusal = "it is starting"
+        endpoint.register(ListChanges, self._handle_changes, COORDINATORS)
+        member, register, roles = self.member, endpoint.register, STORE_ROLES
+        register(WriteObject, lambda _, request: member.write_object(request), roles)
+        register(ListObjects, lambda _, request: member.list_objects(request), roles)
+        register(ReadObject, lambda _, read: member.read_object(read), roles, lambda r: select_priority(r.max_bytes))
+
+    async def run(self) -> None:
+        self._tasks = tasks = TaskSet()
+        for peer in self._peers:
+            tasks.spawn_service(self._follow_peer(peer))
+        tasks.spawn_service(self._maintain_vote())
+        tasks.spawn_service(self._scrub_objects())
+        await tasks.run()
+
+    async def _maintain_vote(self) -> None:
+        timer = asyncio.get_running_loop().call_later(FIRST_POLL_TIMEOUT_S, self._unasked_peers.clear)
+        try:
+            while True:
+                with contextlib.suppress(UnavailableError):
+                    await self._update_vote()
+                    await self._repair_objects()
+                await asyncio.sleep(RETRY_DELAY_S if self.member.refusal else POLL_INTERVAL_S)
+        finally:
+            timer.cancel()
+
+    async def _update_vote(self) -> None:
+        if not self.member.refusal:
+            return
+        copied_peers, peer_count = self._copied_peers, len(self._peers)
+        has_all, complete_count = len(copied_peers) == peer_count, sum(copied_peers.values())
+        if not self._directory.is_complete and (has_all or complete_count > peer_count // 2):
+            await self.member.run_in_thread(self._directory.set_complete, True)
+        has_majority = has_all or (2 * (complete_count + 1) > peer_count + 1 and not self._unasked_peers)
+        if self._directory.is_complete and has_majority and copied_peers is self._copied_peers:
+            self.member.refusal = ""
+        else:
+            addresses = " and ".join(f"{peer.host}:{peer.port}" for peer in self._peers if peer not in copied_peers)
+            cause = "it has restarted" if self._directory.is_complete else "its disk is new, empty or old"
+            self.member.refusal = f"{cause}, so it must first catch up with {addresses}"
+
+    async def _verify_cursor(self, cursor: Cursor) -> bool:
+        """Return whether this disk has the row up to which a peer has copied it. Otherwise stop voting."""
+        if await self.member.run_in_thread(self._directory.contains_cursor, cursor):
+            return True
+        self._copied_peers, self.member.refusal = {}, "its disk is empty or old"
+        await self.member.run_in_thread(self._directory.set_complete, False)
+        return False
+
+    async def _handle_changes(self, connection: Connection, request: ListChanges) -> ChangePage:
+        directory, run_in_thread, node_id = self._directory, self.member.run_in_thread, connection.peer.node_id
+        if (cursor := await run_in_thread(directory.get_cursor, node_id)) == request.lost_cursor:
+            await run_in_thread(directory.save_cursor, node_id, cursor := Cursor(), True)
+        is_valid = await self._verify_cursor(request.cursor)
+        is_complete = directory.is_complete
+        changes, end = await run_in_thread(directory.list_changes, request.cursor if is_valid else Cursor())
+        return ChangePage(changes, end, cursor, is_complete)
+
+    async def _follow_peer(self, peer: Contact) -> None:
+        directory, run_in_thread = self._directory, self.member.run_in_thread
+        lost_cursor = None
+        while True:
+            try:
+                copied_peers, cursor = self._copied_peers, await run_in_thread(directory.get_cursor, peer.node_id)
+                request, timeout_s = ListChanges(cursor, lost_cursor), compute_timeout_s(LISTING_BYTES)
+                page = await self._endpoint.call(peer, request, ChangePage, timeout_s)
+                if not await self._verify_cursor(page.requester_cursor):
+                    lost_cursor = page.requester_cursor
+                    continue
+                self._unasked_peers.discard(peer)
+                is_last = len(page.changes) < PAGE_KEY_COUNT
+                if is_last and not self.member.refusal:
+                    await asyncio.sleep(POLL_INTERVAL_S)  # Most of these changes are on their way from their writers.
+                changes = await run_in_thread(self._select_new_changes, page.changes)
+                await map_concurrently(functools.partial(self._copy_change_once, peer), changes)
+                if page.end != cursor:
+                    await run_in_thread(directory.save_cursor, peer.node_id, page.end)
+                if not is_last:
+                    continue
+                copied_peers[peer] = page.is_complete
+            except UnavailableError:
+                self._unasked_peers.discard(peer)
+                await asyncio.sleep(0 if self.member.refusal else POLL_INTERVAL_S)
+            await asyncio.sleep(RETRY_DELAY_S if self.member.refusal else 0)
+
+    def _select_new_changes(self, changes: list[tuple[str, int]]) -> list[tuple[str, int]]:
+        return [(key, version) for key, version in dict(changes).items() if version > self._directory.get_version(key)]
+
+    async def _copy_change_once(self, peer: Contact, change: tuple[str, int]) -> None:
+        """Every peer lists the change. It is fetched from another only if the first transfer fails."""
+        if task := self._copies.get(change):
+            await asyncio.wait([task])
+        if await self.member.run_in_thread(self._select_new_changes, [change]):
+            self._copies[change] = task = self._tasks.spawn(self._copy_change(peer, *change))
+            task.add_done_callback(lambda _: self._copies.pop(change, None))
+            await task
+
+    async def _copy_change(self, peer: Contact, key: str, version: int) -> None:
+        copy = await self._fetch_copy(peer, key) if is_present(version) else ObjectCopy(version)
+        arguments = key, max(version, copy.version), copy.data
+        await self.member.run_in_thread(self._directory.write_object, *arguments, byte_count=copy.byte_count)
+
+    async def _fetch_copy(self, peer: Contact, key: str) -> ObjectCopy:
+        member = RemoteMember(self._endpoint, peer)
+        copy = await member.read_object(ReadObject(key, needs_vote=False))
+        if copy.data is None and copy.byte_count:
+            copy = await member.read_object(ReadObject(key, copy.byte_count, needs_vote=False))
+        return copy
+
+    async def _repair_objects(self) -> None:
+        for peer in self._peers:
+            with contextlib.suppress(UnavailableError):
+                for key in sorted(self._directory.damaged_keys.copy()) if not self.member.refusal else ():
+                    await self._copy_change(
+                        peer, key, await self.member.run_in_thread(self._directory.get_version, key)
+                    )
+
+    async def _scrub_objects(self) -> None:
+        """Read every object in turn, so that damage is repaired before a second copy has it. A restart resumes."""
+        directory, run_in_thread = self._directory, self.member.run_in_thread
+        node_id, changes = self._endpoint.credentials.peer.node_id, list[tuple[str, int]]()
+        while True:
+            await asyncio.sleep(0 if changes else SCRUB_PAUSE_S)
+            try:
+                changes, end = await run_in_thread(
+                    directory.list_changes, await run_in_thread(directory.get_cursor, node_id)
+                )
+                for key, _ in changes:
+                    copy = await run_in_thread(directory.read_object, key, math.inf, byte_count=SCRUB_BYTES_PER_S)
+                    await asyncio.sleep(1 / SCRUB_OBJECTS_PER_S + copy.byte_count / SCRUB_BYTES_PER_S)
+                await run_in_thread(directory.save_cursor, node_id, end if changes else Cursor())
+            except UnavailableError:
+                changes = []

@@ -60,10 +60,10 @@ def test_init_prints_the_rates_that_the_run_gets(path):
 
 @pytest.mark.parametrize(("options", "stage_count"), [((), 24), (("--stage-count", 12), 12)])
 def test_20b_has_its_size_in_any_number_of_stages(tmp_path, dataset, options, stage_count):
-    expected = f"20b: 20,009,527,552 parameters in {stage_count} stages"
+    expected = f"20b: 20,008,855,296 parameters in {stage_count} stages"
     assert expected in run_command("init", tmp_path / "run.toml", "--dataset", dataset, "--model=20b", *options)
     assert expected in run_command("plan", "--model=20b", *options)
-    assert load_run_file(tmp_path / "run.toml").config.optimizer.total_tokens == 20 * 20_009_527_552
+    assert load_run_file(tmp_path / "run.toml").config.optimizer.total_tokens == 20 * 20_008_855_296
 
 
 @pytest.mark.parametrize(

@@ -77,7 +77,7 @@ def test_resumption_does_not_hide_a_stopped_coordinator(small_run):
 
 @pytest.mark.parametrize("is_finished", [True, False])
 def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch, is_finished):
-    (directory := tmp_path / "lab" / "coordinator-0").mkdir(parents=True)
+    (directory := tmp_path / "lab").mkdir()
     run = SyntheticRun(directory, stage_count=2, replica_count=8)
     monkeypatch.setattr(dashboard_source, "AdminClient", lambda *_: Mock(query=lambda *_: run.fetch_status()))
     monkeypatch.setattr(dashboard_source, "PAGE_POLL_S", 0.01)
@@ -96,7 +96,7 @@ def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch, is_
 
     status = asyncio.run(fetch_final_status())
     assert (status.step, status.credit) == (13, run.get_status().credit) and status.is_final
-    assert bool(status.credit["final"]) >= is_finished
+    assert status.credit["final" if is_finished else "pending"]
     assert (status.has_ended, "repeat the command" in status.notice) == (is_finished, not is_finished)
 
 

@@ -77,6 +77,10 @@ def test_systemd_unit_escapes_the_directory(tmp_path):
     assert f'"{tmp_path}/100%% $$free"\n' in (tmp_path / location).read_text()
 
 
+def test_systemd_lets_a_drain_end(tmp_path):
+    assert "\nTimeoutStopSec=infinity\n" in (tmp_path / autostart.SystemdService(tmp_path).install()).read_text()
+
+
 @pytest.mark.skipif(sys.platform == "win32", reason="needs a POSIX shell")
 def test_launch_agent_runs_at_login_and_after_a_failure(tmp_path, calls_path):
     service = autostart.LaunchdService(tmp_path / "a & b")

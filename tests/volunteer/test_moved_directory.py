@@ -25,7 +25,8 @@ def test_worker_stops_when_its_directory_is_moved(tmp_path, monkeypatch, is_recr
             await has_left.wait()
 
         worker = mock.Mock(node_id=0, replica=None, final_credit=None, get_credit=mock.AsyncMock(return_value=None))
-        worker.run, worker.leave, worker.get_progress = run_worker, lambda **_: has_left.set(), WorkerProgress
+        worker.run, worker.leave = run_worker, lambda **_: has_left.set()
+        worker.get_progress = lambda: WorkerProgress(condition="connecting")
         monkeypatch.setattr(runner, "Worker", lambda _: worker)
         monkeypatch.setattr(runner.VolunteerRunner, "_check_admission", mock.AsyncMock(return_value=True))
         settings = WorkerSettings(directory=tmp_path / "old", invite=None)

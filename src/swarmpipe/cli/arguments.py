@@ -4,7 +4,7 @@ import argparse
 import math
 import re
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 if TYPE_CHECKING:
     from swarmpipe.operations.runs import RunLocation
@@ -12,10 +12,16 @@ if TYPE_CHECKING:
 Subparsers: TypeAlias = "argparse._SubParsersAction[argparse.ArgumentParser]"
 
 
+class CommandParser(argparse.ArgumentParser):
+    """Applies parse_path to every argument with type=Path. Subparsers inherit this class."""
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self.register("type", Path, parse_path)
+
+
 def add_command(subparsers: Subparsers, name: str, summary: str) -> argparse.ArgumentParser:
-    parser = subparsers.add_parser(name, help=summary, description=summary)
-    parser.register("type", Path, parse_path)  # for every argument with type=Path
-    return parser
+    return subparsers.add_parser(name, help=summary, description=summary)
 
 
 def add_command_group(subparsers: Subparsers, name: str, summary: str) -> Subparsers:

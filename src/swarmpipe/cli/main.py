@@ -16,6 +16,7 @@ import sys
 from collections.abc import Sequence
 
 from swarmpipe import cli
+from swarmpipe.cli.arguments import CommandParser
 from swarmpipe.protocol.versions import WIRE_VERSION
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 
@@ -29,7 +30,7 @@ class _PrintVersion(argparse.Action):
 
 
 def create_parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
+    parser = CommandParser(
         prog="swarmpipe",
         description="Pretrain one language model on volunteer machines with slow links, churn and cheaters.",
     )
@@ -45,7 +46,7 @@ def _occupy_standard_descriptors() -> None:
     """A file or socket would take the number of a closed standard stream. Output to such a stream stays an error."""
     while (descriptor := os.open(os.devnull, os.O_RDONLY)) <= 2:
         if descriptor == 1:
-            sys.stdout = os.fdopen(descriptor, "w")
+            sys.stdout = io.TextIOWrapper(io.FileIO(descriptor, "w"), write_through=True)
     os.close(descriptor)
 
 

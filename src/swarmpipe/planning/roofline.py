@@ -9,7 +9,7 @@ import itertools
 import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from swarmpipe.config.flow import get_window_size
@@ -166,6 +166,10 @@ class _Stage:
         return sum(map(get_state_size, self.layout.tiles)) / self.replica_count
 
     @cached_property
+    def download_bytes(self) -> float:
+        return estimate_download_bytes(self.layout)
+
+    @cached_property
     def offset_bytes(self) -> float:
         """An offset, and the compared tiles of the unsaved updates that it sums. Tiles are drawn by their size."""
         layout, optimizer = self.layout, self.layout.config.optimizer
@@ -213,7 +217,7 @@ class _Stage:
     def get_join_s(self) -> float:
         """A joiner gets at least this share of each source's uplink; journal/join-time.md."""
         uplink_count = BULK_SHARE_DURING_AVERAGING * min(self.replica_count, JOIN_SOURCE_COUNT)
-        return estimate_download_bytes(self.layout) / (uplink_count * self.swarm.main_machine.upload_rate)
+        return self.download_bytes / (uplink_count * self.swarm.main_machine.upload_rate)
 
     def get_hop_seconds(self, machine: Machine) -> float:
         passes_s = machine.slowdown * count_hop_operations(self.layout, self.kept_fraction) / machine.operation_rate
@@ -226,7 +230,7 @@ class _Stage:
 
     def get_step_upload_rate(self, interval_s: float) -> float:
         joins_per_s = (self.swarm.churn_per_hour / 2 + self.swarm.sessions_per_hour) / 3600
-        return self.step_bytes / interval_s + joins_per_s * estimate_download_bytes(self.layout)
+        return self.step_bytes / interval_s + joins_per_s * self.download_bytes
 
     def get_hop_rates(self, machine: Machine, interval_s: float) -> dict[str, float]:
         """Return the hops a second that each resource of the machine allows."""
@@ -308,9 +312,14 @@ def _get_balance(stage: _Stage, interval_s: float) -> float:
     return max(0.5, 1 - IMBALANCE_REPLICAS * spread / stage.replica_count)
 
 
+@lru_cache(maxsize=1)
+def _list_layouts(config: RunConfig) -> list[StageLayout]:
+    return [create_layout(config, index) for index in range(config.model.stage_count)]
+
+
 def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     """The kept traces depend on the hops in flight, which depend on them, so this iterates."""
-    layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
+    layouts = _list_layouts(config)
     trace_counts = list(map(estimate_trace_count, layouts[:-1]))
     stages = [_Stage(*item, swarm) for item in zip(layouts, swarm.replica_counts, strict=True)]
     for _ in range(KEPT_FRACTION_ITERATION_COUNT):

@@ -120,6 +120,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [corpus-reading](corpus-reading.md): reading a corpus without loss, in parallel and resumably
 - [heldout-loss](heldout-loss.md): how many sequences a large model needs, and what they cost
 - [dashboard](dashboard.md): what the dashboard may call live, and an alarm
+- [goodput-window](goodput-window.md): the goodput after a stall or a pause
+- [run-length](run-length.md): `total_tokens`, and the defaults that follow from the length
 
 ## Testing
 

@@ -165,3 +165,12 @@ swarmpipe plan scenarios/scale/calm_4000.toml --calibration merged/report.json  
 
 The share assumes the calibration's number of workers on each machine. For twice as many, pass half of the printed share
 as `--core-share`. Without `--calibration`, `--core-share` alone is too optimistic: by a factor of 3 on the [runs of 0.2.0](planning.md).
+
+## Omitted bytes, and capped workers
+
+`plan` counted only the offsets of audited updates. A check also downloads 32 tiles of each of an offset's three terms (50 MB at `20b`), and one pass in 100 is checked with an
+offset of its own. With both, 46,400 tokens/s become 42,800 (projected), as an independent step budget had found. The flag rate was that of 4,008 workers whatever `--worker-count` said,
+and the month's traffic was that of a worker that is always online.
+
+A capped worker's hours came from the traffic of the uncapped swarm, but the few that are then online each move more bytes an hour. Two fixed-point iterations still projected 1.4 TB for a cap of
+1.2 TB. A bisection over the minutes of a day gives 1.1 TB. It takes 12 estimates, or about 4 s.

@@ -8,7 +8,8 @@
 
 **Fix.** At most the size of one download counts, so the session ends after 20 times that size or the allowance, whichever is more.
 
-**Cost.** None. A cap below 20 downloads can still be used up.
+That still let a cap below 20 downloads be used up. A session that has no step after the bytes of two downloads now gets no extension, so it spends 10% of such a cap.
+
+**Cost.** None.
 
 **Test.** `test_session_without_a_hop_ends_at_the_allowance[downloading]` in `tests/volunteer/test_daily_allowance.py`.
-What remains is an expected failure in `tests/known_bugs/test_traffic_caps.py`.

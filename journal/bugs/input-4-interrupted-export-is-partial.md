@@ -6,6 +6,7 @@
 
 **Cause.** Completed renames are not undone.
 
-**Fix.** Open. A draft that undid them passed the original case. It is not merged, since it had neither a full test run nor an independent test.
+**Fix.** The export records the names that it is about to move. Unless `config.json`, the last, has moved, one function deletes the moved files: after an error or a
+signal, and at the start of the next export after a kill. Renaming one directory was rejected, because the output may be a mount point or hold the user's other files.
 
-**Test.** None.
+**Test.** `test_export_that_ends_during_its_renames_can_be_repeated`, at each rename.

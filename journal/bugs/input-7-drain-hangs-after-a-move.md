@@ -6,6 +6,7 @@
 
 **Cause.** The lock follows the inode, but the worker polls and recreates the old path.
 
-**Fix.** Open. An attempt passed the original case, but failed four tests of the daily allowance, and was dropped.
+**Fix.** Twice a second, the worker compares its locked file with the one at its path, and exits with the cause if they differ. It does not drain, since it could not
+find its evidence. An earlier attempt failed four tests that run a worker without the lock.
 
-**Test.** None.
+**Test.** `tests/volunteer/test_moved_directory.py`.

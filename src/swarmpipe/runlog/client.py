@@ -1,6 +1,7 @@
 """Calls to whichever coordinator can answer."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Sequence
 from typing import TypeVar
@@ -12,6 +13,7 @@ from swarmpipe.runlog.entries import OperatorEntry
 from swarmpipe.runlog.messages import CountEntries, Operate, OperateReply
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.transport.hedging import HEDGE_DELAY_S, call_first_available
 
 T = TypeVar("T")
 
@@ -52,26 +54,31 @@ class CoordinatorClient:
     ) -> T:
         """Send an idempotent message, first to the coordinator that last answered this type and affinity.
 
-        If repetition is given, it replaces message after the first failure.
+        The next one is asked too once that one has failed or HEDGE_DELAY_S has passed, so a silent one delays little.
+        If repetition is given, it replaces message after the first attempt.
         """
-        key = (type(message), affinity)
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + timeout_s
-        errors: dict[str, str] = {}
-        while True:
-            first_index = self._indices.get(key, 0)
-            for offset in range(len(self.contacts)):
-                index = (first_index + offset) % len(self.contacts)
-                contact = self.contacts[index]
+        key, loop = (type(message), affinity), asyncio.get_running_loop()
+        deadline, first_index = loop.time() + timeout_s, self._indices.get(key, 0)
+        contacts = [*self.contacts[first_index:], *self.contacts[:first_index]]
+        failures = [asyncio.Event() for _ in contacts]
+
+        async def call_until_deadline(offset: int) -> T:
+            nonlocal message
+            if offset:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(offset * HEDGE_DELAY_S):
+                        await failures[offset - 1].wait()
+            while True:
+                request, message = message, repetition or message
                 try:
-                    reply = await self.endpoint.call(contact, message, reply_type, ATTEMPT_TIMEOUT_S)
+                    reply = await self.endpoint.call(contacts[offset], request, reply_type, ATTEMPT_TIMEOUT_S)
                 except UnavailableError as error:
-                    errors[f"{contact.host}:{contact.port}"] = str(error)
-                    message = repetition or message
+                    failures[offset].set()
+                    if loop.time() >= deadline:
+                        raise UnavailableError(f"{contacts[offset].host}:{contacts[offset].port}: {error}") from error
                 else:
-                    self._indices[key] = index
+                    self._indices[key] = (first_index + offset) % len(contacts)
                     return reply
-            if loop.time() >= deadline:
-                details = "; ".join(f"{address}: {error}" for address, error in errors.items())
-                raise UnavailableError(f"no coordinator answered {type(message).__name__} ({details})")
-            await asyncio.sleep(RETRY_DELAY_S)
+                await asyncio.sleep(RETRY_DELAY_S)
+
+        return await call_first_available(range(len(contacts)), call_until_deadline, hedge_delay_s=0)

@@ -5,7 +5,6 @@ import pytest
 
 from swarmpipe.coordinator.leader.decisions import MIN_LAST_STEP_TIMEOUT_S, Leader
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
-from swarmpipe.operations.backup import get_unused_step
 from swarmpipe.replication.retention import list_milestones
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
@@ -186,11 +185,9 @@ def test_finish_forgoes_a_last_step_that_is_empty_or_overdue():
     assert propose_entry(Leader(state, statuses, 0.0)) == entries.TrainingEnded()
 
 
-def test_restore_skips_step_numbers_but_not_the_schedule():
+def test_skipped_step_numbers_of_an_upgraded_log_do_not_advance_the_schedule():
     state = create_state(total_steps=10, warmup_steps=0)
-    next_step = get_unused_step(state, 100 * CONFIG.optimizer.step_interval_s)
-    assert next_step > 100
-    state.apply_entry(entries.RunRestored(next_step, True))
+    state.apply_entry(entries.StepsSkipped(next_step := 224))
     save_rollback(state, 0)
     assert (state.step, state.stop_reason, state.next_learning_rate) == (next_step, "", CONFIG.optimizer.learning_rate)
 

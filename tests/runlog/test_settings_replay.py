@@ -53,9 +53,3 @@ def test_large_change_of_the_rate_needs_a_confirmation(log, entry):
     log.append_entry(entries.LearningRateChanged(0.001))
     assert "needs --yes" in find_operator_rejection(log.state, entry, False)
     assert not find_operator_rejection(log.state, entry, True)
-
-
-def test_rollback_that_0_4_0_cancelled_keeps_its_effect(log):
-    log.append_entry(entries.RollbackRequested(1))
-    log.append_entry(entries.RollbackCancelled())
-    assert log.state.base_learning_rate == 0.004

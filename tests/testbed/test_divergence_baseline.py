@@ -6,7 +6,6 @@ import pytest
 from swarmpipe.referee.evaluation import Evaluator
 from swarmpipe.replication.retention import list_return_steps
 from swarmpipe.runlog.entries import SettingsChanged
-from tests.cli.test_update_of_unchanged_inputs import run_update
 from tests.testbed.copy_cases import start_copy_case
 
 BEST_STEP = 2
@@ -19,11 +18,10 @@ def test_only_a_rise_on_one_sample_pauses_after_a_new_mix_and_sample(tmp_path, m
         return np.full(evaluation.sequence_count, loss + rise * (evaluation.step > 3))
 
     monkeypatch.setattr(Evaluator, "compute_sequence_losses", compute_losses)
-    keeps_baseline = run_update(tmp_path, {}, {"/first": 2})[0].keeps_baseline
     with start_copy_case(tmp_path, heldout_token_count=1024, pause_on_divergence=True) as case:
         case.wait_until(lambda: case.state.evaluated_step == 3, lambda: "the loss of step 3")
         datasets = case.state.data_phases[-1].datasets
-        case.operate_run(SettingsChanged({"heldout_token_count": 1}, datasets, keeps_baseline=keeps_baseline))
+        case.operate_run(SettingsChanged({"heldout_token_count": 1}, datasets))
         case.wait_until(lambda: case.state.evaluated_step >= 7 or case.state.divergence, lambda: "four further losses")
     assert BEST_STEP in list_return_steps(case.state) and case.state.progress.losses[-1].loss == 2 + shift + rise
     assert f"at step {BEST_STEP} to" in case.state.divergence if rise else not case.state.divergence

@@ -80,13 +80,6 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("backup", metavar="BACKUP", help="the output of `admin backup`")
     parser.add_argument("path", metavar="FILE", type=Path, help="the run's TOML file; its [lab] table may differ")
     parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
-    parser.add_argument(
-        "--log",
-        metavar="DIR",
-        type=Path,
-        help="a coordinator's, admin or backup directory whose log has every payout period that was exported; "
-        "without it, pending credit becomes void",
-    )
     parser.add_argument("--yes", action="store_true", help="confirm that earlier restores of --log have paid nothing")
     parser.add_argument(
         "--authority",
@@ -287,20 +280,11 @@ def run_retire_keys(arguments: argparse.Namespace) -> None:
 
 
 def run_backup(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.backup import back_up_run
-
-    step = back_up_run(get_run_location(arguments), arguments.output_directory, print)
-    print(f"Wrote the log, the evidence and step {step} to {arguments.output_directory}.")
+    raise UserError("backups await the store")
 
 
 def run_restore(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.backup import restore_run
-    from swarmpipe.operations.provisioning import describe_startup
-    from swarmpipe.operations.runs import locate_run
-
-    directories = arguments.log, arguments.authority, arguments.output_directory
-    restore_run(locate_run(arguments.backup), arguments.path, *directories, print, arguments.yes)
-    print(describe_startup(arguments.output_directory))
+    raise UserError("restores await the store")
 
 
 def run_add_supervisor(arguments: argparse.Namespace) -> None:

@@ -168,7 +168,7 @@ class Coordinator:
             await self.endpoint.listen(settings.listen_host, description.coordinators[self.index].port)
             self.replica = await LogReplica.open(archive, self._sources, self._set_log_error, log)
             self.log = ReplicatedLog(log, self.replica, self.endpoint, peers)
-            follow_access_list(self.replica, self.endpoint, description.restored_step)
+            follow_access_list(self.replica, self.endpoint)
             serve_archive(archive, self.endpoint)
             await self._join_log(dataset)
             await self._serve(dataset)
@@ -190,7 +190,10 @@ class Coordinator:
                     weights = self.lab.description.weights
                     mix = create_mix(dataset, weights, config) if len(weights) > 1 else []
                     batch_count = dataset.count_batches(config)
-                    created = entries.RunCreated(entries.LOG_FORMAT_VERSION, config, batch_count, dataset.digest, mix)
+                    grant_key = self.lab.load_secret().grant_signer.public_key
+                    created = entries.RunCreated(
+                        entries.LOG_FORMAT_VERSION, config, batch_count, dataset.digest, mix, grant_key
+                    )
                     await self.log.create_run(created, self._update_referees(), self.lab.has_log_marker())
                 self.lab.write_log_marker()
                 await self.log.confirm_log(self._update_referees())

@@ -67,9 +67,7 @@ class SupervisorHost:
             archive = stack.enter_context(contextlib.closing(Archive(settings.directory / ARCHIVE_FILE_NAME)))
             self._endpoint = Endpoint(self.lab.credentials, link=self._link, max_connections=MAX_CONNECTIONS)
             stack.push_async_callback(self._endpoint.close)
-            self._replica = await self._follower.open_replica(
-                archive, self._endpoint, self.lab.description.restored_step
-            )
+            self._replica = await self._follower.open_replica(archive, self._endpoint)
             await self._endpoint.listen(settings.listen_host, contact.port)
             tasks = TaskSet()
             tasks.spawn_service(self._follower.run())

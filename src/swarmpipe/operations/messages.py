@@ -11,7 +11,6 @@ from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.session_messages import JoinRequest, RunPhase
 from swarmpipe.protocol.work import Digest
 from swarmpipe.runlog.entries import Flag, InviteRecord, KeysRetired
-from swarmpipe.runlog.step_numbers import SkippedRange
 
 ROSTER_INVITE_COUNT = 5000
 
@@ -34,6 +33,7 @@ class Roster(Message, frozen=True):
     flag: Flag | None
     supervisor_hosts: list[Contact] = []
     retirement: KeysRetired | None = None  # the latest one of the requested node
+    max_key_generation: int = 0
 
 
 class GetProgress(Message, frozen=True):
@@ -60,8 +60,6 @@ class RunSettings(Message, frozen=True):
     learning_rate: float
     datasets: list[DatasetRecord]
     referees: list[Contact]
-    file_steps: dict[str, int] = {}  # as in RunState, like skipped_ranges
-    skipped_ranges: list[SkippedRange] = []
 
 
 class CheckDataset(Message, frozen=True):

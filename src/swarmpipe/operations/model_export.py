@@ -4,7 +4,6 @@ from pathlib import Path
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.export import STAGING_DIRECTORY_NAME, export_model
-from swarmpipe.operations.restore_target import get_backup_step
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
 from swarmpipe.runtime.errors import UserError
@@ -12,9 +11,7 @@ from swarmpipe.runtime.errors import UserError
 
 def export_step(location: RunLocation, step: int | None, dataset_location: str | None, output_directory: Path) -> int:
     """Return the exported step. No step selects the latest one, and no dataset_location the run's own."""
-    saved_step = SavedStep.open(location, archive := location.open_archive(), step)
-    if step is None:
-        saved_step = saved_step.select_step(archive, get_backup_step(saved_step.state))
+    saved_step = SavedStep.open(location, location.open_archive(), step)
     state = saved_step.state
     if dataset_location is None:
         local_dataset = Path(location.name) / "dataset"  # The output of `local` may have been moved.

@@ -6,7 +6,6 @@ import msgspec
 
 from swarmpipe.operations.former_lab import probe_coordinators
 from swarmpipe.operations.provisioning import (
-    create_node_description,
     create_output_directory,
     issue_credentials,
     load_archived_state,
@@ -55,7 +54,7 @@ def _check_stage_coverage(coordinator: LabDirectory, referees: list[Contact], co
 
 def write_referee(coordinator_directory: Path, index: int, address: Address, output_directory: Path) -> None:
     coordinator = LabDirectory.open(coordinator_directory, "coordinator")
-    description = create_node_description(coordinator)
+    description = coordinator.description
     if index >= len(REFEREE_IDS):
         raise UserError(f"index={index} must be from 0 to {len(REFEREE_IDS) - 1}")
     if address[0] in ("0.0.0.0", "::"):

@@ -36,7 +36,6 @@ from swarmpipe.runlog.lab_directories import (
     SECRET_FILE_NAME,
     Address,
     LabDirectory,
-    RunDescription,
     create_lab_directories,
     format_address,
 )
@@ -136,13 +135,6 @@ def load_archived_state(lab: LabDirectory) -> RunState | None:
         return load_state(archive)
 
 
-def create_node_description(coordinator: LabDirectory) -> RunDescription:
-    """Return the run.json of a node that will replay the log from its first entry."""
-    description, state = coordinator.description, load_archived_state(coordinator)
-    restored_step = max(description.restored_step, state.restored_step if state else 0)
-    return msgspec.structs.replace(description, restored_step=restored_step)
-
-
 def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, directory: Path) -> None:
     """The key belongs to the epoch that the node's latest retirement began, whatever the clock says."""
     min_generation = coordinator.description.first_key_generation
@@ -159,7 +151,7 @@ def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, d
 def add_supervisor_host(coordinator_directory: Path, index: int, address: Address, output_directory: Path) -> None:
     """Write the directory of a supervisor host. The coordinators learn of it when it starts."""
     coordinator = LabDirectory.open(coordinator_directory, "coordinator")
-    description, contact = create_node_description(coordinator), Contact(get_supervisor_host_id(index), *address)
+    description, contact = coordinator.description, Contact(get_supervisor_host_id(index), *address)
     host_count = min(MAX_SUPERVISOR_HOST_COUNT, FIRST_WORKER_ID - FIRST_RELAY_ID - len(description.relays))
     if index >= host_count:
         raise UserError(f"index={index} must be below {host_count}")
@@ -189,7 +181,7 @@ async def replace_coordinator(survivor_directory: Path, index: int, output_direc
     with create_output_directory(output_directory) as directory:
         issue_credentials(survivor, contact, "coordinator", directory)
         survivor.load_authority().save(directory / AUTHORITY_DIRECTORY_NAME)
-        write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(create_node_description(survivor))], private=True)
+        write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(survivor.description)], private=True)
         secret = (survivor_directory / SECRET_FILE_NAME).read_bytes()
         write_durably(directory / SECRET_FILE_NAME, [secret], private=True)
         LabDirectory.open(directory).write_log_marker()

@@ -41,7 +41,7 @@ class SavedStep:
             return self
         state = next(state for state in iterate_states(archive) if state.step >= step)
         if state.step != step:
-            raise UserError(f"step {step} was skipped by a restore; the next saved step is {state.step}")
+            raise UserError(f"step {step} was skipped; the next saved step is {state.step}")
         return replace(self, state=state)
 
     def is_stored(self) -> bool:

@@ -112,8 +112,6 @@ class OperatorService:
             state.base_learning_rate,
             state.data_phases[-1].datasets,
             list_referees(self._coordinator.lab.description, state),
-            state.file_steps,
-            state.skipped_ranges,
         )
 
     def _check_dataset(self, request: CheckDataset) -> DatasetCheck:
@@ -142,7 +140,7 @@ class OperatorService:
         node_id, retirement = request.node_id, None
         if generation := state.key_generations.get(node_id):
             retirement = KeysRetired(node_id, generation, state.kept_keys[node_id])
-        return Roster(invites, state.flags.get(node_id), state.supervisor_hosts, retirement)
+        return Roster(invites, state.flags.get(node_id), state.supervisor_hosts, retirement, state.max_key_generation)
 
     async def _describe_run(self, connection: Connection, request: DescribeRun) -> RunOffer:
         state, invite_id = await self._read_state(), hash_bytes(request.token)

@@ -15,7 +15,6 @@ from swarmpipe.operations.run_file import RunFile, check_config
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.entries import SettingsChanged
 from swarmpipe.runlog.lab_directories import RunDescription, format_address
-from swarmpipe.runlog.step_numbers import STEP_KEYS, compute_step_count, compute_step_number
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import format_bytes
 
@@ -55,12 +54,8 @@ async def update_run(
     settings = await client.query(GetSettings(), RunSettings)
     _check_addresses(lab, run_file, settings.referees)
     changes = find_changes(run_file, settings.config)
-    file_steps = _find_step_changes(run_file, settings)
-    changes = {key: value for key, value in changes.items() if key not in STEP_KEYS}
     values = settings.config.get_values()
-    step_numbers = {key: compute_step_number(values[key], settings.skipped_ranges) for key in STEP_KEYS}
-    apply_changes(settings.config, step_numbers | file_steps)  # Validates them, so that an error names step numbers.
-    changes |= {key: compute_step_count(step, settings.skipped_ranges) for key, step in file_steps.items()}
+    changes |= {key: step for key, step in run_file.step_numbers.items() if step != values[key]}
     config = apply_changes(settings.config, changes)
     check_config(config)
     if not is_confirmed:
@@ -68,29 +63,16 @@ async def update_run(
     datasets = await _resolve_mix(client, lab, run_file, config, settings, is_confirmed, report)
     is_mix_changed = datasets != settings.datasets
     if changes or is_mix_changed:
-        await client.commit_entry(
-            SettingsChanged(changes, datasets if is_mix_changed else [], file_steps, keeps_baseline=True), is_confirmed
-        )
+        await client.commit_entry(SettingsChanged(changes, datasets if is_mix_changed else []), is_confirmed)
     else:
         report("The file changes nothing.")
     for key, value in changes.items():
         previous = settings.learning_rate if key == "learning_rate" else values[key]
-        if key in STEP_KEYS:
-            previous, value = step_numbers[key], file_steps[key]
         report(f"{key}: {previous} -> {value}" + (", once the next step is saved" if key in PASS_KEYS else ""))
-    for key, step in run_file.step_numbers.items():
-        if key not in changes and step != step_numbers[key]:
-            report(f"{key} stays {step_numbers[key]}, as a restore moved it; the file's value is unchanged.")
     if "learning_rate" not in changes and settings.learning_rate != config.optimizer.learning_rate:
         report(f"learning_rate stays {settings.learning_rate:g}, as a command set it; the file's value is unchanged.")
     for record in datasets if is_mix_changed else ():
         report(f"{record.weight / sum(other.weight for other in datasets):6.1%} {record.location or lab.dataset}")
-
-
-def _find_step_changes(run_file: RunFile, settings: RunSettings) -> dict[str, int]:
-    """A restore moves the steps that STEP_KEYS name, so only a value that differs from the previous file's is new."""
-    previous = settings.config.get_values() | settings.file_steps
-    return {key: step for key, step in run_file.step_numbers.items() if step != previous[key]}
 
 
 def check_memory(previous_bytes: float, new_bytes: float) -> None:

@@ -123,7 +123,7 @@ class Referee:
         self, archive: Archive, verdicts: AccountedThread, scoring: AccountedThread, evaluation: AccountedThread
     ) -> None:
         settings, endpoint = self.settings, self.endpoint
-        self._replica = await self._follower.open_replica(archive, endpoint, self.lab.description.restored_step)
+        self._replica = await self._follower.open_replica(archive, endpoint)
         self._replica.listeners.append(self._handle_entry)
         await endpoint.listen(settings.listen_host, self.lab.get_own_contact().port)
         self.events.emit("started")

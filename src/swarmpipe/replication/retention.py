@@ -4,7 +4,6 @@ from swarmpipe.runlog.divergence import list_best_recent_losses
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.progress import find_lowest_loss
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runlog.step_numbers import compute_step_count
 
 # In snapshot intervals. With 32 steps of 200 s, the older milestone of each is 14-28 hours, 5-9 or 38-76 days old.
 MILESTONE_SPACINGS = (8, 64, 512)
@@ -20,7 +19,7 @@ def list_milestones(step: int, snapshot_steps: int) -> set[int]:
 def list_return_steps(state: RunState) -> set[int]:
     """Return at most 11 steps: the milestones, the best step, two best recent ones and the target of a rollback."""
     steps = list_milestones(state.step, state.config.membership.snapshot_steps)
-    steps.update(max(point.step, state.restored_step) for point in list_best_recent_losses(state))
+    steps.update(point.step for point in list_best_recent_losses(state))
     if lowest := find_lowest_loss(state.progress.list_comparable_losses(), state.baseline_step):
         steps.add(lowest.step)
     return steps | {state.rollback.step} if state.rollback else steps
@@ -30,9 +29,7 @@ def list_contestable_flags(state: RunState) -> list[Flag]:
     """Return the flags whose evidence must exist: the recent ones, and those with an open appeal from that time."""
 
     def is_appeal_timely(node_id: int) -> bool:
-        appeal_count = compute_step_count(state.appeals[node_id].step, state.skipped_ranges)
-        flag_count = compute_step_count(state.ledger.read_balance(node_id).flag_step, state.skipped_ranges)
-        return appeal_count <= flag_count + state.flag_lifetime_steps
+        return state.appeals[node_id].step <= state.ledger.read_balance(node_id).flag_step + state.flag_lifetime_steps
 
     appealed_ids = {n for n in state.open_appeal_ids if n in state.flags and is_appeal_timely(n)}
     return [state.flags[node_id] for node_id in sorted(appealed_ids.union(state.recent_flag_steps))]

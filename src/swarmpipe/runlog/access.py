@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from swarmpipe.protocol.access import AccessList
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import pack_ids
@@ -39,20 +37,13 @@ class AccessListBuilder:
         return AccessList(state.entry_count, excluded_ids, dict(state.key_generations), dict(state.kept_keys))
 
 
-def follow_access_list(replica: LogReplica, endpoint: Endpoint, restored_step: int) -> None:
-    """Apply the archived exclusions now, and each later one before the listeners that are added after this call.
-
-    A retirement before the restore at restored_step concerns a former lab's keys. A restore by 0.4.0 or earlier reused
-    their generations, so that retirement would refuse the coordinators that have the rest of the log.
-    """
+def follow_access_list(replica: LogReplica, endpoint: Endpoint) -> None:
+    """Apply the archived exclusions now, and each later one before the listeners that are added after this call."""
     builder = AccessListBuilder()
 
     def update_endpoint() -> None:
         if replica.state is not None:
-            access_list = builder.create_list(replica.state)
-            if replica.state.restored_step < restored_step:
-                access_list = replace(access_list, key_generations={}, kept_keys={})
-            endpoint.set_access_list(access_list)
+            endpoint.set_access_list(builder.create_list(replica.state))
 
     def handle_entry(entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, AccessEntry):

@@ -46,9 +46,7 @@ def find_divergence(state: RunState, step: int, loss: float) -> str:
         return ""
     retained = find_lowest_loss(list_best_recent_losses(state), state.baseline_step)
     origin = f" from {retained.loss:.3f} at step {retained.step}" if retained else ""
-    if retained and retained.step < state.restored_step:  # A restored lab has no earlier step.
-        origin = f" from {retained.loss:.3f} before the restore at step {state.restored_step}"
-    elif retained and _is_in_rollback_warmup(state, retained.step):
+    if retained and _is_in_rollback_warmup(state, retained.step):
         origin += ", which had the low rate of a warmup,"
     return f"the held-out loss diverged{origin} to {loss:.3f} at step {step}"
 

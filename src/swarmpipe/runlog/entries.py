@@ -213,6 +213,7 @@ class RunCreated(BaseEntry, frozen=True):
     batches_per_epoch: int
     dataset_digest: bytes
     datasets: list[DatasetRecord] = []  # the mix; none means the first dataset alone
+    grant_public_key: bytes = b""
 
 
 class RolesAssigned(BaseEntry, frozen=True):
@@ -336,8 +337,13 @@ class SettingsChanged(BaseEntry, frozen=True):
 
     values: dict[str, Any]
     datasets: list[DatasetRecord] = []  # none keeps the mix
-    file_steps: dict[str, int] = {}  # The STEP_KEYS of values as step numbers, which the run file has.
-    keeps_baseline: bool = False  # of a divergence. False up to 0.4.0, where a new mix started another.
+
+
+class KeyIssued(BaseEntry, frozen=True):
+    """Reserves this generation, which is above every retired one, for the new key of a lab node."""
+
+    node_id: int
+    generation: int
 
 
 class KeysRetired(BaseEntry, frozen=True):
@@ -368,8 +374,6 @@ class RollbackRequested(BaseEntry, frozen=True):
 
     step: int
     weights_roots: list[bytes] = []  # one a stage; the leader fills them in
-    is_revertible: bool = False  # Its rate is that of the step's weights, if it is saved. False up to 0.4.0.
-    keeps_baseline: bool = False  # Earlier losses still count towards a divergence. Only a restore sets this.
 
 
 class RollbackCancelled(BaseEntry, frozen=True):
@@ -377,13 +381,31 @@ class RollbackCancelled(BaseEntry, frozen=True):
 
 
 class RunRestored(BaseEntry, frozen=True):
-    """A new lab continues this log. The old lab may have saved steps below next_step that the log lacks."""
+    """A lab with new keys continues this log. No credit, check or step number changes."""
+
+    generation: int  # of the new lab
+    grant_public_key: bytes
+    is_complete: bool  # False: the former lab may have had later entries, so the run gets a new id
+    revokes_invites: bool = False  # The authority that they name has not endorsed the new one.
+
+
+class StepsSkipped(BaseEntry, frozen=True):
+    """Only in an upgraded log, where a restore left these step numbers unused. Nothing counts them as steps."""
 
     next_step: int
-    covers_payouts: bool  # False: the old lab may have paid credit that is pending here
-    revokes_invites: bool = False  # the new authority is not endorsed by the one that they pin
-    ends_period: bool = False  # see PeriodEnds; False up to 0.4.0
-    extends_holding: bool = False  # The skipped numbers do not count toward holding_steps. False up to 0.4.0.
+
+
+class BackupStarted(BaseEntry, frozen=True):
+    """No object is released until the backup finishes. A long backup repeats this entry."""
+
+    backup_id: bytes
+
+
+class BackupFinished(BaseEntry, frozen=True):
+    backup_id: bytes
+    step: int  # the latest in the backup
+    step_unix_time: float  # of its StepSaved
+    max_age_s: float  # A step that is saved this much later raises an alert.
 
 
 class FinishRequested(BaseEntry, frozen=True):
@@ -431,7 +453,10 @@ OperatorEntry = (
     | PauseChanged
     | LearningRateChanged
     | SettingsChanged
+    | KeyIssued
     | KeysRetired
+    | BackupStarted
+    | BackupFinished
     | RollbackRequested
     | RollbackCancelled
     | FinishRequested
@@ -451,6 +476,7 @@ Entry = (
     | RefereeAdded
     | HeldoutMeasured
     | RunRestored
+    | StepsSkipped
     | TrainingEnded
     | AuditsRecorded
     | CommandRefused

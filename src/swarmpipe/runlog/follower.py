@@ -36,11 +36,11 @@ class LogFollower:
         """Whether a coordinator with a quorum has confirmed within max_age_s that this copy has every entry."""
         return time.monotonic() < self.read_time + self._max_age_s
 
-    async def open_replica(self, archive: Archive, endpoint: Endpoint, restored_step: int) -> LogReplica:
+    async def open_replica(self, archive: Archive, endpoint: Endpoint) -> LogReplica:
         """Return the replica of archive once that is intact, and serve it to the lab."""
         self._endpoint = endpoint
         self._replica = await LogReplica.open(archive, CoordinatorClient(endpoint, self._coordinators), self._set_error)
-        follow_access_list(self._replica, endpoint, restored_step)
+        follow_access_list(self._replica, endpoint)
         serve_archive(archive, endpoint)
         endpoint.register(CountEntries, lambda *_: self._replica.entry_count, COORDINATORS)
         endpoint.register(LogAdvanced, lambda c, _: self.request_read(c.peer.node_id), COORDINATORS)

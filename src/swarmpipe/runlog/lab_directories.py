@@ -42,7 +42,6 @@ class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
     other_referees: list[Contact] = []  # of `init`; the log has those that were added later
     added_referee: Contact | None = None  # only in the directory of such a referee
     first_key_generation: int = 0  # of the keys that this lab started with; no former lab has retired it
-    restored_step: int = 0  # Only in an added node: RunRestored.next_step of the restore that created this lab.
 
     @property
     def referees(self) -> list[Contact]:

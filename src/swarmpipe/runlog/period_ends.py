@@ -27,11 +27,6 @@ class PeriodEnds(msgspec.Struct):
     def apply_entry(self, entry: entries.Entry, entry_index: int, step: int, next_step: int) -> None:
         """step and next_step are those of the state before entry."""
         match entry:
-            case entries.RunRestored(covers_payouts=False, ends_period=True):
-                # The entries since the save keep the step number under which the former lab may have paid them.
-                end_step = step if self.is_step_open else next_step
-                self.items.append(PeriodEnd(entry_index - 1, end_step, is_skipped=not self.is_step_open))
-                self.is_step_open = False
             case entries.RunFinished():
                 has_own_step = entry.ends_period and not self.is_step_open
                 self.items.append(PeriodEnd(entry_index, next_step if has_own_step else step))

@@ -66,7 +66,7 @@ def read_saves(archive: Archive, steps: range) -> list[StepSaved]:
 def create_rollback(archive: Archive, step: int) -> RollbackRequested:
     for entry in read_saves(archive, range(step, step + 1)):
         roots = [record.weights_root for record in read_records(archive, entry)]
-        return RollbackRequested(step, roots, is_revertible=True)
+        return RollbackRequested(step, roots)
     raise UserError(f"the log has no step {step}")
 
 

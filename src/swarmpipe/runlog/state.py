@@ -18,6 +18,7 @@ from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.accounts import Accounts
 from swarmpipe.runlog.appeals import OVERTURN_ANSWER, Appeal
+from swarmpipe.runlog.backups import Backups
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.credit.accounting import Ledger
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
@@ -25,7 +26,6 @@ from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
 from swarmpipe.runlog.period_ends import PeriodEnds
 from swarmpipe.runlog.progress import LossPoint, Progress, StepPoint, append_point
-from swarmpipe.runlog.step_numbers import STEP_KEYS, SkippedRange
 from swarmpipe.runlog.tables import Table
 
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
@@ -81,12 +81,12 @@ class RunState(msgspec.Struct):
     divergence: str = ""  # why the run paused itself
     rate_changes: list[tuple[int, float]] = []  # (latest saved step, the base_learning_rate that was replaced)
     rollback: entries.RollbackRequested | None = None  # until its step is saved
-    requested_step: int = -1  # of the latest RollbackRequested since the latest step, even if training has ended
     rollbacks: dict[int, int] = {}  # saved step -> the step whose weights it has
     min_version: int = 0
-    restored_step: int = 0  # the first step number of the latest restore
-    skipped_ranges: list[SkippedRange] = []  # one for each restore
-    file_steps: dict[str, int] = {}  # the STEP_KEYS as the run file had them at their latest change
+    restored_step: int = 0  # StepsSkipped.next_step
+    skipped_step_count: int = 0
+    backups: Backups = msgspec.field(default_factory=Backups)
+    max_key_generation: int = 0  # that was issued to any lab node, or retired
     key_generations: dict[int, int] = {}  # by the id of a lab node: the lowest that is accepted
     kept_keys: dict[int, bytes] = {}  # by the id of a lab node: the public key that is accepted below that generation
     data_phases: list[DataPhase] = []
@@ -106,6 +106,7 @@ class RunState(msgspec.Struct):
         stages = [StageState() for _ in range(config.model.stage_count)]
         rate = config.optimizer.learning_rate
         state = cls(config, entry.batches_per_epoch, entry.dataset_digest, stages, rate, Progress(), Ledger())
+        state.backups.add_lab(entry.grant_public_key, starts_history=True)
         if entry.datasets:
             state._add_data_phase(0, entry.datasets)
         return state
@@ -127,8 +128,8 @@ class RunState(msgspec.Struct):
         return max(self.step + 1, self.restored_step)
 
     @property
-    def skipped_step_count(self) -> int:
-        return sum(stop - start for start, stop in self.skipped_ranges)
+    def skipped_ranges(self) -> list[tuple[int, int]]:
+        return [(0, self.skipped_step_count)]
 
     @property
     def settings_step(self) -> int:
@@ -214,7 +215,7 @@ class RunState(msgspec.Struct):
         return {contact.node_id: contact for contact in (*coordinators, *self.supervisor_hosts)}
 
     def find_supervisor(self, stage_index: int, coordinators: Sequence[Contact]) -> Contact | None:
-        """None means that no roles are assigned yet, or that they are those of the lab before a restore."""
+        """None means that no roles are assigned yet, or that the supervisor is unknown here."""
         if not self.supervisor_indices:
             return None
         node_id = FIRST_COORDINATOR_ID + self.supervisor_indices[stage_index]
@@ -401,8 +402,11 @@ class RunState(msgspec.Struct):
                 self._set_base_rate(entry.learning_rate)
             case entries.SettingsChanged():
                 self._apply_settings(entry)
+            case entries.KeyIssued():
+                self.max_key_generation = max(self.max_key_generation, entry.generation)
             case entries.KeysRetired() if entry.generation > self.key_generations.get(entry.node_id, 0):
                 self.key_generations[entry.node_id], self.kept_keys[entry.node_id] = entry.generation, entry.kept_key
+                self.max_key_generation = max(self.max_key_generation, entry.generation)
             case entries.RefereeAdded():
                 self.added_referees.append(entry.contact)
             case entries.HeldoutMeasured():
@@ -412,17 +416,18 @@ class RunState(msgspec.Struct):
                 self.divergence = self.divergence or entry.pause_reason
             case entries.RollbackRequested():
                 self._cancel_rollback()
-                self.rollback, self.requested_step, rate = entry, entry.step, self.base_learning_rate
-                step = self.get_trained_step(entry.step) if entry.is_revertible else entry.step
-                self._set_base_rate(min(rate, self.get_base_rate(step)))
-                self.revertible_rate = rate if entry.is_revertible else None
+                self.rollback, rate = entry, self.base_learning_rate
+                self._set_base_rate(min(rate, self.get_base_rate(self.get_trained_step(entry.step))))
+                self.revertible_rate = rate
             case entries.RollbackCancelled():
                 self._cancel_rollback()
+            case entries.StepsSkipped():
+                self._skip_steps(entry.next_step - self.next_step)
+            case entries.BackupStarted() | entries.BackupFinished():
+                self.backups.apply_entry(entry, self.step)
             case entries.RunRestored():
-                self._skip_steps(entry.next_step - self.next_step, entry.extends_holding)
-                self.restored_step, self.key_generations, self.added_referees = entry.next_step, {}, []
-                self.kept_keys = {}
-                self.ledger.apply_restore(self.step, entry.covers_payouts)
+                self.backups.apply_entry(entry, self.step)
+                self.leader_index, self.supervisor_indices, self.supervisor_hosts, self.added_referees = -1, [], [], []
                 self.revoked_invite_ids.update(self.invites if entry.revokes_invites else ())
             case entries.FinishRequested(is_forced=True):
                 self.is_finish_forced = True
@@ -486,7 +491,6 @@ class RunState(msgspec.Struct):
 
     def _apply_settings(self, entry: entries.SettingsChanged) -> None:
         values = dict(entry.values)
-        self.file_steps |= {key: values[key] for key in STEP_KEYS if key in values} | entry.file_steps
         if "learning_rate" in values:
             self.file_learning_rate = values.pop("learning_rate")
             self._set_base_rate(self.file_learning_rate)
@@ -494,8 +498,6 @@ class RunState(msgspec.Struct):
         self.config = apply_changes(self.config, values)
         if entry.datasets:
             self._add_data_phase(self.batches.next_batch_id, entry.datasets)
-            if not (entry.keeps_baseline or self.divergence):
-                self.baseline_step = max(0, self.step)
 
     def _apply_pending_values(self) -> None:
         previous, self.config = self.config, apply_changes(self.config, self.pending_values)
@@ -515,11 +517,10 @@ class RunState(msgspec.Struct):
         shape = self.config.model.sequence_length, self.config.pipeline.microbatch_size
         self.data_phases.append(DataPhase(first_batch_id, *shape, datasets, list(omitted_indices)))
 
-    def _skip_steps(self, step_count: int, extends_holding: bool) -> None:
-        """If extends_holding, each escrow, penalty, suspension and recent flag keeps the steps that it had left."""
-        self.skipped_ranges.append((self.next_step, self.next_step + step_count))
-        if not extends_holding:
-            return
+    def _skip_steps(self, step_count: int) -> None:
+        """Each escrow, penalty, suspension and recent flag keeps the steps that it had left."""
+        self.restored_step = self.next_step + step_count
+        self.skipped_step_count += step_count
         self.penalties.extend_penalties(self.step, step_count)
         for node_id in self.ledger.holding_ids:
             self.ledger.balances[node_id].last_work_step += step_count
@@ -533,7 +534,7 @@ class RunState(msgspec.Struct):
     def _cancel_rollback(self) -> None:
         if self.rollback and self.revertible_rate is not None:
             self._set_base_rate(self.revertible_rate)
-        self.rollback, self.requested_step = None, -1
+        self.rollback = None
 
     def _set_base_rate(self, learning_rate: float) -> None:
         self.revertible_rate = None
@@ -549,8 +550,7 @@ class RunState(msgspec.Struct):
         config = self.config
         if self.rollback:
             self.rollbacks[entry.step] = self.rollback.step
-            if not self.rollback.keeps_baseline:
-                self.baseline_step, self.divergence = entry.step, ""
+            self.baseline_step, self.divergence = entry.step, ""
             self.rollback, self.min_version = None, entry.step
         for stage, record in zip(self.stages, records, strict=True):
             if entry.step > self.step + 1:  # a history has consecutive steps
@@ -570,7 +570,7 @@ class RunState(msgspec.Struct):
         if self.last_saved:
             elapsed_s = entry.unix_time - self.last_saved.unix_time
             self.training_s += min(max(0.0, elapsed_s), MAX_COUNTED_INTERVALS * entry.step_interval_s)
-        self.last_saved, self.requested_step = entry, -1
+        self.last_saved = entry
         point = StepPoint(
             entry.step, entry.unix_time, self.token_count, entry.worker_count, entry.round_trip_s, entry.training_loss
         )

@@ -7,7 +7,6 @@ from swarmpipe.protocol.versions import WIRE_VERSION
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import find_answer_rejection
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runlog.step_numbers import compute_step_number
 from swarmpipe.runtime.errors import UserError
 
 MAX_RATE_INCREASE = 2.0
@@ -28,9 +27,6 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             return find_answer_rejection(state.appeals, entry.node_id, entry.answer)
         case entries.InviteRevoked():
             return "" if entry.invite_id in state.invites else f"no invite has id {entry.invite_id.hex()}"
-        case entries.FinishRequested() if state.rollback and state.next_step > state.step + 1:
-            advice = "wait for this first step of the restored run, or end the run without it by `admin finish --force`"
-            return "" if entry.is_forced else f"{state.stop_reason}; {advice}"
         case entries.FinishRequested(is_forced=True) if not state.has_training_ended:
             return f"--force only ends the wait after the last step, but {state.stop_reason or 'training continues'}"
         case entries.FinishRequested():
@@ -38,14 +34,18 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
                 state.rollback
             )
         case entries.RollbackCancelled():
-            if state.next_step > state.step + 1:
-                return "a restored run must save its first step; `admin rollback --step` selects other weights"
             return "" if state.rollback else "no rollback is in progress"
+        case entries.KeyIssued():
+            return (
+                ""
+                if entry.generation > state.max_key_generation
+                else "another key was just issued; repeat this command"
+            )
         case entries.KeysRetired():
             is_new = entry.generation > state.key_generations.get(entry.node_id, 0)
             is_accepted = is_new or entry.kept_key == state.kept_keys.get(entry.node_id)
             return "" if is_accepted else f"another command has retired the key that node {entry.node_id} runs with"
-        case entries.InviteCreated() | entries.InvitesImported():
+        case entries.InviteCreated() | entries.InvitesImported() | entries.BackupStarted() | entries.BackupFinished():
             return ""
     if state.has_training_ended:
         return f"training ended at step {state.step}; start a new run from an export of it with initial_weights"
@@ -102,7 +102,7 @@ def _find_settings_rejection(state: RunState, entry: entries.SettingsChanged, is
 def _find_schedule_doubt(state: RunState, config: RunConfig) -> str:
     step = state.next_step + 1 - state.skipped_step_count  # the first whose rate is not in the log yet
     if config.optimizer.total_steps != state.config.optimizer.total_steps and 0 < config.optimizer.total_steps < step:
-        total_steps = compute_step_number(config.optimizer.total_steps, state.skipped_ranges)
+        total_steps = config.optimizer.total_steps
         return f"{total_steps=} ends the run now, at step {state.next_step - 1}; that needs --yes"
     ratio = get_rate_factor(config, step, state.training_s) / get_rate_factor(state.config, step, state.training_s)
     if 1 / MAX_RATE_INCREASE <= ratio <= MAX_RATE_INCREASE:

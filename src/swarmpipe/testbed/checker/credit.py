@@ -135,12 +135,10 @@ class CreditRules:
                 self._fold_nodes()
         elif isinstance(entry, entries.AuditsRecorded):
             self._add_outcomes(self._step + 0.5, entry.audits)
-        elif isinstance(entry, entries.RunFinished | entries.RunRestored):
-            self._is_settled = isinstance(entry, entries.RunFinished)
-            is_forfeited = isinstance(entry, entries.RunRestored) and not entry.covers_payouts
-            self._has_forfeited_all |= is_forfeited
+        elif isinstance(entry, entries.RunFinished):
+            self._is_settled = True
             for node in self._nodes.values():
-                if node.open_steps.keys() - node.routine_ids or is_forfeited:
+                if node.open_steps.keys() - node.routine_ids:
                     node.expiry_step = self._step + 0.5
                 node.dismiss_sampled_passes()
                 node.open_steps = {}

@@ -25,7 +25,7 @@ class LifecycleRules:
                 self._requested_step = entry.step
             case entries.RollbackCancelled():
                 self._requested_step = None
-            case entries.RunRestored():
+            case entries.StepsSkipped():
                 self._skipped_count += max(entry.next_step - self._next_step, 0)
                 self._next_step = max(self._next_step, entry.next_step)
             case entries.SettingsChanged():

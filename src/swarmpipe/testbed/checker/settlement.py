@@ -88,9 +88,7 @@ def _check_evidence(
                     continue
             except UnavailableError:
                 live = None
-        if not holders and max(0, state.ledger.get_balance(flag.node_id).flag_step) < state.restored_step:
-            findings.add_warning(f"the evidence against node {flag.node_id} was lost with the lab before a restore")
-        elif live or len(referee_directories) >= referee_count:
+        if live or len(referee_directories) >= referee_count:
             findings.add_violation(
                 Promise.CREDIT_AND_EXCLUSION, f"the flag of node {flag.node_id} has no evidence: {reason}"
             )

@@ -60,7 +60,6 @@ class VoidRules:
                     self._closing_steps[flag.node_id] = self._step
             case entries.RunRestored():  # The events of the earlier forfeitures are in the former lab.
                 self.forfeitures.clear()
-                self._open_checks.clear()
             case entries.FinishRequested():
                 self._is_finish_forced |= entry.is_forced
             case entries.TrainingEnded():

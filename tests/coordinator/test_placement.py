@@ -2,7 +2,13 @@ from collections import Counter
 
 import msgspec
 
-from swarmpipe.coordinator.leader.placement import CapacityFilter, measure_stages, place_joiner, plan_moves
+from swarmpipe.coordinator.leader.placement import (
+    CapacityFilter,
+    include_connected_replicas,
+    measure_stages,
+    place_joiner,
+    plan_moves,
+)
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
@@ -134,3 +140,21 @@ def test_only_a_lasting_slowdown_moves_replicas():
             statuses[index] = StageStatus(index, replicas, "", 0.0, 0.0)
         move_counts.append(len(plan_moves(measure_stages(2, capacities.smooth_statuses(statuses, now, 1.0), {}, ()))))
     assert (sum(move_counts[:28]), move_counts[-1]) == (0, 1)
+
+
+def create_rollback_loads(conditions):
+    node_ids = iter(range(100, 200))
+    statuses = {}
+    for index, names in enumerate(conditions):
+        replicas = [ReplicaStatus(Contact(n := next(node_ids), "", 0), f"host-{n}", 6, 0.0, name) for name in names]
+        statuses[index] = include_connected_replicas(StageStatus(index, replicas, "", 0.0, 0.0))
+    return measure_stages(len(conditions), statuses, {}, ())
+
+
+def test_rollback_moves_a_spare_replica_that_is_one_step_behind():
+    assert list(plan_moves(create_rollback_loads([["idle"] * 4, ["idle"] * 2])).values()) == [1]
+
+
+def test_joiners_during_a_rollback_count_idle_and_syncing_replicas_alike():
+    loads = create_rollback_loads([["idle", "syncing"], ["idle", "idle"]])
+    assert sorted(place_joiner(loads) for _ in range(2)) == [0, 1]

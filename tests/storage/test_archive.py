@@ -116,3 +116,16 @@ def test_read_only_archive_is_not_created(tmp_path):
     with pytest.raises(UserError, match="Cannot open the archive"):
         Archive(tmp_path / "missing", read_only=True)
     assert list(tmp_path.iterdir()) == []
+
+
+def test_pinned_reader_keeps_its_content_and_does_not_block_checkpoints(tmp_path):
+    with closing(Archive(tmp_path / "archive")) as writer:
+        writer.append_entries(0, [b"first"])
+        writer.save_snapshot(1, b"state 1", table_rows=[(0, "key", b"row 1")])
+        with closing(Archive.open_pinned(tmp_path / "archive")) as reader:
+            for index in range(1, 31):
+                writer.append_entries(index, [bytes(1 << 20)])
+            writer.save_snapshot(31, b"state 31", table_rows=[(0, "key", b"row 31")])
+            assert (tmp_path / "archive-wal").stat().st_size <= 8 << 20
+            assert (reader.count_entries(), reader.read_entries(0, 9)) == (1, [b"first"])
+            assert reader.load_snapshot() == (1, b"state 1", {0: {"key": b"row 1"}})

@@ -223,18 +223,29 @@ def test_mutual_tls(tmp_path):
                 server.kill()
 
 
-def test_full_database_names_the_alarm_and_its_remedy(tmp_path):
-    async def fill_database(client):
-        try:
-            for index in range(100):
-                await client.call("kv/put", {"key": b"%d" % index, "value": bytes(1 << 16)}, 2)
-        finally:
-            await client.close()
+def test_full_database_names_a_remedy_that_works(tmp_path):
+    async def run_case(client, members):
+        with pytest.raises(UnavailableError, match=r"NOSPACE alarm.*compact --physical.*defrag.*alarm disarm"):
+            for _ in range(1000):
+                await client.call("kv/put", {"key": b"heartbeat", "value": bytes(1 << 16)}, 2)
+        revision = (await client.call("kv/range", {"key": b"absent"}, 10))["header"]["revision"]
+        await client.call("kv/compaction", {"revision": revision, "physical": True}, 30)
+        for member in members:
+            await member.call("maintenance/defragment", {}, 30)
+        for alarm in (await client.call("maintenance/alarm", {}, 10))["alarms"]:
+            await client.call("maintenance/alarm", alarm | {"action": "DEACTIVATE"}, 10)
+        await client.call("kv/put", {"key": b"heartbeat", "value": bytes(1 << 16)}, 10)
 
-    with start_cluster(tmp_path, flags=[*DEFAULT_FLAGS, f"--quota-backend-bytes={1 << 16}"]) as cluster:
+    async def run(urls):
+        clients = [EtcdClient(urls), *(EtcdClient([url]) for url in urls)]
+        try:
+            await run_case(clients[0], clients[1:])
+        finally:
+            await asyncio.gather(*(client.close() for client in clients))
+
+    with start_cluster(tmp_path, flags=[*DEFAULT_FLAGS, f"--quota-backend-bytes={1 << 21}"]) as cluster:
         cluster.wait_until_ready()
-        with pytest.raises(UnavailableError, match=r"NOSPACE alarm.*alarm disarm"):
-            asyncio.run(fill_database(EtcdClient(cluster.client_urls)))
+        asyncio.run(run(cluster.client_urls))
 
 
 def test_slow_iterations_of_the_caller_do_not_count_toward_the_timeout():

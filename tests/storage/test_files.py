@@ -1,3 +1,4 @@
+import contextlib
 import errno
 import os
 import stat
@@ -43,3 +44,15 @@ def test_full_disk_reported_by_fsync_leaves_no_file(tmp_path, monkeypatch):
     with pytest.raises(OSError, match="No space"):
         write_durably(tmp_path / "file", [b"data"])
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("code", [errno.EINVAL, errno.EIO])
+def test_only_a_directory_that_cannot_be_synced_is_no_error(tmp_path, monkeypatch, code):
+    def sync_descriptor(descriptor):
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise OSError(code, os.strerror(code))
+
+    monkeypatch.setattr(os, "fsync", sync_descriptor)
+    with pytest.raises(OSError) if code == errno.EIO else contextlib.nullcontext():
+        write_durably(tmp_path / "file", [b"content"])
+    assert (tmp_path / "file").read_bytes() == b"content"

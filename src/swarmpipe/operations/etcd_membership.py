@@ -49,7 +49,7 @@ async def replace_etcd_member(coordinators: Sequence[Contact], index: int, tls: 
 
 async def _probe_member(coordinator: Contact, tls: EtcdTls) -> bool:
     """Return whether the member answers, with or without a quorum."""
-    client = EtcdClient([get_client_url(coordinator)], tls)
+    client = EtcdClient([get_client_url(coordinator)], tls, needs_leader=False)
     try:
         await client.call("maintenance/status", {}, PROBE_TIMEOUT_S)
     except UnavailableError:

@@ -89,15 +89,19 @@ class Archive:
         self.has_damaged_entry = False
         self.missing_digests: set[bytes] = set()
         self._is_closed = False
+        self._pin: tuple[Snapshot | None, int] | None = None  # with the entry count
         self._database = Database(path, _SCHEMA, read_only=read_only)
         self._has_digests = self._database.version >= _DIGESTS_VERSION
         self._executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="archive")
 
     @classmethod
     def open_pinned(cls, path: Path) -> "Archive":
-        """Open path for reading. The result does not change while another process appends to the file."""
+        """Open path for reading. The result does not change while another process appends to the file.
+
+        It holds no transaction, which would keep that process from checkpointing its -wal file.
+        """
         archive = cls(path, read_only=True)
-        archive._database.pin_content()
+        archive._pin = archive.load_snapshot(), archive.count_entries()
         return archive
 
     async def run_in_thread(self, function: Callable[..., Result], *arguments: object) -> Result:
@@ -257,6 +261,12 @@ class Archive:
         """Return None if the snapshot is missing or its data is corrupt, or if its index has no checksums."""
         if not self._has_digests:
             return None
+        if self._pin:
+            return (
+                pinned._replace(tables={i: dict(rows) for i, rows in pinned.tables.items()})
+                if (pinned := self._pin[0])
+                else None
+            )
         tables: defaultdict[int, dict[Any, bytes]] = defaultdict(dict)
         with self._database.begin_read() as connection:
             row = connection.execute("SELECT entry_count, digest, data FROM snapshot").fetchone()
@@ -272,6 +282,8 @@ class Archive:
         self._database.close()
 
     def _count_entries(self, connection: sqlite3.Connection) -> int:
+        if self._pin:
+            return self._pin[1]
         return max(_count_rows(connection, "entries"), _count_rows(connection, "digests") if self._has_digests else 0)
 
     def _read_position(self, connection: sqlite3.Connection, entry_count: int | None) -> LogPosition:

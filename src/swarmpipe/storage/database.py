@@ -13,6 +13,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version, create_directory, sync_directory
 
 _BUSY_TIMEOUT_S = 5.0
+_MAX_IDLE_WAL_BYTES = 8 << 20  # twice the size at which SQLite checkpoints
 
 
 class Schema(NamedTuple):
@@ -30,7 +31,6 @@ class Database:
     def __init__(self, path: Path, schema: Schema, *, read_only: bool = False) -> None:
         self._path = path
         self._remedy = schema.remedy
-        self._is_pinned = False
         self._lock = threading.Lock()
         try:
             if not read_only:
@@ -50,6 +50,7 @@ class Database:
                     self._connection.execute(
                         "PRAGMA fullfsync = ON"
                     )  # On macOS, fsync leaves data in the disk's cache.
+                    self._connection.execute(f"PRAGMA journal_size_limit = {_MAX_IDLE_WAL_BYTES}")
                 self.version = self._check_schema(schema, allow_empty=not read_only)
                 if self.version < schema.version and not read_only:
                     self._create_schema(schema)
@@ -59,22 +60,11 @@ class Database:
         except OSError as error:
             raise UserError(f"Cannot open the {schema.name}: {error}") from error
 
-    def pin_content(self) -> None:
-        """Make every later read return the present content, whatever other processes write. Requires read_only."""
-        with self._lock, self._translate_errors():
-            self._connection.execute("BEGIN")
-            self._connection.execute("SELECT COUNT(*) FROM sqlite_master").fetchall()
-            self._is_pinned = True
-
     @contextmanager
     def begin_read(self) -> Iterator[sqlite3.Connection]:
-        with self._lock, self._translate_errors():
-            if self._is_pinned:
-                yield self._connection
-            else:
-                with self._connection:
-                    self._connection.execute("BEGIN")
-                    yield self._connection
+        with self._lock, self._translate_errors(), self._connection:
+            self._connection.execute("BEGIN")
+            yield self._connection
 
     @contextmanager
     def begin_write(self, *, durable: bool = True) -> Iterator[sqlite3.Connection]:

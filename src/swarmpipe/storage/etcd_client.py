@@ -24,11 +24,9 @@ _POLL_INTERVAL_S = 0.1
 _GRPC_OUT_OF_RANGE = 11
 _NO_SPACE_MESSAGE = "database space exceeded"
 _NO_SPACE_REASON = (
-    f"NOSPACE alarm, {_NO_SPACE_MESSAGE}; run `etcdctl defrag --cluster` or raise quota-backend-bytes, "
-    "then `etcdctl alarm disarm`"
+    f"NOSPACE alarm, {_NO_SPACE_MESSAGE}; with etcdctl (package etcd-client), run `compact --physical REVISION` with "
+    "the revision of `endpoint status -w json`, then `defrag --cluster`, then `alarm disarm`"
 )
-# A member without a leader then rejects the request at once instead of queueing it.
-_HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
 
 
 @dataclass(frozen=True)
@@ -62,7 +60,8 @@ class EtcdClient:
     ones start, and the first reply wins.
     """
 
-    def __init__(self, endpoints: Sequence[str], tls: EtcdTls | None = None) -> None:
+    def __init__(self, endpoints: Sequence[str], tls: EtcdTls | None = None, needs_leader: bool = True) -> None:
+        """With needs_leader, a member without a leader rejects a request at once instead of queueing it."""
         if not endpoints:
             raise UserError("At least one etcd endpoint is required")
         schemes = ("http", "https") if tls is None else ("https",)
@@ -71,6 +70,7 @@ class EtcdClient:
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self.failure_count = 0  # of the attempts that ended in an error, unlike those that were merely slow
         self._preferred_index = 0
+        self._headers = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": str(needs_leader).lower()}
         self._ssl_context = None if tls is None else tls.create_context()
         self._session: aiohttp.ClientSession | None = None
 
@@ -121,7 +121,7 @@ class EtcdClient:
         """Return the reply, or the reason for a failure that another attempt may not have."""
         if self._session is None:  # A session needs a running event loop, which the constructor does not require.
             connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
-            self._session = aiohttp.ClientSession(connector=connector, headers=_HEADERS)
+            self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
         if self._session.closed:
             raise UnavailableError("the etcd client is closed, since the process is stopping")
         try:

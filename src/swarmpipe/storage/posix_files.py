@@ -1,5 +1,6 @@
 """File operations of Linux and macOS. windows_files.py has the same functions, and files.py selects one module."""
 
+import errno
 import os
 import sys
 from pathlib import Path
@@ -40,5 +41,8 @@ def sync_directory(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     try:
         sync_descriptor(descriptor)
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # Some network file systems cannot sync a directory; their server does.
+            raise
     finally:
         os.close(descriptor)

@@ -94,9 +94,11 @@ def exclude_unready_hosts(status: StageStatus, saved_step: int) -> StageStatus:
     return replace(status, replicas=replicas)
 
 
-def include_syncing_replicas(status: StageStatus) -> StageStatus:
-    """A rollback needs no earlier step, and after a restore nobody may have the latest one."""
-    replicas = [replace(r, condition="working") if r.condition == "syncing" else r for r in status.replicas]
+def include_connected_replicas(status: StageStatus) -> StageStatus:
+    """A rollback needs no earlier step and no work, so each replica that may take part counts as working."""
+    replicas = [
+        r if r.is_paused or r.condition == "suspended" else replace(r, condition="working") for r in status.replicas
+    ]
     return replace(status, replicas=replicas)
 
 

@@ -7,7 +7,7 @@ from swarmpipe.coordinator.leader.placement import (
     CapacityFilter,
     StageLoad,
     exclude_unready_hosts,
-    include_syncing_replicas,
+    include_connected_replicas,
     measure_stages,
     plan_moves,
 )
@@ -56,7 +56,7 @@ class Rebalancer:
         arrivals = {node_id: stage_index for node_id, (stage_index, _) in self._arrivals.items()}
         statuses = self._capacities.smooth_statuses(self._statuses, now, state.step_interval_s)
         if state.rollback:
-            statuses = {index: include_syncing_replicas(status) for index, status in statuses.items()}
+            statuses = {index: include_connected_replicas(status) for index, status in statuses.items()}
         elif state.step > 0:  # Otherwise a replica needs no earlier step.
             statuses = {index: exclude_unready_hosts(status, state.step) for index, status in statuses.items()}
         return measure_stages(state.config.model.stage_count, statuses, arrivals, state.drain_end_steps)

@@ -2,6 +2,16 @@
 # Installs the programs that the tests start, unless they are on PATH.
 set -eu
 
+if ! command -v weed >/dev/null && [ ! -x .venv/bin/weed ]; then
+    if ! command -v micromamba >/dev/null; then
+        echo "The tests need SeaweedFS; put weed on PATH, or install micromamba, which then fetches it" >&2
+        exit 1
+    fi
+    echo "Installing SeaweedFS"
+    micromamba create --yes --quiet --prefix "$PWD/.venv/seaweedfs" --channel conda-forge seaweedfs >/dev/null
+    ln -sf ../seaweedfs/bin/weed .venv/bin/weed
+fi
+
 pairs="etcd:etcd-server chromium:chromium"
 # The NAT tests create network namespaces, so they run only as root on Linux.
 [ "$(uname) $(id -u)" != "Linux 0" ] || pairs="$pairs ip:iproute2 nft:nftables miniupnpd:miniupnpd-nftables"

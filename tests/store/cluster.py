@@ -50,11 +50,11 @@ class Cluster:
 
 @contextlib.asynccontextmanager
 async def start_cluster(directory, count=3):
-    """Yield the cluster, and a referee's client."""
+    """Yield the cluster, and a client that has no directory."""
     cluster = Cluster(directory)
     endpoints = [await cluster.network.start_node(1 + index, "coordinator") for index in range(count)]
     cluster.contacts = [endpoint.contact for endpoint in endpoints]
-    client = await cluster.network.start_node(20, "referee")
+    client = await cluster.network.start_node(20, "coordinator")
     try:
         for index, endpoint in enumerate(endpoints):
             await cluster.start_node(index, endpoint)

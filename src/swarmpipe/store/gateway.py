@@ -1,11 +1,12 @@
-"""The operator's access to the store through any one coordinator, so that it needs no majority and no S3 key."""
+"""Access to the store through any one coordinator, so that other processes need no majority and no S3 key."""
 
+import contextlib
 from collections.abc import Sequence
 from typing import TypeVar
 
 import msgspec
 
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.store.base import Store
 from swarmpipe.store.members import select_priority
@@ -18,8 +19,10 @@ T = TypeVar("T")
 
 GATEWAY_KEY_COUNT = 100_000
 LISTING_TIMEOUT_S = 300.0
-HEDGE_DELAY_S = 1.0
-HEDGE_BYTES_PER_S = 1 << 20
+PROBE_INTERVAL_S = 0.4
+PROBE_TIMEOUT_S = 0.8
+PROBE_KEY = "probe"  # which no object has
+LAB_ROLES: tuple[Role, ...] = ("coordinator", "referee", "admin")
 
 
 def serve_gateway(store: Store, endpoint: Endpoint) -> None:
@@ -36,9 +39,9 @@ def serve_gateway(store: Store, endpoint: Endpoint) -> None:
     async def handle_list(connection: Connection, request: ListKeys) -> list[str]:
         return (await store.list_keys(request.prefix, request.start_after))[:GATEWAY_KEY_COUNT]
 
-    endpoint.register(GetObject, handle_get, ["admin"], lambda request: select_priority(request.max_bytes))
-    endpoint.register(ListKeys, handle_list, ["admin"])
-    endpoint.register(PutObject, lambda _, request: store.put(validate_key(request.key), request.data), ["admin"])
+    endpoint.register(GetObject, handle_get, LAB_ROLES, lambda request: select_priority(request.max_bytes))
+    endpoint.register(ListKeys, handle_list, LAB_ROLES)
+    endpoint.register(PutObject, lambda _, request: store.put(validate_key(request.key), request.data), LAB_ROLES)
 
 
 class GatewayStore:
@@ -64,20 +67,28 @@ class GatewayStore:
                 return keys
 
     async def delete(self, key: str) -> None:
-        raise UserError(f"the operator cannot delete {key}; only a logged decision deletes")
+        raise UserError(f"only a coordinator can delete {key}, after a logged decision")
 
     async def close(self) -> None:
         """The endpoint belongs to the caller."""
 
     async def _call(self, request: msgspec.Struct, reply_type: type[T], byte_count: int = 0, timeout_s: float = 0) -> T:
+        priority = select_priority(byte_count if isinstance(request, PutObject) else 0)
+
         async def call_gateway(contact: Contact) -> T:
             call_timeout_s = timeout_s or 3 * compute_timeout_s(byte_count)  # the gateway makes requests of its own
-            reply = await self._endpoint.call(contact, request, reply_type, call_timeout_s)
+            reply = await self._endpoint.call(contact, request, reply_type, call_timeout_s, priority)
             self._contacts.sort(key=lambda other: other != contact)
             return reply
 
         try:
-            hedge_delay_s = HEDGE_DELAY_S + byte_count / HEDGE_BYTES_PER_S
-            return await call_first_available(self._contacts, call_gateway, hedge_delay_s)
+            return await call_first_available(
+                self._contacts, call_gateway, PROBE_INTERVAL_S, is_alive=self._probe_gateway
+            )
         except UnavailableError as error:
             raise UnavailableError(f"cannot use the store: {error}") from error
+
+    async def _probe_gateway(self, contact: Contact) -> bool:
+        with contextlib.suppress(UnavailableError):
+            return bool(await self._endpoint.call(contact, GetObject(PROBE_KEY), ObjectCopy, PROBE_TIMEOUT_S))
+        return False

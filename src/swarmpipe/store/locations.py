@@ -15,11 +15,11 @@ from swarmpipe.store.s3 import S3Store
 from swarmpipe.transport.endpoint import Endpoint
 
 
-def connect_store(url: str, endpoint: Endpoint, nodes: Sequence[Contact], own: LocalMember | None = None) -> Store:
-    """Return the store at url, or else that of the directories of nodes and of own."""
+def connect_store(url: str, endpoint: Endpoint, peers: Sequence[Contact], own: LocalMember | None = None) -> Store:
+    """Return a coordinator's store: that at url, or else that of its own directory and those of its peers."""
     if url:
         return S3Store(url)
-    return MajorityStore([*filter(None, [own]), *(RemoteMember(endpoint, contact) for contact in nodes)])
+    return MajorityStore([*filter(None, [own]), *(RemoteMember(endpoint, contact) for contact in peers)])
 
 
 def list_store_directories(path: Path) -> list[Path]:

@@ -1,4 +1,4 @@
-"""Messages to a store node, and from the operator to a coordinator's gateway."""
+"""Messages to a store node, and from the lab's other processes to a coordinator's gateway."""
 
 from typing import NamedTuple
 

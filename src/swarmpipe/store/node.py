@@ -7,7 +7,7 @@ import math
 from collections.abc import Sequence
 from pathlib import Path
 
-from swarmpipe.protocol.contact import COORDINATORS, Contact, Role
+from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import TaskSet, map_concurrently
 from swarmpipe.store.directory import ObjectDirectory
@@ -26,7 +26,6 @@ from swarmpipe.store.messages import (
 )
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
-STORE_ROLES: tuple[Role, ...] = ("coordinator", "referee")
 POLL_INTERVAL_S = 1.0
 RETRY_DELAY_S = 0.1  # while the node does not vote
 FIRST_POLL_TIMEOUT_S = 2.0  # for which a restarted node waits for a silent peer that it does not need
@@ -52,7 +51,7 @@ class StoreNode:
         self._copies: dict[tuple[str, int], asyncio.Task[None]] = {}
         self.member.refusal = "it is starting"
         endpoint.register(ListChanges, self._handle_changes, COORDINATORS)
-        member, register, roles = self.member, endpoint.register, STORE_ROLES
+        member, register, roles = self.member, endpoint.register, COORDINATORS
         register(WriteObject, lambda _, request: member.write_object(request), roles)
         register(ListObjects, lambda _, request: member.list_objects(request), roles)
         register(ReadObject, lambda _, read: member.read_object(read), roles, lambda r: select_priority(r.max_bytes))

@@ -81,7 +81,8 @@ class S3Store:
 
     async def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
         with self._translate_errors(f"list {prefix}"):
-            objects = await self._client.list(prefix or None, offset=start_after or None).collect_async()
+            offset = f"{start_after}!" if start_after else None  # SeaweedFS omits the keys under an offset's directory.
+            objects = await self._client.list(prefix or None, offset=offset).collect_async()
         return sorted(key for item in objects if (key := item["path"]) > start_after and is_valid_key(key))
 
     async def delete(self, key: str) -> None:
@@ -99,7 +100,14 @@ class S3Store:
         try:
             yield
         except (BaseError, OSError) as error:
-            text = str(error).partition("\n\nDebug source")[0]
+            text = _summarize_error(str(error).partition("\n\nDebug source")[0])
             for secret in self._secrets:
                 text = text.replace(secret, "***")
             raise UnavailableError(f"the store {self._url} failed to {operation}: {text[:400]}") from None
+
+
+def _summarize_error(text: str) -> str:
+    """Omit durations and request ids, so that equal failures have equal messages."""
+    if match := re.search(r"status code: ([^:]+):(?:.*<Code>(.*)</Code>\s*<Message>(.*)</Message>)?", text, re.DOTALL):
+        return ": ".join(filter(None, match.groups()))
+    return text.rpartition(" - ")[2]

@@ -17,15 +17,20 @@ async def call_first_available(
     call: Callable[[Target], Awaitable[T]],
     hedge_delay_s: float = HEDGE_DELAY_S,
     target_name: str = "coordinator",
+    is_alive: Callable[[Target], Awaitable[bool]] | None = None,
 ) -> T:
-    """Call the targets in order, each after its predecessor failed or hedge_delay_s passed. The first reply wins."""
+    """Call the targets in order, each after its predecessor failed or hedge_delay_s passed. The first reply wins.
+
+    While is_alive returns True for the latest target, it is merely slow, and the next one is not called.
+    """
     waiting_targets = list(targets)
     tasks: set[asyncio.Future[T]] = set()
     errors: list[UnavailableError] = []
+    is_hedge_due = True
     try:
         while waiting_targets or tasks:
-            if waiting_targets:
-                tasks.add(asyncio.ensure_future(call(waiting_targets.pop(0))))
+            if waiting_targets and is_hedge_due:
+                tasks.add(asyncio.ensure_future(call(target := waiting_targets.pop(0))))
             timeout_s = hedge_delay_s if waiting_targets else None
             done_tasks, tasks = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
             failures = {task: task.exception() for task in done_tasks}
@@ -33,6 +38,7 @@ async def call_first_available(
                 if not isinstance(failure, UnavailableError):
                     return task.result()
                 errors.append(failure)
+            is_hedge_due = bool(done_tasks or not is_alive or not await is_alive(target))
     finally:
         for task in tasks:
             task.cancel()

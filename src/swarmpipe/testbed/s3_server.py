@@ -1,0 +1,100 @@
+"""A SeaweedFS server on loopback, for runs whose store is a bucket."""
+
+import contextlib
+import json
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.store.s3 import S3Store
+
+BUCKET = "swarmpipe"
+STORE_URL = f"s3://{BUCKET}/run"
+PORT_COUNT = 8
+START_TIMEOUT_S = 120.0
+_LOOPBACK = "127.0.0.1"
+# The shell kills its process group when stdin closes, which also happens when the launcher receives SIGKILL.
+_WRAPPER = '"$@" & read line; kill -9 0'
+
+
+def find_executable() -> str:
+    if not (path := shutil.which("weed") or shutil.which("weed", path=Path(sys.executable).parent)):
+        raise UserError("an S3 store needs SeaweedFS; put weed on PATH, or run scripts/install_system_packages.sh")
+    return path
+
+
+class S3Server:
+    """environment has the variables with which a client reaches it."""
+
+    def __init__(self, directory: Path, ports: Sequence[int]) -> None:
+        self._directory = directory.absolute()
+        self._ports = ports
+        self._process: subprocess.Popen[bytes] | None = None
+        self.port = ports[6]
+        self.environment = {
+            "AWS_ENDPOINT_URL": f"http://{_LOOPBACK}:{self.port}",
+            "AWS_ENDPOINT_URL_S3": f"http://{_LOOPBACK}:{self.port}",
+            "AWS_ACCESS_KEY_ID": secrets.token_hex(8),
+            "AWS_SECRET_ACCESS_KEY": secrets.token_hex(16),
+        }
+
+    def start_process(self) -> None:
+        """Return without waiting. The server keeps the objects of its earlier runs."""
+        if self._process:
+            return
+        self._directory.mkdir(parents=True, exist_ok=True)
+        keys = {"accessKey": self.environment["AWS_ACCESS_KEY_ID"]}
+        keys["secretKey"] = self.environment["AWS_SECRET_ACCESS_KEY"]
+        identity = {"name": "lab", "credentials": [keys], "actions": ["Admin", "Read", "Write", "List"]}
+        (self._directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        names = [f"{service}.port{kind}" for service in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
+        flags = [f"-{name}={port}" for name, port in zip(names, self._ports, strict=True)]
+        flags += [f"-ip={_LOOPBACK}", f"-ip.bind={_LOOPBACK}", "-master.telemetry=false", "-s3.port.iceberg=0"]
+        flags += ["-dir=.", "-s3", "-s3.config=s3.json", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]
+        flags += ["-master.volumeSizeLimitMB=1024", "-volume.max=1000", "-volume.minFreeSpace=100MiB"]
+        with (self._directory / "server.log").open("ab") as log:
+            self._process = subprocess.Popen(
+                ["sh", "-c", _WRAPPER, "sh", find_executable(), "server", *flags],
+                cwd=self._directory,
+                env={"PATH": os.environ["PATH"], "HOME": str(self._directory)},
+                stdin=subprocess.PIPE,
+                stdout=log,
+                stderr=log,
+                process_group=0,
+            )
+
+    def wait_until_ready(self) -> None:
+        """Create the bucket, and return once it accepts an object."""
+        deadline = time.monotonic() + START_TIMEOUT_S
+        while True:
+            with contextlib.suppress(UnavailableError, subprocess.SubprocessError):
+                self.run_shell(f"s3.bucket.create -name {BUCKET}")
+                return run_event_loop(S3Store(f"s3://{BUCKET}", self.environment).put("ready", b""))
+            if time.monotonic() > deadline:
+                raise UserError(f"SeaweedFS did not start; see {self._directory / 'server.log'}")
+            time.sleep(0.2)
+
+    def run_shell(self, *commands: str) -> str:
+        master, filer = (f"{_LOOPBACK}:{self._ports[index]}.{self._ports[index + 1]}" for index in (0, 4))
+        command = [find_executable(), "shell", f"-master={master}", f"-filer={filer}"]
+        options = {"input": "\n".join(commands) + "\n", "timeout": 30, "cwd": self._directory}
+        environment = {"HOME": str(self._directory)}
+        return str(subprocess.run(command, capture_output=True, text=True, env=environment, **options).stdout)  # type: ignore[call-overload]
+
+    def send_signal(self, signal_number: int) -> None:
+        if self._process:
+            os.killpg(self._process.pid, signal_number)
+
+    def kill_process(self) -> None:
+        if process := self._process:
+            self.send_signal(signal.SIGKILL)
+            process.communicate()
+            self._process = None

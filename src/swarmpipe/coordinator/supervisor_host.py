@@ -28,6 +28,7 @@ from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import lock_directory
+from swarmpipe.store.gateway import GatewayStore
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.link import Link
 
@@ -67,6 +68,7 @@ class SupervisorHost:
             archive = stack.enter_context(contextlib.closing(Archive(settings.directory / ARCHIVE_FILE_NAME)))
             self._endpoint = Endpoint(self.lab.credentials, link=self._link, max_connections=MAX_CONNECTIONS)
             stack.push_async_callback(self._endpoint.close)
+            self.store = GatewayStore(self._endpoint, description.coordinators)
             self._replica = await self._follower.open_replica(archive, self._endpoint)
             await self._endpoint.listen(settings.listen_host, contact.port)
             tasks = TaskSet()

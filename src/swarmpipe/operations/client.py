@@ -21,6 +21,7 @@ from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.archive import Archive, DamagedArchiveError
+from swarmpipe.store.gateway import GatewayStore
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.hedging import call_first_available
 
@@ -55,6 +56,7 @@ class LiveRun:
 class AdminClient(CoordinatorClient):
     def __init__(self, endpoint: Endpoint, contacts: Sequence[Contact], cache_path: Path | None = None) -> None:
         super().__init__(endpoint, contacts)
+        self.store = GatewayStore(endpoint, contacts)
         self._cache_path = cache_path
 
     async def query(self, message: msgspec.Struct, reply_type: type[T]) -> T:

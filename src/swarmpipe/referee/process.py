@@ -50,6 +50,7 @@ from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import lock_directory
+from swarmpipe.store.gateway import GatewayStore
 from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.link import Link
 from swarmpipe.verification.materials import MissingWeightsError
@@ -104,6 +105,7 @@ class Referee:
             self.events = EventLog(settings.directory, settings.is_verbose)
             self.events.node_id = self._node_id
             self.endpoint = Endpoint(self.lab.credentials, link=self.link, max_connections=MAX_CONNECTIONS)
+            self.store = GatewayStore(self.endpoint, description.coordinators[::-1])  # the first is usually the leader
             self._client = CoordinatorClient(self.endpoint, description.coordinators)
             self._metrics = MetricsWriter(settings.directory) if settings.writes_tensorboard else None
             self._tasks = TaskSet()

@@ -41,6 +41,8 @@ class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
     supervisor_host: Contact | None = None  # only in the directory of that host
     other_referees: list[Contact] = []  # of `init`; the log has those that were added later
     added_referee: Contact | None = None  # only in the directory of such a referee
+    store: str = ""  # an s3:// URL; without one, each coordinator has a directory of the store
+    generation: int = 0  # of this lab. The marker of a higher one in the store fences it.
     first_key_generation: int = 0  # of the keys that this lab started with; no former lab has retired it
 
     @property

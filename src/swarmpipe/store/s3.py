@@ -81,7 +81,8 @@ class S3Store:
 
     async def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
         with self._translate_errors(f"list {prefix}"):
-            offset = f"{start_after}!" if start_after else None  # SeaweedFS omits the keys under an offset's directory.
+            # SeaweedFS puts the keys under "a/" before "a-b", so the offset ends before any such name could differ.
+            offset = re.split("[-.]", start_after)[0].rstrip("/")[:-1] + "!" if start_after else None
             objects = await self._client.list(prefix or None, offset=offset).collect_async()
         return sorted(key for item in objects if (key := item["path"]) > start_after and is_valid_key(key))
 

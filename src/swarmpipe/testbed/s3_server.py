@@ -55,6 +55,8 @@ class S3Server:
         keys["secretKey"] = self.environment["AWS_SECRET_ACCESS_KEY"]
         identity = {"name": "lab", "credentials": [keys], "actions": ["Admin", "Read", "Write", "List"]}
         (self._directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        # After a start, a second new volume would block all writes for 15 s.
+        (self._directory / "master.toml").write_text("[master.volume_growth]\ncopy_1 = 1\n")
         names = [f"{service}.port{kind}" for service in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
         flags = [f"-{name}={port}" for name, port in zip(names, self._ports, strict=True)]
         flags += [f"-ip={_LOOPBACK}", f"-ip.bind={_LOOPBACK}", "-master.telemetry=false", "-s3.port.iceberg=0"]

@@ -13,15 +13,21 @@ from swarmpipe.runtime.errors import ProtocolError
 EMPTY_DIGEST = hash_bytes(b"")  # of a tile that gets a zero update
 
 
+def get_repetition_id(round_id: bytes) -> bytes:
+    """Return the id of the round that repeats this one after a flag. A contribution to either is valid in both."""
+    return round_id[:-1] + bytes([round_id[-1] ^ 1])
+
+
 def validate_contribution(
     config: RunConfig, tile: Tile, round_id: bytes, admitted: Sequence[tuple[bytes, int]], item: AggregateInput
 ) -> None:
     """Check an input whose signature is verified. admitted lists (update id, hop count) of its signer."""
     update_ids = [update_id for update_id, _ in admitted]
-    expected = ContributionStatement(round_id, tile.index, update_ids, hash_bytes(item.payload))
+    round_ids, digest = (round_id, get_repetition_id(round_id)), hash_bytes(item.payload)
+    expected = [ContributionStatement(key, tile.index, update_ids, digest) for key in round_ids]
     if (
         not admitted
-        or item.statement.read(ContributionStatement) != expected
+        or item.statement.read(ContributionStatement) not in expected
         or item.hop_counts != [hop_count for _, hop_count in admitted]
     ):
         raise ProtocolError(

@@ -109,17 +109,24 @@ class TileCustody:
             self.first_aggregators = select_aggregators(self._stage, members, ())[:tile_count]
             self._connected_ids = {member.node_id for member in self.first_aggregators}
 
-    def assign_tiles(self, replicas: Sequence[Member], excluded_ids: Collection[int]) -> list[TileAssignment]:
-        """A tile that should move stays with a holder of its state for this round, and is backed up to the next one."""
+    def assign_tiles(
+        self, replicas: Sequence[Member], excluded_ids: Collection[int], first_owners: Sequence[Member] = ()
+    ) -> list[TileAssignment]:
+        """A tile that should move stays with a holder of its state for this round, and is backed up to the next one.
+
+        In a repetition, first_owners are the aggregators by tile index that have the contributions already.
+        """
         stage = self._stage
         previous = stage.state.stages[stage.stage_index].optimizer.list_tiles(len(stage.layout.tiles))
         members = [member for member in replicas if member.node_id not in excluded_ids] or replicas
         allowed = list_allowed_aggregators(stage, members)
         incumbent_ids = {record.state_holder_id for record in previous} | self._connected_ids
+        incumbent_ids.update(member.node_id for member in first_owners)
         self._connected_ids, self.first_aggregators = set(), []  # so that a repeated round can try other aggregators
         candidates = select_aggregators(stage, allowed, incumbent_ids)
         parents = self._select_parent_states(previous, replicas, allowed)
-        preferred = _balance_tiles(stage, [holders for _, holders in parents], candidates)
+        choices = [holders or first_owners[index : index + 1] for index, (_, holders) in enumerate(parents)]
+        preferred = _balance_tiles(stage, choices, candidates)
         # A fixed secret order, through which each tile's backups rotate, so that no replica can block them for long.
         rotation = sorted(
             candidates if len({member.host_id for member in candidates}) > 1 else members,

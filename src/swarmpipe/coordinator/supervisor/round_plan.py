@@ -84,6 +84,7 @@ def create_plan(
     replicas: Collection[Member],
     admitted: Mapping[int, Sequence[SubmittedUpdate]],
     assignments: Sequence[TileAssignment],
+    first_owners: Sequence[Member] = (),
 ) -> RoundPlan:
     """Aggregators come first, since they relay the plan and every replica has connections to them anyway."""
     owners = {item.owner for item in assignments}
@@ -102,8 +103,9 @@ def create_plan(
                 item.parent_root,
                 item.backup_target.node_id if item.backup_target else 0,
                 item.is_backup_required,
+                item.owner in first_owners[index : index + 1],
             )
-            for item in assignments
+            for index, item in enumerate(assignments)
         ],
         create_schedule(stage, replicas, assignments),
         [root[:ROOT_PREFIX_SIZE] for root in named_roots],

@@ -16,6 +16,7 @@ from swarmpipe.protocol.work import AggregateInput, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
+from swarmpipe.verification.round_rules import get_repetition_id
 from swarmpipe.worker.averaging.aggregator import Aggregator
 from swarmpipe.worker.averaging.backups import BackupPermits, BackupSender
 from swarmpipe.worker.averaging.contributor import Contributor
@@ -76,6 +77,10 @@ class Averager:
         sender = TileSender(context.endpoint, plan.schedule.timeout_s)
         aggregator = Aggregator(context, plan, sender, self.states, self._backups, self.compute_aggregate)
         self.round = driver = RoundDriver(context, plan, aggregator, sender, self._store_if_current)
+        if (previous := self._previous_round) and get_repetition_id(previous.plan.round_id) == plan.round_id:
+            driver.reuse_contributions(previous)
+        if previous:
+            previous.machine.inputs.clear()
         if driver.machine.own_indices:
             driver.start_task(aggregator.run(lambda message: driver.add_published(context.node_id, message)))
         admitted_ids = [update_id for update_id, _ in plan.contributors.get(context.node_id, ())]
@@ -83,10 +88,16 @@ class Averager:
         if updates and len(updates) == len(admitted_ids):
             update_ids = [update_id.hex() for update_id in admitted_ids]
             context.events.emit("contributed", step=plan.step, round_id=plan.round_id, update_ids=update_ids)
-            contributor = Contributor(context, plan, sender, lambda tile: self.encode_contribution(tile, updates))
+            contributor = Contributor(
+                context, plan, sender, lambda tile: self.encode_contribution(tile, updates), driver.delivered_indices
+            )
             driver.start_task(contributor.run(driver.add_input))
         driver.perform_effects()
         self._round_changes.notify()
+
+    def release_inputs(self, saved_step: int) -> None:
+        if self.round and self.round.plan.step <= saved_step:
+            self.round.machine.inputs.clear()
 
     def collect_result(self, result: RoundResult) -> None:
         """A result without tiles needs no plan."""

@@ -23,8 +23,15 @@ class Contributor:
     """Tiles are encoded only when the window admits them, so the contribution is never held whole."""
 
     def __init__(
-        self, context: ReplicaContext, plan: RoundPlan, sender: TileSender, encode_tile: Callable[[Tile], bytes]
+        self,
+        context: ReplicaContext,
+        plan: RoundPlan,
+        sender: TileSender,
+        encode_tile: Callable[[Tile], bytes],
+        delivered_indices: set[int],
     ) -> None:
+        """The tiles in delivered_indices are skipped, and each tile that its aggregator acknowledges is added."""
+        self._delivered_indices = delivered_indices
         self._context = context
         self._plan = plan
         self._sender = sender
@@ -33,7 +40,8 @@ class Contributor:
         contacts = {contact.node_id: contact for contact in plan.replicas}
         self._assignments: dict[Contact, list[Tile]] = {}
         for tile, duty in zip(context.layout.tiles, plan.tiles, strict=True):
-            self._assignments.setdefault(contacts[duty.aggregator_id], []).append(tile)
+            if tile.index not in delivered_indices:
+                self._assignments.setdefault(contacts[duty.aggregator_id], []).append(tile)
 
     async def run(self, add_own_input: Callable[[int, Contribute], None]) -> None:
         assignments = self._assignments
@@ -43,10 +51,11 @@ class Contributor:
                 return await self._send_tiles(contact, assignments[contact])
             for tile in assignments[contact]:
                 add_own_input(tile.index, await self._create_message(tile))
+                self._delivered_indices.add(tile.index)
 
         # A random order spreads the first tiles of all contributors over all aggregators. One with an unusual load
         # comes first, because it needs longest to publish.
-        max_load = MAX_LOAD_RATIO * self._context.layout.parameter_count / len(assignments)
+        max_load = MAX_LOAD_RATIO * self._context.layout.parameter_count / max(1, len(assignments))
         contacts = random.sample(list(assignments), len(assignments))
         contacts.sort(key=lambda contact: sum(tile.size for tile in assignments[contact]) <= max_load)
         await asyncio.gather(*map(contribute_to, contacts))
@@ -65,6 +74,7 @@ class Contributor:
             message_count=len(tiles),
             mean_message_bytes=mean_size * self._context.config.optimizer.contribution_bits // 8,
             create_message=create_message,
+            on_delivered=lambda position: self._delivered_indices.add(tiles[position].index),
         )
         await self._sender.send(transfer)
 

@@ -36,6 +36,8 @@ class RoundDriver:
         self.machine = RoundMachine(context.layout, context.node_id, plan, time.monotonic())
         # The first replicas are the aggregators, to which this one has connections already.
         self.sources = [item for item in plan.replicas[:MAX_AGGREGATOR_COUNT] if item.node_id != context.node_id]
+        self.delivered_indices: set[int] = set()  # of the tiles whose aggregators have this replica's contribution
+        self.is_cancelled = False
         self._context = context
         self._aggregator = aggregator
         self._sender = sender
@@ -48,12 +50,22 @@ class RoundDriver:
         task.add_done_callback(self._tasks.remove)
         return task
 
+    def reuse_contributions(self, first: "RoundDriver") -> None:
+        """Continue the round that this one repeats, so that no unchanged contribution is sent twice."""
+        self.machine.reuse_inputs(first.machine)
+        node_id = self._context.node_id
+        if self.plan.contributors.get(node_id) == first.plan.contributors.get(node_id):
+            self.delivered_indices = {index for index in first.delivered_indices if self.plan.tiles[index].has_inputs}
+
     def cancel_tasks(self) -> None:
+        self.is_cancelled = True
         for task in self._tasks:
             task.cancel()
 
     def add_input(self, tile_index: int, message: Contribute) -> None:
         """Accept a contribution whose signature is verified."""
+        if self.is_cancelled:  # After an acknowledgement, its sender would not send it to a repetition.
+            raise UnavailableError(f"round {self.plan.round_id.hex()[:16]} is cancelled")
         self.machine.add_input(tile_index, message.statement, message.payload, time.monotonic())
         self.perform_effects()
 

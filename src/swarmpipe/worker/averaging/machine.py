@@ -66,7 +66,7 @@ class Gathering:
     inputs: dict[int, dict[int, AggregateInput]]  # by the index of an open tile, and by contributor
     awaited_ids: dict[int, set[int]]  # by the index of an open tile
     input_bytes: int = 0
-    own_input_bytes: int = 0
+    own_input_bytes: int = 0  # of the inputs that crossed no link in this round
 
 
 @dataclass
@@ -92,9 +92,12 @@ class RoundMachine:
         self.own_indices = [index for index, duty in enumerate(plan.tiles) if duty.aggregator_id == node_id]
         self.published = {EMPTY_DIGEST: b""}  # by digest
         self.wake_time = math.inf
+        # These stay until the step is saved, since a repetition reuses them. By tile index and contributor.
+        self.inputs: dict[int, dict[int, AggregateInput]] = {index: {} for index in self.own_indices}
+        self._input_deadline = Deadline(now, plan.schedule.contribution_s, plan.schedule.timeout_s)
         self.phase: Gathering | Collecting | Collected = Gathering(
-            Deadline(now, plan.schedule.contribution_s, plan.schedule.timeout_s),
-            {index: {} for index in self.own_indices},
+            self._input_deadline,
+            dict(self.inputs),
             {index: set(plan.contributors) for index in self.own_indices},
         )
         self._layout = layout
@@ -107,6 +110,20 @@ class RoundMachine:
         self._lost_ids: set[int] = set()
         groups = list_publication_groups(plan.replicas)
         self._group = next((group for group in groups if any(item.node_id == node_id for item in group)), ())
+
+    def reuse_inputs(self, first: "RoundMachine") -> None:
+        """Take the inputs of the round that this one repeats, except those of contributors whose updates changed."""
+        phase, contributors = self.phase, self.plan.contributors
+        assert isinstance(phase, Gathering)
+        for index in self.inputs.keys() & first.inputs.keys():
+            for node_id, item in first.inputs[index].items():
+                if contributors.get(node_id) == first.plan.contributors[node_id]:
+                    phase.inputs[index][node_id] = item
+                    phase.awaited_ids[index].remove(node_id)
+                    phase.input_bytes += self._input_sizes[index]
+        phase.own_input_bytes = phase.input_bytes
+        if all(self.inputs.values()):  # The few contributors that send again must not set the pace.
+            phase.deadline.projected_s = first._input_deadline.projected_s
 
     def add_input(self, tile_index: int, statement: Signed, payload: bytes, now: float) -> None:
         """Accept a contribution whose signature is verified. A repeated one is ignored."""

@@ -41,6 +41,7 @@ class Transfer:
     mean_message_bytes: int
     create_message: Callable[[int], Awaitable[Message]]
     wait_until_ready: Callable[[int], Awaitable[object]] | None = None
+    on_delivered: Callable[[int], None] = lambda _: None
     priority: Priority = Priority.AVERAGING
     timeout_s: float | None = None  # of each message; by default the round's
 
@@ -64,12 +65,12 @@ class TileSender:
                     if transfer.wait_until_ready:
                         await transfer.wait_until_ready(position)
                     async with self._reserve_window(transfer.phase, transfer.mean_message_bytes):
-                        await self._deliver_message(transfer, await transfer.create_message(position))
+                        await self._deliver_message(transfer, position, await transfer.create_message(position))
 
         concurrency = math.ceil(self._window_bytes / (transfer.peer_count * transfer.mean_message_bytes))
         await asyncio.gather(*(send_remaining() for _ in range(min(concurrency, transfer.message_count))))
 
-    async def _deliver_message(self, transfer: Transfer, message: Message) -> None:
+    async def _deliver_message(self, transfer: Transfer, position: int, message: Message) -> None:
         """Try twice, because one failed dial would make an aggregator wait for its deadline."""
         arguments = transfer.contact, message, type(None), transfer.timeout_s or self._timeout_s, transfer.priority
         with contextlib.suppress(RefusedError):  # Later tiles may still be open.
@@ -79,6 +80,7 @@ class TileSender:
                 if isinstance(error, RefusedError) or transfer.phase is Phase.BACK_UP:
                     raise
                 await self._endpoint.call(*arguments)
+            transfer.on_delivered(position)
 
     async def relay_publication(self, contact: Contact, message: Publish) -> None:
         with contextlib.suppress(UnavailableError):

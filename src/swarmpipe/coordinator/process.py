@@ -299,9 +299,10 @@ class Coordinator:
             self.events.emit("diverged", step=entry.step, reason=entry.pause_reason)
         elif isinstance(entry, entries.RefereeAdded):
             self._update_referees()
-        elif isinstance(entry, entries.NodesFlagged):
-            for flag in entry.flags:
-                self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)
+        elif isinstance(entry, entries.NodesConvicted):
+            self.events.emit("convicted", node_ids=[flag.node_id for flag in entry.flags])
+        for flag in entries.list_flags(entry):
+            self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)
         if isinstance(entry, entries.StepSaved | entries.RollbackRequested) and self.is_leader:
             for contact in list_referees(self.lab.description, self.state):
                 self.endpoint.send(contact, LogAdvanced())

@@ -119,6 +119,7 @@ class StageContext:
     max_tick_interval_s: float = 2.0  # Beyond this, the process was paused or starved, and no subject could reach it.
     typical_service_s: float = 0.0  # the members' median at the latest status, or 0
     timeout_count: int = 0  # the rounds since the latest saved step that have failed after their timeout
+    aggregation_s: float = 0.0  # the duration of the latest complete Aggregating phase
     statuses: Mapping[int, StageStatus] = field(default_factory=dict)  # the latest of each stage
     swarm_member_count: int = 0  # of all stages, by their latest statuses
     departed_ids: set[int] = field(default_factory=set)  # the members that have sent Leave since training ended

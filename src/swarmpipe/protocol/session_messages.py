@@ -237,6 +237,7 @@ class TileDuty(Message, frozen=True):
     parent_root: bytes = b""  # the optimizer state to start from, which the aggregator holds; none for the zero state
     backup_id: int = 0  # the replica that gets a copy of the next state, if any
     is_backup_required: bool = True  # otherwise it may use only idle uplink time
+    has_inputs: bool = False  # The same session of the aggregator had this tile in the round that this one repeats.
 
 
 class RoundSchedule(Message, frozen=True):

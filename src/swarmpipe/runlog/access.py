@@ -17,7 +17,12 @@ RELAY_UPDATE_INTERVAL_S = 1.0
 RELAY_UPDATE_TIMEOUT_S = 10.0
 
 AccessEntry = (
-    entries.NodesFlagged | entries.FlagOverturned | entries.InviteRevoked | entries.KeysRetired | entries.RunRestored
+    entries.NodesFlagged
+    | entries.NodesConvicted
+    | entries.FlagOverturned
+    | entries.InviteRevoked
+    | entries.KeysRetired
+    | entries.RunRestored
 )
 
 
@@ -33,7 +38,7 @@ class AccessListBuilder:
             self._revoked_invite_ids = set(state.revoked_invite_ids)
             nodes = map(state.nodes.read_value, state.nodes)
             self._revoked_ids = {node.node_id for node in nodes if node.invite_id in state.revoked_invite_ids}
-        excluded_ids = pack_ids(self._revoked_ids.union(state.flags))
+        excluded_ids = pack_ids(self._revoked_ids.union(state.flags, state.convictions))
         return AccessList(state.entry_count, excluded_ids, dict(state.key_generations), dict(state.kept_keys))
 
 

@@ -266,11 +266,24 @@ class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}
     round_trip_s: float = 0.0  # of a microbatch
     training_loss: float = 0.0  # as the last stage reports it, smoothed; 0 if unknown
     suspect_ids: list[int] = []  # The step has no work, and is saved so that the values of these nodes become stale.
+    late_flags: list[Flag] = []  # Those of each NodesConvicted since the previous step. They apply after this one.
 
 
 class NodesFlagged(BaseEntry, frozen=True):
     flags: list[Flag]
     unix_time: float = 0.0  # 0 before 0.4.0
+
+
+class RoundsRepeated(BaseEntry, frozen=True):
+    """Starts the one repetition of the rounds that flags have abandoned. No flag follows before step is saved."""
+
+    step: int
+
+
+class NodesConvicted(BaseEntry, frozen=True):
+    """Verdicts after RoundsRepeated. Their nodes get no more work, and are flagged by StepSaved.late_flags."""
+
+    flags: list[Flag]
 
 
 class FlagOverturned(BaseEntry, frozen=True):
@@ -472,6 +485,8 @@ Entry = (
     | BatchesLeased
     | StepSaved
     | NodesFlagged
+    | RoundsRepeated
+    | NodesConvicted
     | AppealFiled
     | RefereeAdded
     | HeldoutMeasured
@@ -484,3 +499,10 @@ Entry = (
     | OperatorEntry
 )
 Proposal = tuple[Entry, list[bytes]]  # with the blobs that must be durable on a majority first
+
+
+def list_flags(entry: Entry) -> list[Flag]:
+    """Return the flags that take effect with entry."""
+    if isinstance(entry, StepSaved):
+        return entry.late_flags
+    return entry.flags if isinstance(entry, NodesFlagged) else []

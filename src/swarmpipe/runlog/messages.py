@@ -124,6 +124,8 @@ class StageStatus(Message, frozen=True):
     traffic: StageTraffic = StageTraffic()
     empty_step: int = -1  # the step for which the stage has prepared a record without work
     prepared_step: int = -1  # the step for which it has prepared any record
+    abandoned_step: int = -1  # the step whose round a flag has abandoned, until the log has its RoundsRepeated
+    is_salvaging: bool = False  # With abandoned_step: the replicas still get time to repeat their passes.
     hop_failures: list[tuple[int, int]] = []  # Each is the id of a replica, and of a batch that failed beyond it.
     suspect_ids: list[int] = []  # These nodes have a dispute or an unresolved screen, so their consumers wait.
     blocking_ids: list[int] = []  # With empty_step: the suspects that hold back the stage's work until it is stale.
@@ -170,13 +172,13 @@ class CopyEvidence(Message, frozen=True):
 
 
 class DelaySaves(Message, frozen=True):
-    """From a referee to every coordinator, repeated from a conviction until the log has its flag."""
+    """From a referee to every coordinator, repeated from a conviction until the log has its verdict."""
 
     entry_counts: dict[int, int]  # Each Flag.entry_count, by node id. The sender's log may lack a later overturn.
 
 
 class FlagNode(Message, frozen=True):
-    """From the referee to the leader. Reply: None, once the flag is in the log."""
+    """From the referee to the leader. Reply: None, once the log has the flag or the conviction."""
 
     flag: Flag
 

@@ -58,13 +58,15 @@ class RunState(msgspec.Struct):
     drain_end_steps: dict[int, int] = {}  # by the id of each draining node, oldest first
     is_started: bool = False
     is_paused: bool = False
-    pause_entry_count: int = 0  # The entry_count after `admin pause` while the step in progress is still due, or 0.
+    pause_entry_count: int = 0  # The entry_count after a pause began, while its last step is still due, or 0.
     training_s: float = 0.0  # since step 0, without pauses
     last_saved: entries.StepSaved | None = None
     nodes: Table[int, NodeRecord] = msgspec.field(default_factory=Table)
     node_ids: Table[bytes, int] = msgspec.field(default_factory=Table)  # by public key
     accounts: Accounts = msgspec.field(default_factory=Accounts)
     flags: Table[int, Flag] = msgspec.field(default_factory=Table)
+    is_step_repeated: bool = False  # The next step has its RoundsRepeated.
+    convictions: dict[int, Flag] = {}  # By node id. They become flags with the next step.
     recent_flag_steps: dict[int, int] = {}  # Of the flags within flag_lifetime_steps, by node id. Workers get these.
     appeals: Table[int, Appeal] = msgspec.field(default_factory=Table)  # each node's latest
     open_appeal_ids: set[int] = set()
@@ -255,11 +257,11 @@ class RunState(msgspec.Struct):
 
     def get_rejection(self, node_id: int) -> str:
         """Return why this admitted node may not work, or ""."""
-        if flag := self.flags.get(node_id):
+        if flag := self.flags.get(node_id) or self.convictions.get(node_id):
             suspension = self.get_account_rejection(self.nodes[node_id].account)
             return (
                 f"node {node_id} is flagged: {flag.reason} (evidence {flag.evidence_id.hex()[:16]}); "
-                f"{suspension or 'the suspension of its account has ended'}. Faulty memory can cause a flag: test it, "
+                f"{suspension or 'its account is not suspended now'}. Faulty memory can cause a flag: test it, "
                 "and then use `swarmpipe volunteer appeal`, or join with a new --directory after the suspension"
             )
         if self.is_revoked(node_id):
@@ -279,7 +281,12 @@ class RunState(msgspec.Struct):
     def accepts_flag(self, flag: Flag) -> bool:
         """Return False after the run's end, for a flagged node, or if a flag was overturned since this check began."""
         balance = self.ledger.get_balance(flag.node_id)
-        return self.phase != "finished" and not balance.is_flagged and flag.entry_count >= balance.overturn_entry_count
+        is_new = not (balance.is_flagged or flag.node_id in self.convictions)
+        return self.phase != "finished" and is_new and flag.entry_count >= balance.overturn_entry_count
+
+    def is_convicted(self, node_id: int) -> bool:
+        """Return whether the node is flagged, or will be with the next step."""
+        return node_id in self.flags or node_id in self.convictions
 
     def get_holder_account(self, node_id: int) -> str:
         """Return the account that two holders may not share, or "" if the operator vouches for the node's host."""
@@ -289,9 +296,8 @@ class RunState(msgspec.Struct):
 
     def count_hosts(self, holders: Sequence[Holder]) -> int:
         """Return the number of unflagged holders that differ in host and account."""
-        keys = [
-            (item.host_id, self.get_holder_account(item.node_id)) for item in holders if item.node_id not in self.flags
-        ]
+        holders = [item for item in holders if not self.is_convicted(item.node_id)]
+        keys = [(item.host_id, self.get_holder_account(item.node_id)) for item in holders]
         return count_independent(keys, len(keys))
 
     def depends_on_flagged(self, dependencies: bytes) -> bool:
@@ -339,6 +345,7 @@ class RunState(msgspec.Struct):
         """Apply all of an entry that decisions depend on. complete_entry must follow before the next entry."""
         self.ledger.entry_ids, self.ledger.entry_passes = set(), []
         self.period_ends.apply_entry(entry, self.entry_count, self.step, self.next_step)
+        was_paused = self.is_paused or self.divergence
         match entry:
             case entries.RolesAssigned():
                 self.leader_index, self.supervisor_indices = entry.leader_index, entry.supervisor_indices
@@ -363,13 +370,15 @@ class RunState(msgspec.Struct):
             case entries.StepSaved():
                 self._apply_step(entry, records)
                 self.drain_end_steps = {n: step for n, step in self.drain_end_steps.items() if step >= entry.step}
+                self.is_step_repeated = False
+                self._apply_flags(entry.late_flags, entry.unix_time, is_late=True)
             case entries.NodesFlagged():
                 unix_time = entry.unix_time or (self.last_saved.unix_time if self.last_saved else 0.0)
-                for flag in entry.flags:
-                    self._set_flag(flag.node_id, flag)
-                    self.ledger.apply_flag(self.step, unix_time, flag)
-                    for stage in self.stages:
-                        stage.optimizer.apply_flag(flag.node_id)
+                self._apply_flags(entry.flags, unix_time, is_late=False)
+            case entries.RoundsRepeated():
+                self.is_step_repeated = True
+            case entries.NodesConvicted():
+                self.convictions.update({flag.node_id: flag for flag in entry.flags})
             case entries.FlagOverturned():
                 self._set_flag(entry.node_id, None)
                 self._answer_appeal(entry.node_id, OVERTURN_ANSWER)
@@ -393,8 +402,6 @@ class RunState(msgspec.Struct):
             case entries.InviteRevoked():
                 self.revoked_invite_ids.add(entry.invite_id)
             case entries.PauseChanged():
-                if not self.is_paused and self.step >= 0:
-                    self.pause_entry_count = self.entry_count + 1
                 self.is_paused = entry.is_paused
                 if self.divergence and not entry.is_paused:
                     self.divergence, self.baseline_step = "", self.step
@@ -447,9 +454,11 @@ class RunState(msgspec.Struct):
             case entries.RunFinished():
                 self.phase = "finished"
                 self.ledger.apply_settlement(self.step, self.ledger.list_unsettled_ids())
-        is_step_forbidden = self.has_training_ended or self.has_last_step or self.divergence
-        if is_step_forbidden or not self.is_paused or isinstance(entry, entries.StepSaved):
+        is_step_forbidden = self.has_training_ended or self.has_last_step or self.step < 0
+        if is_step_forbidden or not (self.is_paused or self.divergence) or isinstance(entry, entries.StepSaved):
             self.pause_entry_count = 0
+        elif not was_paused:
+            self.pause_entry_count = self.entry_count + 1
         self.period_ends.update_open_step(entry, self.has_last_step)
         self.entry_count += 1
 
@@ -470,6 +479,14 @@ class RunState(msgspec.Struct):
         for invite in invites:
             self.invites[invite.invite_id] = invite
             self.accounts.open_account(invite.account)
+
+    def _apply_flags(self, flags: Sequence[Flag], unix_time: float, is_late: bool) -> None:
+        for flag in flags:
+            self.convictions.pop(flag.node_id, None)
+            self._set_flag(flag.node_id, flag)
+            self.ledger.apply_flag(self.step, unix_time, flag)
+            for stage in self.stages:
+                stage.optimizer.apply_flag(flag.node_id)
 
     def _set_flag(self, node_id: int, flag: Flag | None) -> None:
         """Add or remove a flag. It suspends the account's other nodes too, except the trusted ones."""

@@ -117,6 +117,7 @@ class Replica:
         if view.flagged_ids != context.view.flagged_ids or not context.flagged_ids:
             context.flagged_ids = frozenset(unpack_ids(view.flagged_ids))
         context.view = view
+        self.averager.release_inputs(context.saved_step)
         for contact in view.first_aggregators:
             if contact.node_id != context.node_id:
                 context.tasks.spawn(context.endpoint.connect(contact))

@@ -72,8 +72,8 @@ class Leader:
         self._rebalancer.handle_entry(entry, now)
 
     def propose_entry(self, now: float, unix_time: float) -> Proposal | None:
-        if flags := self._propose_flags():
-            return flags, []
+        if verdicts := self._propose_flags() or self._propose_repetition():
+            return verdicts, []
         if proposal := self._propose_step(now, unix_time):
             return proposal
         for message in self.pending_audits.values():
@@ -148,9 +148,22 @@ class Leader:
         # The operator may have paused at total_steps in order to raise it.
         return entries.TrainingEnded() if (state.has_last_step and not state.is_paused) or is_forgone else None
 
-    def _propose_flags(self) -> entries.NodesFlagged | None:
-        self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if self.state.accepts_flag(flag)}
-        return entries.NodesFlagged(list(self.pending_flags.values())) if self.pending_flags else None
+    def _propose_flags(self) -> entries.NodesFlagged | entries.NodesConvicted | None:
+        """Once a step has repeated its rounds, further flags wait for it, unless it will have no work."""
+        state = self.state
+        self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if state.accepts_flag(flag)}
+        flags = list(self.pending_flags.values())
+        if state.is_step_repeated and not (state.rollback or state.has_training_ended):
+            return entries.NodesConvicted(flags) if flags else None
+        return entries.NodesFlagged([*state.convictions.values(), *flags]) if flags or state.convictions else None
+
+    def _propose_repetition(self) -> entries.RoundsRepeated | None:
+        """It comes as late as possible, since the repetition excludes the work of each node that is flagged before."""
+        state = self.state
+        statuses = [status for status in self._statuses.values() if status.abandoned_step == state.next_step]
+        if not statuses or state.is_step_repeated or any(status.is_salvaging for status in statuses):
+            return None
+        return entries.RoundsRepeated(state.next_step)
 
     def _propose_step(self, now: float, unix_time: float) -> Proposal | None:
         state, config = self.state, self.state.config
@@ -181,7 +194,8 @@ class Leader:
         schedule = unix_time, interval_s, cutoff_delay_s, learning_rate
         last_status = self._statuses.get(config.model.stage_count - 1)
         figures = worker_count, round_trip_s, last_status.training_loss if last_status else 0.0
-        return entries.StepSaved(state.next_step, digests, *schedule, *figures, suspect_ids), blobs
+        late_flags = list(state.convictions.values())
+        return entries.StepSaved(state.next_step, digests, *schedule, *figures, suspect_ids, late_flags), blobs
 
     def _list_blocking_suspects(self, now: float) -> list[int]:
         """Only saved steps make deferred updates stale, so an empty one is saved if no verdict comes in an interval."""

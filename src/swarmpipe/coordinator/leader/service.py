@@ -282,7 +282,7 @@ class LeaderService:
             raise UnavailableError(f"node {node_id} is not in this coordinator's log")  # it may have been deposed
         self._get_leader().pending_flags.setdefault(node_id, message.flag)
         self._wakeup.set()
-        if not await self._changes.wait_until(lambda: node_id in self._state.flags, REQUEST_TIMEOUT_S):
+        if not await self._changes.wait_until(lambda: self._state.is_convicted(node_id), REQUEST_TIMEOUT_S):
             raise UnavailableError(f"the flag of node {node_id} is not in the log yet")
 
     async def _handle_loss(self, message: ReportLoss) -> None:

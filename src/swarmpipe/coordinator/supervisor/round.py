@@ -37,7 +37,7 @@ from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.credit.accounting import FULLY_PAID_RATIO
 from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
+from swarmpipe.verification.round_rules import EMPTY_DIGEST, get_repetition_id, validate_aggregate
 
 COLLECTING_RATIO = 4.0  # of the time until the result; by then, even a replica without any tile has reported
 LOSS_NOTICE_INTERVAL_PER_REPLICA_S = 0.001  # a partition would otherwise cost a message for each pair of replicas
@@ -91,8 +91,9 @@ class Round:
         replicas: Sequence[Member],
         admissions: Mapping[int, NodeAdmission],
         assignments: Sequence[TileAssignment],
+        first_round: "Round | None" = None,
     ) -> None:
-        """assignments is empty if no update is admitted."""
+        """assignments is empty if no update is admitted. A flag has abandoned first_round, which this one repeats."""
         self.stage = stage
         self.step = stage.state.next_step
         self.replicas = {member.node_id: member for member in replicas}
@@ -100,7 +101,10 @@ class Round:
         self.admitted = {node_id: item.admitted for node_id, item in admissions.items() if item.admitted}
         self.assignments = assignments
         self.round_id = hash_bytes(encode((stage.stage_index, self.step, stage.random.randbytes(16))))
-        self.plan = create_plan(stage, self.round_id, replicas, self.admitted, assignments)
+        first_owners = first_round.list_owners() if first_round else []
+        if first_round:
+            self.round_id = get_repetition_id(first_round.round_id)
+        self.plan = create_plan(stage, self.round_id, replicas, self.admitted, assignments, first_owners)
         self.statements: dict[int, AggregateStatement] = {}  # of the result's tiles, by index
         self.phase_times: dict[str, float] = {}  # in seconds since the cutoff
         self.unreachable: set[Member] = set()  # the replicas outside the side that a review has chosen
@@ -115,7 +119,11 @@ class Round:
         self._failed_ids: set[int] = set()  # the aggregators whose tiles were late, empty or missing
         self._lost_ids: list[int] = []  # the replicas whose departure is not yet announced
         self._loss_notice_time = 0.0
-        self._start_phases()
+        # The aggregators that have their inputs already must not set the pace for the others.
+        self._start_phases(max(self.plan.schedule.contribution_s, stage.aggregation_s if first_round else 0.0))
+
+    def list_owners(self) -> list[Member]:
+        return [item.owner for item in self.assignments]
 
     def list_dependencies(self) -> bytes:
         """Return the nodes whose work the round contains, or will if they answer."""
@@ -257,10 +265,10 @@ class Round:
             self.stage.offenses.scores,
         )
 
-    def _start_phases(self) -> None:
+    def _start_phases(self, expected_s: float) -> None:
         if not self.assignments:
             return self._announce_result({})
-        deadline = Deadline(self.stage.now, self.plan.schedule.contribution_s, self._timeout_s)
+        deadline = Deadline(self.stage.now, expected_s, self._timeout_s)
         self.phase = Aggregating(Counter(item.owner.node_id for item in self.assignments), deadline)
         return self._documents.send_document(self.plan, self.replicas)
 
@@ -284,6 +292,7 @@ class Round:
             for node_id in sorted(phase.awaited_counts):
                 stage.send(node_id, TilesDue(self.round_id))
         if not phase.awaited_counts or stage.now >= phase.end_time:
+            stage.aggregation_s = stage.now - self._start_time
             self._failed_ids.update(phase.awaited_counts)
             self._missing_masks = dict.fromkeys(phase.awaited_counts, 0)  # No cut among workers delays a report.
             if len(self.admitted.keys() & self.replicas.keys()) >= MIN_HOLDER_COUNT:  # fewer could frame an aggregator

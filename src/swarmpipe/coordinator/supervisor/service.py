@@ -284,7 +284,7 @@ class SupervisorService:
                 f"this coordinator's log has fewer than the {message.entry_count} entries of an earlier one"
             )
         exclusion = state.get_rejection(node.node_id)
-        if node.node_id in state.flags:
+        if state.is_convicted(node.node_id):
             return messages.RegisterReply(rejection=exclusion)
         contact = msgspec.structs.replace(
             message.contact, node_id=node.node_id, host=message.contact.host or connection.remote_host

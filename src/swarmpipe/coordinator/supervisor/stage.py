@@ -18,6 +18,7 @@ from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.coordinator.supervisor.link_survey import LinkSurvey
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.coordinator.supervisor.partitions import PartitionTracker, is_small_side
+from swarmpipe.coordinator.supervisor.repetition import Repetition
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
 from swarmpipe.coordinator.supervisor.round import Failed, Prepared, Round
 from swarmpipe.coordinator.supervisor.stage_status import (
@@ -52,7 +53,6 @@ SCREEN_WAIT_STEPS = 1.0  # A cutoff waits this long for the verdicts on updates 
 MIN_SCREEN_WAIT_S = 1.0
 MIN_LATE_INTERVAL_STEPS = 0.5  # The cutoff after a late one leaves the replicas this long for new updates.
 RECENT_STEP_COUNT = 2
-SALVAGE_STEPS = 0.4  # After a flag, replicas get this long to repeat the valid hops of their dropped updates.
 MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with a few contributors is repeated without them
 
 ROUND_MESSAGE_TYPES = (
@@ -92,6 +92,7 @@ class Supervisor:
         self.admission = AdmissionControl(stage, self.claims, self.audits, statuses)
         self.flow = FlowController(stage)
         self.round: Round | None = None
+        self._repetition = Repetition(stage)
         self._abandoned = AbandonedUpdates(stage)
         self._recorder = OutcomeRecorder(stage, self.audits, self._abandoned.count_unsaved_hops)
         self._statuses = statuses
@@ -209,6 +210,7 @@ class Supervisor:
                 self.partitions.handle_step_saved(self.round.unreachable, records)
                 self._custody.record_backups(self.round.assignments, self.round.statements)
             self.round, self._record, self._failure, stage.timeout_count = None, None, "", 0
+            self._repetition = Repetition(stage, record)
             self._failed_contributors.clear()
             record_saved_hops(stage.members, record)
             if entry.step == 0:
@@ -220,20 +222,18 @@ class Supervisor:
             self.admission.delays.handle_step_saved()
             stage.offenses.handle_step_saved()
         self._is_roster_changed |= isinstance(entry, entries.NodesDraining)
-        if isinstance(entry, entries.NodesFlagged | entries.NodesMoved | entries.InviteRevoked):
+        if isinstance(
+            entry, entries.NodesFlagged | entries.NodesConvicted | entries.NodesMoved | entries.InviteRevoked
+        ):
             for node_id in list(stage.members):
                 if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
                     self.remove_member(node_id, "dismissed")
             self.audits.follow_log()
-        if isinstance(entry, entries.NodesFlagged):
-            self.admission.refuse_flagged_updates()
-            if self.round and not state.imposed_roots and self.round.has_flagged_input():
-                self._abandon_round("the round depends on a flagged node")
-        if isinstance(entry, entries.NodesFlagged) and state.last_saved:
-            start_time = min(stage.now, self._commit_time + state.last_saved.cutoff_delay_s)
-            self._cutoff_time = max(self._cutoff_time, start_time + SALVAGE_STEPS * state.step_interval_s)
+        if entries.list_flags(entry):
+            self._handle_flags()
         if isinstance(entry, entries.RollbackRequested | entries.RollbackCancelled | entries.TrainingEnded):
             self.round, self._failure, self._cutoff_time = None, "", stage.now
+            self._repetition = Repetition(stage)
             self._withdraw_record()
         if isinstance(entry, entries.TrainingEnded):
             self.audits.on_training_ended()
@@ -260,6 +260,8 @@ class Supervisor:
             self.admission.track_delays(self._cutoff_time, self._get_screen_wait_s())
             published = self._statuses.get(stage.stage_index)
             self._is_roster_changed |= published is not None and set(published.suspect_ids) != self.audits.suspect_ids
+        if self._repetition.awaits_leader and (published := self._statuses.get(stage.stage_index)):
+            self._is_roster_changed |= published.is_salvaging != self._is_salvaging()
         if stage.now < self._settle_time:
             if sum(map(stage.is_synced, stage.members.values())) < self._expected_count:
                 return
@@ -300,12 +302,23 @@ class Supervisor:
         if self.round:
             self._advance_round(self.round)
 
+    def _handle_flags(self) -> None:
+        self.admission.refuse_flagged_updates()
+        if self.round and not self.stage.state.imposed_roots and self.round.has_flagged_input():
+            self._repetition.first_round, self._is_roster_changed = self.round, True
+            self._abandon_round("the round depends on a flagged node")
+        self._cutoff_time = max(self._cutoff_time, self._repetition.handle_flags(self._scheduled_time))
+
+    def _is_salvaging(self) -> bool:
+        return self._repetition.awaits_leader and self.stage.now < self._cutoff_time
+
     def _extend_step_for_pause(self) -> None:
         """Move the cutoff behind the microbatches in flight, or a worker that leaves during the pause loses hops."""
         stage, status = self.stage, self._statuses.get(0)
         if self.round:
-            self._abandon_round("the operator paused the run")
-        self._cutoff_time = stage.now + max(stage.state.step_interval_s, status.traffic.round_trip_s if status else 0.0)
+            self._abandon_round("the run is paused")
+        delay_s = max(stage.state.step_interval_s, status.traffic.round_trip_s if status else 0.0)
+        self._cutoff_time = self._scheduled_time = stage.now + delay_s
 
     def _get_screen_wait_s(self) -> float:
         return max(MIN_SCREEN_WAIT_S, SCREEN_WAIT_STEPS * self.stage.state.step_interval_s)
@@ -410,7 +423,7 @@ class Supervisor:
     def _is_cutoff_due(self) -> bool:
         """The first stage waits for a gradient, since an empty step would only age the microbatches in flight."""
         stage = self.stage
-        if stage.now < self._cutoff_time:
+        if stage.now < self._cutoff_time or self._repetition.awaits_leader:
             return False
         if stage.now < self._cutoff_time + self._get_screen_wait_s() and (
             self.admission.has_expiring_update(self._cutoff_time)
@@ -464,10 +477,13 @@ class Supervisor:
             }
             replicas = self.partitions.select_replicas(replicas)
             admissions = self.admission.select_updates(item for item in replicas if item.node_id not in omitted_ids)
+            admissions, first_round = self._repetition.subtract_updates(admissions), self._repetition.first_round
             contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
             candidates = self.partitions.select_aggregating_side(replicas, contributors)
-            assignments = self._custody.assign_tiles(candidates, excluded_ids) if contributors else []
-            self.round = Round(stage, replicas, admissions, assignments)
+            first_owners = first_round.list_owners() if first_round else []
+            assignments = self._custody.assign_tiles(candidates, excluded_ids, first_owners) if contributors else []
+            self.round = Round(stage, replicas, admissions, assignments, first_round)
+        self._repetition.handle_round_started()
         # The leader schedules the next cutoff from _scheduled_time, so a late round would shorten the next step.
         late_s = stage.now - self._scheduled_time
         self._min_next_cutoff_time = stage.now + min(late_s, MIN_LATE_INTERVAL_STEPS * stage.state.step_interval_s)
@@ -558,6 +574,8 @@ class Supervisor:
             suspect_ids=sorted(self.audits.suspect_ids),
             blocking_ids=sorted(self.admission.list_blocking_suspects()) if self._is_record_empty() else [],
             prepared_step=self._record.step if self._record else -1,
+            abandoned_step=self.stage.state.next_step if self._repetition.awaits_leader else -1,
+            is_salvaging=self._is_salvaging(),
             traffic=describe_traffic([member for member in members if self._is_working(member)]),
             hop_failures=self._wiring.list_failures(),
             groups=self._survey.groups,

@@ -30,14 +30,15 @@ class BoundaryRules:
         self._step_time = 0.0
         self._false_aggregator_ids = {item.node_id for item in observations.forgeries if item.value == "aggregate"}
         self._checks = CheckTracker()
-        self._new_flag_count = 0  # since the latest step
+        self._is_repeated = False  # by flags, since the latest step
         self._attributed_ids: set[int] = set()  # with a penalty or a flag
         self._replica_counts: Counter[int] = Counter()  # the most with work in one step, by stage
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         if isinstance(entry, entries.NodesFlagged):
             self._attributed_ids.update(flag.node_id for flag in entry.flags)
-            self._new_flag_count += 1
+        elif isinstance(entry, entries.RoundsRepeated):
+            self._is_repeated = True
         elif isinstance(entry, entries.AuditsRecorded):
             later_times = (time for time in self._observations.save_times.values() if time > self._step_time)
             self._check_audits(entry.audits, min(later_times, default=self._truth.stop_time))
@@ -49,7 +50,7 @@ class BoundaryRules:
             self._check_round_count(record)
             if replica_count > MIN_OTHER_REPLICA_COUNT:
                 self._check_aggregators(record)
-        self._new_flag_count *= not records
+        self._is_repeated &= not records
 
     def check_end(self) -> None:
         truth = self._truth
@@ -125,7 +126,7 @@ class BoundaryRules:
         """Without a fault or a flag, only a cheater makes a stage repeat its round."""
         round_count = self._observations.round_counts[record.stage_index, record.step]
         has_faults = bool(self._list_faults(record.step - 1, self._step_time))
-        if round_count > MAX_ROUND_COUNT + self._new_flag_count and self._observations.cheats and not has_faults:
+        if round_count > MAX_ROUND_COUNT + self._is_repeated and self._observations.cheats and not has_faults:
             self._findings.add_violation(
                 Rule.BOUNDED_DAMAGE, f"stage {record.stage_index} needed {round_count} rounds for step {record.step}"
             )

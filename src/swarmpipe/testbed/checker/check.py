@@ -21,6 +21,7 @@ from swarmpipe.testbed.checker.credit import CreditRules
 from swarmpipe.testbed.checker.disks import DiskRules
 from swarmpipe.testbed.checker.event_rules import EventRules
 from swarmpipe.testbed.checker.findings import Findings, Promise, merge_findings
+from swarmpipe.testbed.checker.flag_rules import FlagRules
 from swarmpipe.testbed.checker.hop_rules import HopRules
 from swarmpipe.testbed.checker.lab_failures import check_lab_failures
 from swarmpipe.testbed.checker.local_weights import LocalWeightRules
@@ -86,7 +87,7 @@ def _examine_steps(directory: Path) -> Findings:
             ProgressRules(directory, observations, truth, findings),
         )
         disks, local_weights = DiskRules(directory, config, truth, findings), LocalWeightRules(config, findings)
-        for entry, records in log_entries:
+        for entry, records in FlagRules(findings).check_entries(log_entries):
             truth.add_admitted_workers(entry)
             for rules in (log, *rule_sets):
                 rules.check_entry(entry, records)

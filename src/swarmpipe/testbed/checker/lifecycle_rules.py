@@ -36,7 +36,7 @@ class LifecycleRules:
                 self._remaining_counts.pop("a pause", None)
                 self._remaining_counts.pop("a divergence", None)
             case entries.HeldoutMeasured() if entry.pause_reason:
-                self._remaining_counts["a divergence"] = 0
+                self._remaining_counts.setdefault("a divergence", 1)
             case entries.FinishRequested():
                 self._remaining_counts.setdefault("the request to finish", 1)
             case entries.TrainingEnded() | entries.RunFinished():

@@ -4,6 +4,7 @@ from swarmpipe.data.mix_records import DataPhase, DatasetRecord
 from swarmpipe.data.mixture import get_dataset_index
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker.findings import Findings, Promise
+from swarmpipe.testbed.checker.flag_rules import LateFlags
 
 
 class MappingRules:
@@ -45,7 +46,7 @@ class MappingRules:
                             f"batch {batch_id} was issued without entry {index}, which changes the tokens of every "
                             f"batch from {first_batch_id}, so it may repeat the tokens of another batch",
                         )
-        self._entry_count += 1
+        self._entry_count += not isinstance(entry, LateFlags)
 
     def _check_omissions(self, lease: entries.BatchesLeased) -> None:
         new_indices = set(lease.omitted_indices).difference(self._phases[-1].omitted_indices)

@@ -11,6 +11,7 @@ from swarmpipe.testbed.checker.archives import iterate_log, require_creation
 from swarmpipe.testbed.checker.check import check_ledger
 from swarmpipe.testbed.checker.credit import CreditRules
 from swarmpipe.testbed.checker.findings import Findings
+from swarmpipe.testbed.checker.flag_rules import FlagRules
 from swarmpipe.testbed.checker.lab_failures import check_lab_failures
 from swarmpipe.testbed.checker.log_rules import LogRules, get_network
 from swarmpipe.testbed.checker.resumption import load_examination, save_examination
@@ -24,6 +25,7 @@ class LogExamination:
         self.findings = Findings()
         self._holder_host_ids: dict[int, str] = {}  # of the latest step
         self._admitted_host_ids: dict[int, str] = {}  # an audit does not record the addresses that it was assigned by
+        self._flags = FlagRules(self.findings)
         self.log = LogRules(creation, self._holder_host_ids, self.findings)
         self.credit = CreditRules(creation, self._admitted_host_ids, self.findings)
 
@@ -34,7 +36,8 @@ class LogExamination:
         self._holder_host_ids.clear()
         for record in records:
             self._holder_host_ids.update({item.node_id: get_network(item.host_id) for item in record.holders})
-        self.log.check_entry(entry, records)
+        for item in self._flags.check_entries([(entry, records)]):
+            self.log.check_entry(*item)
         self.credit.check_entry(entry, records)
 
 

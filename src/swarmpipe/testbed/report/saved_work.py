@@ -7,7 +7,7 @@ from pathlib import Path
 
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.runlog.credit.accounting import is_delivered
-from swarmpipe.runlog.entries import PRICE_SCALE, NodesFlagged, StageRecord, StepSaved
+from swarmpipe.runlog.entries import PRICE_SCALE, StageRecord, StepSaved, list_flags
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState
@@ -63,9 +63,8 @@ def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork
                 recent_records += records
                 for record in records:
                     _count_hops(saved, record, saved_forgeries)
-            elif isinstance(entry, NodesFlagged):
-                for flag in entry.flags:
-                    saved.flag_steps.setdefault(flag.node_id, state.step)
+            for flag in list_flags(entry):
+                saved.flag_steps.setdefault(flag.node_id, state.step)
     for record in recent_records:
         for work in filter(is_delivered, record.work):
             batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]

@@ -29,7 +29,7 @@ class RollbackRound(Round):
         tiles = [TileRecord()] * len(self.stage.layout.tiles)
         return msgspec.structs.replace(super().create_record(audits), update_root=b"", tiles=tiles)
 
-    def _start_phases(self) -> None:
+    def _start_phases(self, expected_s: float) -> None:
         stage = self.stage
         self._weights_root = stage.state.imposed_roots[stage.stage_index]
         self._timeout_s += SEED_COUNT * 4 * stage.layout.parameter_count / SLOW_LINK_RATE  # they may share one source

@@ -2,13 +2,11 @@
 
 import re
 import shutil
-from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.operations import provisioning
 from swarmpipe.operations.invites import INVITE_ID_DIGITS
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.invite import parse_invite
@@ -147,26 +145,23 @@ def test_worker_refuses_a_directory_of_the_lab(run, name, command):
     assert not (directory / "volunteer").exists()
 
 
-def test_retirement_keeps_only_the_running_key_whatever_the_clock_said(run, tmp_path, monkeypatch):
-    def issue_key(name, clock_offset_s):
-        with monkeypatch.context() as patch:
-            unix_time = 1.8e9 + clock_offset_s
-            patch.setattr(provisioning, "time", SimpleNamespace(time=lambda: unix_time))
-            run_command(
-                "admin", "new-key", run.lab / "coordinator-0", "--node=admin", "--output-directory", tmp_path / name
-            )
+def test_retirement_keeps_only_the_running_key(run, tmp_path):
+    def issue_key(name):
+        run_command(
+            "admin", "new-key", run.lab / "coordinator-0", "--node=admin", "--output-directory", tmp_path / name
+        )
         return tmp_path / name
 
     def install_key(directory):
         shutil.copytree(directory, run.lab / "admin", dirs_exist_ok=True)
         run_command("admin", "retire-keys", run.lab, "--node=admin")
 
-    replaced_keys, running_key = [issue_key("ahead", 3600), issue_key("same", 0)], issue_key("running", 0)
+    earlier_key, running_key, later_key = map(issue_key, ("earlier", "running", "later"))
     for _ in range(2):  # The command is idempotent.
         install_key(running_key)
-    for directory in replaced_keys:
+    for directory in (earlier_key, later_key):
         assert "is retired" in get_error("invite", "list", directory)
-    next_key = issue_key("behind", -3600)
+    next_key = issue_key("next")
     for directory in (running_key, next_key):
         run_command("invite", "list", directory)
     install_key(next_key)

@@ -10,19 +10,24 @@ from tests.cli.deployment import Deployment
 pytestmark = pytest.mark.swarm
 
 
-def test_copy_without_the_log_issues_no_key_for_a_running_lab(tmp_path, dataset):
+def test_outdated_directory_issues_no_retired_key(tmp_path, dataset):
     with Deployment(tmp_path, dataset) as run:
         initial_copy = shutil.copytree(run.lab / "coordinator-0", tmp_path / "initial")
+        issue_key = "admin", "new-key", initial_copy, "--node=admin", "--output-directory"
+        address = f"--address=127.0.0.1:{run.port + 14}"
+        error = get_error(
+            "admin", "add-supervisor", initial_copy, "--index=0", address, "--output-directory", tmp_path / "no"
+        )
+        assert "coordinators must run" in error and not (tmp_path / "no").exists()
         run.start_without_referee("coordinator-0")
-        output_directory = tmp_path / "output"
-        for command, *options in [
-            ("add-referee", "--index=0", f"--address=127.0.0.1:{run.port + 12}"),
-            ("add-supervisor", "--index=0", f"--address=127.0.0.1:{run.port + 14}"),
-            ("replace-coordinator", "--index=1"),
-            ("new-key", "--node=referee"),
-        ]:
-            error = get_error("admin", command, initial_copy, *options, "--output-directory", output_directory)
-            assert "has no archive.sqlite" in error and not output_directory.exists()
+        for name in ("first", "second", "third"):
+            run_command(*issue_key, tmp_path / name)
+            run_command("admin", "retire-keys", tmp_path / name, "--node=admin")
+        assert "is retired" in get_error("invite", "list", tmp_path / "second")
+        assert [path.name for path in sorted((initial_copy / "authority").iterdir())] == [
+            "authority.key",
+            "authority.pem",
+        ]
 
 
 def test_referee_logs_that_its_key_is_retired(tmp_path, dataset):

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from swarmpipe.data.writer import write_dataset
+from swarmpipe.operations import provisioning
 from swarmpipe.operations.etcd_files import get_client_tls
 from swarmpipe.storage.etcd_client import EtcdClient
 from tests.cli import deployment
@@ -17,10 +18,15 @@ from tests.cli.deployment import reserve_ports
 pytestmark = pytest.mark.swarm
 
 
+def write_first_key(coordinator, contact, role, directory):
+    provisioning.write_credentials(coordinator, contact.node_id, role, 0, directory)
+
+
 def test_running_member_is_kept_and_two_lost_members_of_five_are_replaced(tmp_path, monkeypatch):
     documents = (bytes([index]) * 4096 for index in range(100))
     write_dataset(tmp_path / "dataset", documents, vocabulary_size=256, tokenizer_json=None, heldout_fraction=0.3)
     monkeypatch.setattr(deployment, "PORT_COUNT", 21)
+    monkeypatch.setattr(provisioning, "issue_credentials", write_first_key)  # No coordinator runs.
     lab, processes = tmp_path / "lab", {}
 
     def start_member(index):

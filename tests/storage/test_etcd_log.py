@@ -224,24 +224,24 @@ def test_mutual_tls(tmp_path):
 
 
 def test_full_database_names_a_remedy_that_works(tmp_path):
-    async def run_case(client, members):
+    async def run_case(client, urls):
         with pytest.raises(UnavailableError, match=r"NOSPACE alarm.*compact --physical.*defrag.*alarm disarm"):
             for _ in range(1000):
                 await client.call("kv/put", {"key": b"heartbeat", "value": bytes(1 << 16)}, 2)
         revision = (await client.call("kv/range", {"key": b"absent"}, 10))["header"]["revision"]
         await client.call("kv/compaction", {"revision": revision, "physical": True}, 30)
-        for member in members:
-            await member.call("maintenance/defragment", {}, 30)
+        async with aiohttp.ClientSession(raise_for_status=True) as session:
+            for url in urls:
+                await session.post(f"{url}/v3/maintenance/defragment", json={})
         for alarm in (await client.call("maintenance/alarm", {}, 10))["alarms"]:
             await client.call("maintenance/alarm", alarm | {"action": "DEACTIVATE"}, 10)
         await client.call("kv/put", {"key": b"heartbeat", "value": bytes(1 << 16)}, 10)
 
     async def run(urls):
-        clients = [EtcdClient(urls), *(EtcdClient([url]) for url in urls)]
         try:
-            await run_case(clients[0], clients[1:])
+            await run_case(client := EtcdClient(urls), urls)
         finally:
-            await asyncio.gather(*(client.close() for client in clients))
+            await client.close()
 
     with start_cluster(tmp_path, flags=[*DEFAULT_FLAGS, f"--quota-backend-bytes={1 << 21}"]) as cluster:
         cluster.wait_until_ready()

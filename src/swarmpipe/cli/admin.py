@@ -62,7 +62,9 @@ def add_commands(subparsers: Subparsers) -> None:
     add_compensate_command(commands)
 
     parser = add_command(commands, "new-key", "issue a new key for a lab node; the old one works until `retire-keys`")
-    parser.add_argument("coordinator", metavar="COORDINATOR", type=Path, help="the directory of a running coordinator")
+    parser.add_argument(
+        "coordinator", metavar="COORDINATOR", type=Path, help="a coordinator's directory; the lab must run"
+    )
     parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
     parser.set_defaults(run=run_new_key)
     for key_parser in (parser, parsers["retire-keys"]):
@@ -102,7 +104,7 @@ def add_commands(subparsers: Subparsers) -> None:
     ]:
         parser = add_command(commands, name, summary)
         parser.add_argument(
-            "coordinator", metavar="COORDINATOR", type=Path, help="the directory of a running coordinator"
+            "coordinator", metavar="COORDINATOR", type=Path, help="a coordinator's directory; the lab must run"
         )
         parser.add_argument("--index", metavar="N", type=parse_index, required=True, help="a used one replaces it")
         parser.add_argument("--address", metavar="HOST:PORT", required=True, help="at which volunteers reach it")
@@ -255,10 +257,9 @@ def run_overturn(arguments: argparse.Namespace) -> None:
 
 
 def run_new_key(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.keys import check_issuer_directory, write_new_key
+    from swarmpipe.operations.keys import write_new_key
 
     name, directory = arguments.node, arguments.output_directory
-    check_issuer_directory(arguments.coordinator)
     write_new_key(arguments.coordinator, name, directory)
     print(
         f"Created {directory}. Copy its files into the directory of {name}, restart its process if it has one, and run:"
@@ -288,36 +289,29 @@ def run_restore(arguments: argparse.Namespace) -> None:
 
 
 def run_add_supervisor(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.keys import check_issuer_directory
     from swarmpipe.operations.provisioning import add_supervisor_host
     from swarmpipe.runlog.lab_directories import parse_address
 
     directory = arguments.output_directory
-    check_issuer_directory(arguments.coordinator)
     add_supervisor_host(arguments.coordinator, arguments.index, parse_address(arguments.address), directory)
     print(f"Created {directory}. It holds the run's secret; copy it to {arguments.address}, open that port, and run:")
     print(f"  swarmpipe supervisor {directory}")
 
 
 def run_replace_coordinator(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.keys import check_issuer_directory
     from swarmpipe.operations.provisioning import replace_coordinator
-    from swarmpipe.runtime.event_loop import run_event_loop
 
     directory = arguments.output_directory
-    check_issuer_directory(arguments.survivor)
-    run_event_loop(replace_coordinator(arguments.survivor, arguments.index, directory))
+    replace_coordinator(arguments.survivor, arguments.index, directory)
     print(f"Created {directory}. Copy it to the machine with the address of coordinator {arguments.index}, and run:")
     print(f"  (cd {directory} && etcd --config-file etcd/etcd.yaml)\n  swarmpipe coordinator {directory}")
 
 
 def run_add_referee(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.keys import check_issuer_directory
     from swarmpipe.operations.new_referee import write_referee
     from swarmpipe.runlog.lab_directories import parse_address
 
     directory = arguments.output_directory
-    check_issuer_directory(arguments.coordinator)
     write_referee(arguments.coordinator, arguments.index, parse_address(arguments.address), directory)
     print(f"Created {directory}. Copy it to the machine with the address {arguments.address}, and run:")
     print(f"  swarmpipe referee {directory}")

@@ -13,15 +13,22 @@ MEMBERSHIP_TIMEOUT_S = 20.0
 PROBE_TIMEOUT_S = 5.0
 
 
-async def replace_etcd_member(coordinators: Sequence[Contact], index: int, tls: EtcdTls) -> list[int]:
-    """Remove the member of coordinator index, and add a new one. Return the indices of all members afterwards."""
-    indices = {get_peer_url(contact): i for i, contact in enumerate(coordinators)}
+async def list_other_members(coordinators: Sequence[Contact], index: int, tls: EtcdTls) -> list[int]:
+    """Return the indices of the members that answer. Raises UserError if that of coordinator index does."""
     is_running = await asyncio.gather(*(_probe_member(contact, tls) for contact in coordinators))
     if is_running[index]:
         raise UserError(
             f"the etcd member of coordinator {index} answers at {get_client_url(coordinators[index])}, so it needs no "
             "replacement; to replace it anyway, first stop it and its coordinator for good"
         )
+    return [i for i in range(len(coordinators)) if is_running[i]]
+
+
+async def replace_etcd_member(
+    coordinators: Sequence[Contact], index: int, tls: EtcdTls, running_indices: Sequence[int]
+) -> list[int]:
+    """Remove the member of coordinator index, and add a new one. Return the indices of all members afterwards."""
+    indices = {get_peer_url(contact): i for i, contact in enumerate(coordinators)}
     client = EtcdClient([get_client_url(contact) for i, contact in enumerate(coordinators) if i != index], tls)
     try:
         await client.call("kv/range", {"key": b"quorum"}, MEMBERSHIP_TIMEOUT_S)  # The member list alone may be stale.
@@ -30,7 +37,7 @@ async def replace_etcd_member(coordinators: Sequence[Contact], index: int, tls: 
         if index in member_ids:
             await client.call("cluster/member/remove", {"ID": member_ids.pop(index)}, MEMBERSHIP_TIMEOUT_S)
         try:
-            if silent_indices := sorted(i for i in member_ids if not is_running[i]):
+            if silent_indices := sorted(member_ids.keys() - running_indices):
                 raise UnavailableError(
                     f"etcd adds no member while that of coordinator {silent_indices[0]} is down; start that one, or "
                     "replace it first if it is lost too"

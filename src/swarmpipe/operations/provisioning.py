@@ -3,22 +3,25 @@
 import dataclasses
 import secrets
 import shutil
-import time
+import tempfile
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 
+from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.operations.etcd_files import (
     ETCD_DIRECTORY_NAME,
     EtcdAuthority,
     get_client_tls,
     write_etcd_files,
 )
-from swarmpipe.operations.etcd_membership import replace_etcd_member
+from swarmpipe.operations.etcd_membership import list_other_members, replace_etcd_member
+from swarmpipe.operations.messages import GetRoster, Roster
 from swarmpipe.operations.run_file import RunFile, check_dialable
 from swarmpipe.protocol.contact import (
+    ADMIN_ID,
     FIRST_RELAY_ID,
     FIRST_WORKER_ID,
     MAX_SUPERVISOR_HOST_COUNT,
@@ -29,6 +32,7 @@ from swarmpipe.protocol.contact import (
 from swarmpipe.protocol.encoding import encode_json
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.replication.initial_step import store_initial_weights
+from swarmpipe.runlog.entries import KeyIssued
 from swarmpipe.runlog.lab_directories import (
     ARCHIVE_FILE_NAME,
     AUTHORITY_DIRECTORY_NAME,
@@ -41,16 +45,17 @@ from swarmpipe.runlog.lab_directories import (
 )
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.runtime.signals import exit_on_hangup
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import LOCK_FILE_NAME, lock_directory, sync_directory, write_durably
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 
 STAGING_SUFFIX = ".swarmpipe-partial"
-# A retirement ends an epoch of this many generations. Within one, the milliseconds of the clock only decide which of
-# two supervisor hosts with the same index serves.
+# Each issued key and each retirement takes the next multiple. Releases up to 0.5.0 issued keys between them, unlogged.
 KEY_EPOCH_SIZE = 1 << 44
+ISSUER_KEY_GENERATION = 1 << 62  # above every retirement
 
 
 @contextmanager
@@ -135,21 +140,51 @@ def load_archived_state(lab: LabDirectory) -> RunState | None:
         return load_state(archive)
 
 
+@contextmanager
+def open_issuer(coordinator: LabDirectory) -> Iterator[LiveRun]:
+    """Yield the live run for the holder of the authority's key, who may be replacing a lost admin key."""
+    with tempfile.TemporaryDirectory(dir=coordinator.path / AUTHORITY_DIRECTORY_NAME) as directory:
+        credentials = write_credentials(coordinator, ADMIN_ID, "admin", ISSUER_KEY_GENERATION, Path(directory))
+        admin = LabDirectory(Path(directory), coordinator.description, credentials)
+        yield LiveRun(admin, coordinator.description.coordinators)
+
+
+def get_next_key_generation(*generations: int) -> int:
+    return (max(generations) // KEY_EPOCH_SIZE + 1) * KEY_EPOCH_SIZE
+
+
 def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, directory: Path) -> None:
-    """The key belongs to the epoch that the node's latest retirement began, whatever the clock says."""
-    min_generation = coordinator.description.first_key_generation
-    if state := load_archived_state(coordinator):
-        min_generation = max(min_generation, state.key_generations.get(contact.node_id, 0))
-    epoch_start = min_generation - min_generation % KEY_EPOCH_SIZE
-    generation = max(min_generation + 1, epoch_start + int(1000 * time.time()) % KEY_EPOCH_SIZE)
+    """The log assigns the key's generation, so even an outdated copy of coordinator issues no retired key."""
+
+    async def reserve_generation(client: AdminClient) -> int:
+        roster = await client.query(GetRoster(), Roster)
+        generation = get_next_key_generation(roster.max_key_generation, coordinator.description.first_key_generation)
+        await client.commit_uncached_entry(KeyIssued(contact.node_id, generation))
+        return generation
+
+    with open_issuer(coordinator) as live:
+        try:
+            generation = live.execute(reserve_generation)
+        except UnavailableError as error:
+            raise UserError(f"a key is issued through the log, so most coordinators must run: {error}") from error
+    write_credentials(coordinator, contact.node_id, role, generation, directory)
+
+
+def write_credentials(
+    coordinator: LabDirectory, node_id: int, role: Role, generation: int, directory: Path
+) -> Credentials:
     authority, seed = coordinator.load_authority(), secrets.token_bytes(32)
-    public_key = Signer(contact.node_id, seed).public_key
-    certificate_pem = authority.issue(public_key, contact.node_id, role, generation)
-    Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
+    certificate_pem = authority.issue(Signer(node_id, seed).public_key, node_id, role, generation)
+    return Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
 
 
-def add_supervisor_host(coordinator_directory: Path, index: int, address: Address, output_directory: Path) -> None:
-    """Write the directory of a supervisor host. The coordinators learn of it when it starts."""
+def add_supervisor_host(
+    coordinator_directory: Path, index: int, address: Address, output_directory: Path, is_new_lab: bool = False
+) -> None:
+    """Write the directory of a supervisor host. The coordinators learn of it when it starts.
+
+    With is_new_lab, the lab has never run, so the host gets a first key like those of `init`.
+    """
     coordinator = LabDirectory.open(coordinator_directory, "coordinator")
     description, contact = coordinator.description, Contact(get_supervisor_host_id(index), *address)
     host_count = min(MAX_SUPERVISOR_HOST_COUNT, FIRST_WORKER_ID - FIRST_RELAY_ID - len(description.relays))
@@ -159,14 +194,17 @@ def add_supervisor_host(coordinator_directory: Path, index: int, address: Addres
     if address in [(other.host, other.port) for other in (*description.coordinators, *description.referees)]:
         raise UserError(f"address {format_address(*address)} belongs to another process of the lab")
     with create_output_directory(output_directory) as directory:
-        issue_credentials(coordinator, contact, "coordinator", directory)
+        if is_new_lab:
+            write_credentials(coordinator, contact.node_id, "coordinator", description.first_key_generation, directory)
+        else:
+            issue_credentials(coordinator, contact, "coordinator", directory)
         description = msgspec.structs.replace(description, supervisor_host=contact)
         write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(description)])
         secret = (coordinator_directory / SECRET_FILE_NAME).read_bytes()
         write_durably(directory / SECRET_FILE_NAME, [secret], private=True)
 
 
-async def replace_coordinator(survivor_directory: Path, index: int, output_directory: Path) -> None:
+def replace_coordinator(survivor_directory: Path, index: int, output_directory: Path) -> None:
     """Write an empty coordinator with the address of coordinator index, and give it a new etcd member id.
 
     The old id is removed first: a member that forgot its votes and entries would break Raft.
@@ -177,7 +215,8 @@ async def replace_coordinator(survivor_directory: Path, index: int, output_direc
         raise UserError("the run has one coordinator, so no other holds its log; use `swarmpipe admin restore`")
     if not 0 <= index < len(contacts) or contacts[index].node_id == survivor.credentials.peer.node_id:
         raise UserError(f"index={index} must be from 0 to {len(contacts) - 1} and not that of {survivor_directory}")
-    contact = contacts[index]
+    contact, tls = contacts[index], get_client_tls(survivor_directory)
+    running_indices = run_event_loop(list_other_members(contacts, index, tls))
     with create_output_directory(output_directory) as directory:
         issue_credentials(survivor, contact, "coordinator", directory)
         survivor.load_authority().save(directory / AUTHORITY_DIRECTORY_NAME)
@@ -186,5 +225,5 @@ async def replace_coordinator(survivor_directory: Path, index: int, output_direc
         write_durably(directory / SECRET_FILE_NAME, [secret], private=True)
         LabDirectory.open(directory).write_log_marker()
         authority = EtcdAuthority.load(survivor_directory)
-        member_indices = await replace_etcd_member(contacts, index, get_client_tls(survivor_directory))
+        member_indices = run_event_loop(replace_etcd_member(contacts, index, tls, running_indices))
         write_etcd_files(directory, authority, contacts, index, "existing", member_indices)

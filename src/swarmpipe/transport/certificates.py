@@ -76,6 +76,12 @@ def list_fingerprints(authority_pem: bytes) -> list[bytes]:
     return fingerprints
 
 
+def read_rank(authority_pem: bytes) -> tuple[int, int]:
+    """Return the generation of an authority's lab, and the length of its chain. A restore raises the result."""
+    values = x509.load_pem_x509_certificate(authority_pem).subject.get_attributes_for_oid(NameOID.GENERATION_QUALIFIER)
+    return int(values[0].value) if values else 0, len(list_fingerprints(authority_pem))
+
+
 def _encode_succession(public_key: CertificatePublicKeyTypes) -> bytes:
     key_format = serialization.PublicFormat.SubjectPublicKeyInfo
     return b"swarmpipe successor " + public_key.public_bytes(serialization.Encoding.DER, key_format)
@@ -132,13 +138,14 @@ class CertificateAuthority:
         self.fingerprint = compute_fingerprint(certificate_pem)
 
     @classmethod
-    def create(cls, run_name: str, predecessor: "CertificateAuthority | None" = None) -> Self:
+    def create(cls, run_name: str, predecessor: "CertificateAuthority | None" = None, generation: int = 0) -> Self:
         """Invites that pin predecessor accept the new authority. No certificate of predecessor is valid under it."""
         key, endorsement = Ed25519PrivateKey.generate(), b""
         if predecessor:
             signature = predecessor._key.sign(_encode_succession(key.public_key()))
             endorsement = signature + ssl.PEM_cert_to_DER_cert(predecessor.certificate_pem.decode())
-        name = x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, f"swarmpipe run {run_name}")])
+        fields = {NameOID.ORGANIZATION_NAME: f"swarmpipe run {run_name}", NameOID.GENERATION_QUALIFIER: str(generation)}
+        name = x509.Name([x509.NameAttribute(oid, value) for oid, value in fields.items()])
         return cls(key, _sign_certificate(name, key.public_key(), name, key, endorsement))
 
     @classmethod

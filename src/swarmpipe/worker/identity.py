@@ -5,7 +5,7 @@ import contextlib
 import os
 import random
 import secrets
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -26,7 +26,7 @@ from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.files import check_format_version, write_durably
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority, call_anonymously
-from swarmpipe.transport.certificates import AUTHORITY_FILE, KEY_FILE, Credentials, list_fingerprints
+from swarmpipe.transport.certificates import AUTHORITY_FILE, KEY_FILE, Credentials, list_fingerprints, read_rank
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.settings import WorkerSettings
@@ -51,6 +51,7 @@ class Identity(msgspec.Struct, kw_only=True):
     relays: list[Contact] = []
     coordinators: list[Contact] = []  # as of the latest JoinReply
     join_digest: bytes = b""  # of the latest JoinRequest that the leader accepted
+    min_rank: tuple[int, int] = (0, 0)  # A lab with a lower read_rank was replaced by a restore.
 
 
 def read_identity(directory: Path) -> Identity:
@@ -108,7 +109,7 @@ async def open_identity(
     path, invite = settings.directory / IDENTITY_FILE_NAME, settings.invite
     is_restart, identity = path.exists(), await prepare_identity(settings, link)
     identity.incarnation += 1
-    route, was_admitted = (invite, link, report_error, identity.is_admitted), identity.is_admitted
+    route, was_admitted = (invite, link, report_error, identity.is_admitted, identity.min_rank), identity.is_admitted
     request = create_join_request(settings, identity.seed)
     join_digest = hash_bytes(encode((request, invite.coordinators)))
     try:
@@ -119,7 +120,7 @@ async def open_identity(
             reply, authority_pem = await _call_coordinators(*route, request, JoinReply)
             if not identity.is_admitted:
                 Credentials.save(settings.directory, identity.seed, reply.certificate_pem, authority_pem)
-                identity.is_admitted, identity.relays = True, reply.relays
+                identity.is_admitted, identity.relays, identity.min_rank = True, reply.relays, read_rank(authority_pem)
             identity.join_digest, identity.coordinators = join_digest, _select_coordinators(invite, reply)
         credentials = Credentials.load(settings.directory)
         if is_restart:  # The directory may be a copy, or restored from a backup.
@@ -151,30 +152,37 @@ async def wait_for_restore(settings: WorkerSettings, link: Link | None, has_sess
             delay_s = MAX_BACKOFF_S
             continue
         delay_s = min(MAX_RESTORE_POLL_S, 1.5 * delay_s)
-        fingerprints = await _fetch_fingerprints(settings.invite, link)
-        # A process of an earlier lab may still run, and the worker must not return to it.
-        if fingerprints and fingerprints[0] not in list_fingerprints(Credentials.load(directory).authority_pem):
-            identity = msgspec.structs.replace(read_identity(directory), is_admitted=False)
-            with contextlib.suppress(OSError):
-                return write_durably(directory / IDENTITY_FILE_NAME, [msgspec.json.encode(identity)], private=True)
+        generation, chain_length = read_rank(Credentials.load(directory).authority_pem)
+        with contextlib.suppress(UnavailableError, UserError, OSError):
+            route = settings.invite, link, (generation, chain_length + 1)
+            _, authority_pem = await _call_any_coordinator(*route, GetAuthority(), AuthorityCertificate)
+            identity = msgspec.structs.replace(
+                read_identity(directory), is_admitted=False, min_rank=read_rank(authority_pem)
+            )
+            return write_durably(directory / IDENTITY_FILE_NAME, [msgspec.json.encode(identity)], private=True)
 
 
 async def _fetch_fingerprints(invite: Invite, link: Link | None) -> list[bytes]:
     """Return those of the lab's authority and its predecessors, or none if no coordinator of that lab answers."""
     try:
-        return list_fingerprints((await _call_any_coordinator(invite, link, GetAuthority(), AuthorityCertificate))[1])
+        return list_fingerprints(
+            (await _call_any_coordinator(invite, link, (0, 0), GetAuthority(), AuthorityCertificate))[1]
+        )
     except (UnavailableError, UserError):  # Anyone at those addresses can claim another run or release.
         return []
 
 
 async def _call_any_coordinator(
-    invite: Invite, link: Link | None, request: msgspec.Struct, reply_type: type[T]
+    invite: Invite, link: Link | None, min_rank: tuple[int, int], request: msgspec.Struct, reply_type: type[T]
 ) -> tuple[T, bytes]:
     """Return the first reply, and the authority's PEM certificate."""
 
-    def call_coordinator(contact: Contact) -> Awaitable[tuple[T, bytes]]:
-        fingerprint = invite.authority_fingerprint
-        return call_anonymously(contact.host, contact.port, fingerprint, request, reply_type, CALL_TIMEOUT_S, link)
+    async def call_coordinator(contact: Contact) -> tuple[T, bytes]:
+        route = contact.host, contact.port, invite.authority_fingerprint
+        reply, authority_pem = await call_anonymously(*route, request, reply_type, CALL_TIMEOUT_S, link)
+        if read_rank(authority_pem) < min_rank:
+            raise UnavailableError(f"a restore has replaced the lab that answers at {contact.host}:{contact.port}")
+        return reply, authority_pem
 
     contacts = random.sample(invite.coordinators, len(invite.coordinators))
     try:
@@ -190,6 +198,7 @@ async def _call_coordinators(
     link: Link | None,
     report_error: Callable[[str], None],
     is_admitted: bool,
+    min_rank: tuple[int, int],
     request: msgspec.Struct,
     reply_type: type[Reply],
 ) -> tuple[Reply, bytes]:
@@ -197,7 +206,7 @@ async def _call_coordinators(
     backoff_s = 0.25
     while True:
         try:
-            reply, authority_pem = await _call_any_coordinator(invite, link, request, reply_type)
+            reply, authority_pem = await _call_any_coordinator(invite, link, min_rank, request, reply_type)
         except (UnavailableError, UserError) as error:
             if isinstance(error, UserError) and not is_admitted:
                 raise

@@ -130,7 +130,9 @@ def prepare_lab(
 
 def create_supervisor_directory(directory: Path, node: NodePlan, address: Address) -> None:
     coordinator_directory = layout.get_node_directory(directory, get_coordinator_name(0))
-    add_supervisor_host(coordinator_directory, node.index, address, layout.get_node_directory(directory, node.name))
+    add_supervisor_host(
+        coordinator_directory, node.index, address, layout.get_node_directory(directory, node.name), is_new_lab=True
+    )
 
 
 def install_lab(directory: Path, prepared_directory: Path, machine_index: int) -> Manifest:

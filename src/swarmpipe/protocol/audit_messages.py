@@ -11,7 +11,6 @@ from swarmpipe.protocol.peer_messages import FetchChunks, Message
 from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Count, Digest
 
-NO_ROUTE_REASON = "the referee reached no other worker, or not the subject's relay"  # of a deferred Verdict
 MAX_SAMPLED_CONTRIBUTIONS = 8  # of one checked tile
 MAX_OPEN_TASKS = 3  # of one auditor
 MAX_EXTENSION_COUNT = 3  # An auditor continues a download after this many timeouts, each of which it reports.
@@ -95,6 +94,12 @@ class Attestation(Statement, frozen=True):
     witness: Digest
 
 
+class Forfeit(Statement, frozen=True):
+    """The signer cannot answer this held check, and gives up its escrow in order to work again."""
+
+    check_id: Digest
+
+
 class Verdict(Message, frozen=True):
     outcome: Outcome
     reason: Annotated[str, msgspec.Meta(max_length=512)] = ""
@@ -112,7 +117,7 @@ class AuditAssignment(Message, frozen=True):
     stage_index: int  # This is the supervisor's stage, which differs from the task's if the subject has moved.
     task: Task
     seed: bytes  # It selects the tokens and the tile of a screen, and the compared tiles of an offset.
-    contact: Contact  # of the subject
+    contact: Contact | None  # It serves the evidence: the subject, or an accuser. None leaves only a stored copy.
     public_keys: dict[int, bytes]  # It is empty for the referee, which has them all.
     timeout_s: float
     is_urgent: bool
@@ -129,14 +134,6 @@ class ProxyFetch(Message, frozen=True):
 
     node_id: int
     request: FetchChunks
-
-
-class SubjectSeen(Message, frozen=True):
-    """To a supervisor, from a coordinator that has redirected a node with open checks, which may not get through."""
-
-    contact: Contact
-    host_id: str
-    incarnation: int
 
 
 class AuditReport(Message, frozen=True):
@@ -156,10 +153,10 @@ class ReceiptsConsumed(Message, frozen=True):
     receipts: list[Signed]
 
 
-class LastUpdateHeld(Message, frozen=True):
-    """From a worker that has the evidence of its latest update, which a RetainEvidence has not listed."""
+class CheckForfeited(Message, frozen=True):
+    """From a worker whose owner has chosen --forfeit-audits, for one of RetainEvidence.unserved_ids."""
 
-    header: Signed
+    forfeit: Signed
 
 
 class RetainEvidence(Message, frozen=True):
@@ -172,6 +169,6 @@ class RetainEvidence(Message, frozen=True):
     checked_tiles: dict[bytes, int] = {}  # The contributions to these tile indices may be checked; see get_terms_id.
     admissions: list[Signed] = []  # Each is the Admission of one of the receiver's updates.
     source_ids: list[bytes] = []  # The receiver used these receipts in passes that it never submitted.
-    inherited_ids: list[bytes] = []  # An earlier process stored these checked_ids, and an empty reply voids the escrow.
+    unserved_ids: dict[bytes, bytes] = {}  # By check id, the evidence that the receiver's reply to the referee lacked.
     checked_round_ids: dict[bytes, bytes] = {}  # This has the round id for each key of checked_tiles.
     abandoned_round_ids: list[bytes] = []  # No further check of a tile or a contribution of these rounds can open.

@@ -17,7 +17,6 @@ from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditAssignment,
     AuditReport,
-    LastUpdateHeld,
     ReceiptsConsumed,
     RetainEvidence,
     ScreenTask,
@@ -239,9 +238,6 @@ class Auditor:
             decode(blob.chunks[0], Signed) for blob in filter(None, map(context.evidence.get, message.source_ids))
         ]:
             context.session.send(ReceiptsConsumed(context.stage_index, sources))
-        header = context.evidence.retain_last_update(context.layout, message)
-        if header and header.signer_id == context.node_id:  # A restore that lacks its admission gives a node a new id.
-            context.session.send(LastUpdateHeld(header))
         context.evidence.apply_retention(message)
         if message.admissions:
             self.context.changes.notify()
@@ -271,7 +267,8 @@ class Auditor:
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         context, is_screen = self.context, isinstance(assignment.task, ScreenTask)
-        extension_count = 0 if is_screen else MAX_EXTENSION_COUNT
+        assert assignment.contact is not None
+        extension_count = MAX_EXTENSION_COUNT if assignment.task_id == assignment.task.statement.compute_id() else 0
         requester = create_requester(context.endpoint, assignment.contact, (extension_count + 1) * assignment.timeout_s)
         budget = context.evidence.heap_budget
         replayer_class = TileReplayer if isinstance(assignment.task, TileTask) else WorkerReplayer

@@ -14,7 +14,7 @@ from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, Chunk, merge_partial_blobs
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Admission, UpdateHeader, is_checked_at_end
+from swarmpipe.protocol.work import Admission, UpdateHeader
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.worker.audit.evidence_files import Bundle, BundleKey, EvidenceFiles, has_all_chunks
@@ -57,7 +57,6 @@ class EvidenceStore:
         self._syncing_passes: set[Bundle] = set()  # sync_pass is writing these, so they are not released
         self._last_header = self._find_last_header()  # of the latest update, unless its admission has sampled it
         self._held_steps: dict[bytes, int] = {}  # By evidence id, a bundle is not released up to this saved step.
-        self._offered_id = b""  # of the update that the latest call of retain_last_update returned
 
     @property
     def pinned_count(self) -> int:
@@ -175,24 +174,10 @@ class EvidenceStore:
             raise
         self._add_bundle(bundle)
 
-    def retain_last_update(self, layout: StageLayout, message: RetainEvidence) -> Signed | None:
-        """Return the latest update's header if the sender of message lacks it. apply_retention then keeps it."""
+    def get_last_update(self) -> Signed | None:
+        """Return the header of the latest update, if it was not sampled and its evidence is still here."""
         with self._lock:
-            for signed in message.admissions:
-                self._apply_admission(signed)
-            self._offered_id = b""
-            if not (self._last_header and (bundle := self._bundles.get(self._last_header.compute_id()))):
-                return None
-            key, config = bundle.key, layout.config
-            is_listed = key.evidence_id in (*message.checked_ids, *message.screened_ids)
-            if (
-                is_listed
-                or key.stage_index != layout.stage_index
-                or not is_checked_at_end(config, key.step, message.step)
-            ):
-                return None
-            self._offered_id = key.evidence_id
-            return self._last_header
+            return self._last_header if self._last_header and self._last_header.compute_id() in self._bundles else None
 
     def hold_bundles(self, move_step: int) -> None:
         """After a move, the new supervisor lists the former one's last checks only once the log has them."""
@@ -214,7 +199,7 @@ class EvidenceStore:
             self._remove_resolved_updates(message)
             self._round_ids.update(message.checked_round_ids)
             abandoned_ids = set(message.abandoned_round_ids)
-            listed_ids = {*message.checked_ids, *message.screened_ids, *message.checked_tiles, self._offered_id}
+            listed_ids = {*message.checked_ids, *message.screened_ids, *message.checked_tiles}
             for evidence_id, bundle in list(self._bundles.items()):
                 if bundle.is_checked:
                     bundle.last_step = max(bundle.last_step, message.step + FAILOVER_STEPS)

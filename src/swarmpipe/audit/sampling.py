@@ -2,9 +2,9 @@
 
 import functools
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.audit.context import AuditContext
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.optimization.schedule import get_outer_rate_ratio
 from swarmpipe.protocol.audit_messages import MAX_SAMPLED_CONTRIBUTIONS
@@ -22,8 +22,9 @@ CERTAIN_CHECK_LOSS_RISE = 0.25  # In nats. This is half of the rise at which a r
 
 
 class Sampler:
-    def __init__(self, stage: StageContext) -> None:
-        self.probation_ids: set[int] = set()  # Every update of these nodes is checked. CheckTable sets it.
+    def __init__(self, stage: AuditContext, count_unsaved_hops: Callable[[int], int]) -> None:
+        """count_unsaved_hops counts a node's admitted hops that the next step may credit. They are at stake too."""
+        self._count_unsaved_hops = count_unsaved_hops
         self._stage = stage
         self._alarm_steps: dict[int, int] = {}  # By node id, this is the last step at which ALARM_RATE applies.
         self._receipt_gaps: dict[int, float] = {}  # By node id, this many mean gaps remain until its next sample.
@@ -49,13 +50,11 @@ class Sampler:
         stage = self._stage
         amount = paid_hop_count * compute_hop_price(stage.state, stage.stage_index)
         balance = stage.state.ledger.get_balance(subject_id)
-        if not balance.pass_count or balance.needs_pass or balance.stake * PRICE_SCALE < amount:
+        if not balance.pass_count or balance.stake * PRICE_SCALE < amount:
             return True
         return self._draw_number(attestation) < self._get_deterrent_rate(attestation.signer_id, 2 * paid_hop_count, 0.0)
 
     def sample_work(self, statement: Signed, hop_count: int) -> bool:
-        if statement.signer_id in self.probation_ids:
-            return True
         return self._draw_number(statement) < self.get_rate(statement.signer_id, hop_count)
 
     def is_always_sampled(self, statement: Signed) -> bool:
@@ -96,7 +95,7 @@ class Sampler:
             return stage.secret.sample(label, signed.compute_id()) < step_share + loss_rate
 
         sampled = list(filter(is_sampled, statements)) if config.verification.audit_rate else []
-        return stage.random.sample(sampled, min(1, len(sampled)))
+        return [stage.random.choice(sampled)] if sampled else []
 
     def sample_contributions(self, statements: Sequence[Signed]) -> dict[int, list[int]]:
         """Return the checked contributors by tile index. The result does not reveal which tiles get a second replay.
@@ -131,16 +130,3 @@ class Sampler:
         alarm_rate = ALARM_RATE if self.is_rate_raised(node_id) else 0.0
         rate = max(config.audit_rate, alarm_rate, min(deterrent_rate, config.probation_audit_rate))
         return rate if config.audit_rate else 0.0
-
-    def _count_unsaved_hops(self, node_id: int) -> int:
-        """Count the admitted hops that the next step may credit, since a forfeiture would void them too."""
-        stage, batch_ids = self._stage, set[int]()
-        balance = stage.state.ledger.get_balance(node_id)
-        member = stage.members.get(node_id)  # An auditor's report can arrive after its session has ended.
-        for sequence, update in member.submitted.items() if member else ():
-            header = update.header
-            if not (update.refusal or balance.is_forfeited(sequence)) and not stage.state.find_refusal(
-                stage.stage_index, header.version, header.batch_ids, batch_ids
-            ):
-                batch_ids.update(header.batch_ids)
-        return len(batch_ids)

@@ -9,9 +9,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
-from swarmpipe.protocol.audit_messages import CheckTask, ReceiptsConsumed, ReceiptTask, UpdateTask
-from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
+from swarmpipe.audit.context import AuditContext
+from swarmpipe.protocol.audit_messages import CheckTask, ReceiptTask, UpdateTask
 from swarmpipe.protocol.hop_rules import validate_sources
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
@@ -33,7 +32,7 @@ class ConsumedReceipt(NamedTuple):
 
 
 class EdgeTable:
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(self, stage: AuditContext) -> None:
         self._stage = stage
         self._commitments: dict[tuple[int, int], Commitment] = {}  # by node id and batch id
         self._leases: dict[int, list[int]] = {}  # By step, these are the batch ids of recent leases, closed or not.
@@ -42,22 +41,22 @@ class EdgeTable:
         self._undisclosed: defaultdict[int, list[ConsumedReceipt]] = defaultdict(list)  # by signer
         self._outgoing: defaultdict[int, list[Signed]] = defaultdict(list)  # by the stage that produced them
 
-    def add_update(self, update: SubmittedUpdate, records: Sequence[HopRecord], start_step: int) -> None:
+    def add_update(self, node_id: int, header: UpdateHeader, records: Sequence[HopRecord], start_step: int) -> None:
         """Record both ends that an admitted update holds."""
         stage_index = self._stage.stage_index
         self._leases.update(self._stage.state.batches.leases)
-        for batch_id, record in zip(update.header.batch_ids, records, strict=True):
+        for batch_id, record in zip(header.batch_ids, records, strict=True):
             receipt_ids = {signed.compute_id() for signed in record.list_own_receipts()}
-            if earlier := self._commitments.get(key := (update.node_id, batch_id)):
+            if earlier := self._commitments.get(key := (node_id, batch_id)):
                 receipt_ids |= earlier.receipt_ids
             self._commitments[key] = Commitment(
-                self._stage.state.step, receipt_ids, start_step, update.header.sequence, record.sent or record.backward
+                self._stage.state.step, receipt_ids, start_step, header.sequence, record.sent or record.backward
             )
             for index, signed in ((stage_index - 1, record.upstream), (stage_index + 1, record.downstream)):
                 if signed:
                     self._outgoing[index].append(signed)
         for receipt_id, consumed in self._taken.items():  # A false version makes a receipt stale before its hop.
-            if consumed.signed.signer_id == update.node_id and self.is_equivocation(consumed):
+            if consumed.signed.signer_id == node_id and self.is_equivocation(consumed):
                 self._unmatched[receipt_id] = consumed
 
     def find_sequence(self, task: CheckTask) -> int:
@@ -69,13 +68,10 @@ class EdgeTable:
                 return self._commitments[task.node_id, task.statement.read(Receipt).batch_id].sequence
         return -1
 
-    def send_consumed(self) -> None:
-        stage = self._stage
-        while self._outgoing:
-            stage_index, receipts = self._outgoing.popitem()
-            if 0 <= stage_index < stage.config.model.stage_count:
-                supervisor_id = FIRST_COORDINATOR_ID + stage.state.supervisor_indices[stage_index]
-                stage.send(supervisor_id, ReceiptsConsumed(stage_index, receipts))
+    def take_outgoing(self) -> dict[int, list[Signed]]:
+        """Return by stage index the consumed receipts that its supervisor must match."""
+        outgoing, self._outgoing = self._outgoing, defaultdict(list)
+        return {index: items for index, items in outgoing.items() if 0 <= index < self._stage.config.model.stage_count}
 
     def add_consumed(self, signed: Signed, receipt: Receipt) -> ConsumedReceipt | None:
         """Record a receipt that a neighbour of its signer used. Return it if it is new and so far unmatched."""
@@ -112,14 +108,6 @@ class EdgeTable:
                 committed = signed.read(Receipt)
                 return committed.source_ids == consumed.receipt.source_ids and committed.path != consumed.receipt.path
         return False
-
-    def list_unmatched(self, node_id: int) -> list[ConsumedReceipt]:
-        """Return the receipts of node_id that take_unmatched can still return."""
-        return [
-            consumed
-            for receipt_id, consumed in self._unmatched.items()
-            if consumed.signed.signer_id == node_id and receipt_id not in self._get_commitment(consumed).receipt_ids
-        ]
 
     def take_unmatched(self) -> list[ConsumedReceipt]:
         """Return the conflicts and the receipts that are too old for their signers to commit to."""

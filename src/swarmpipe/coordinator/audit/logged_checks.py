@@ -1,0 +1,369 @@
+"""The exact checks. Each is in the log from before its first attempt until its result, and holds its subject's escrow."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator
+
+import msgspec
+from msgspec.structs import replace
+
+from swarmpipe.audit.edges import EdgeTable
+from swarmpipe.audit.sampling import Sampler
+from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, OpenState
+from swarmpipe.compression.activations import get_nominal_size
+from swarmpipe.coordinator.audit.check_table import NO_REPORT, Check, CheckTable, verify_attestation
+from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.ledger.prices import compute_hop_price
+from swarmpipe.protocol.audit_messages import (
+    Attestation,
+    AuditAssignment,
+    AuditReport,
+    CheckTask,
+    Forfeit,
+    ReceiptTask,
+    UpdateTask,
+    Verdict,
+)
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import UpdateHeader, get_checked_steps
+from swarmpipe.runlog.credit.balance import OpenCheck
+from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckProgress
+from swarmpipe.runtime.errors import ProtocolError
+
+MIN_TIMEOUT_S = 15.0
+TIMEOUT_STEPS = 3
+AUDITED_PARAMETERS_PER_S = 1e6  # A replay downloads about 6 bits a parameter, at what training leaves of an uplink.
+LOSSY_BYTES_PER_S = 40_000  # This is half of what one socket carries with 2% loss.
+MAX_LOSSY_TIMEOUT_S = 120.0
+UPLOAD_SLOT_COUNT = 4  # A subject serves this many checks of one type at a time, or on a slow uplink all would time out.
+MAX_BACKLOG_COUNT = 12  # A node with more open checks of passes gets no work, so it cannot outrun its verifiers.
+
+
+class Origin(msgspec.Struct, frozen=True, array_like=True):
+    """CheckOpened.task"""
+
+    task: CheckTask
+    update_id: bytes = b""  # The subject keeps the evidence as part of this update's.
+    update_sequence: int = -1  # The update that is paid for the statement, if one was admitted when the check opened.
+
+
+class Progress(msgspec.Struct, frozen=True, array_like=True):
+    """CheckProgress.state"""
+
+    state: OpenState = INITIAL_STATE
+    is_accused: bool = False
+    screener_id: int = 0
+    attestations: list[Signed] = []
+    entry_count: int = 0  # of the log when this was written
+
+
+class LoggedCheck(Check):
+    kind = "check"
+    task: CheckTask
+
+    def __init__(self, log: "CheckLog", opened: CheckOpened, origin: Origin, state: OpenState) -> None:
+        super().__init__(opened.check_id, origin.task, _compute_timeout_s(log.stage, origin.task), state)
+        self.opened = opened
+        self.origin = origin
+        self.attestations: list[Signed] = []
+        self.is_accused = state == "disputed"  # A replay has failed, even if the check is held by now.
+        self.screener_id = 0  # This node raised an alarm on the statement.
+        self.is_restored = False  # An earlier supervisor may have assigned it to any replica.
+        self.is_unserved = False  # The subject's latest reply to the referee lacked the evidence.
+        self.forfeit: Signed | None = None
+        self._log = log
+
+    @property
+    def evidence_id(self) -> bytes:
+        """The key under which the subject must keep the evidence."""
+        return self.origin.update_id or self.task.get_evidence_id()
+
+    @property
+    def hop_count(self) -> int:
+        """What a replay earns. Tiles and contributions are duties of the round, like their aggregation."""
+        if isinstance(self.task, UpdateTask):
+            return len(self.task.statement.read(UpdateHeader).batch_ids)
+        return int(isinstance(self.task, ReceiptTask))
+
+    def read_witnesses(self) -> dict[int, bytes]:
+        """Return the attested witness of each auditor. That of a failed replay is empty."""
+        return {signed.signer_id: signed.read(Attestation).witness for signed in self.attestations}
+
+    def list_accusers(self) -> list[int]:
+        return [node_id for node_id, witness in self.read_witnesses().items() if not witness]
+
+    def list_peers(self, stage: StageContext) -> Collection[Member]:
+        if self.task.stage_index != stage.stage_index:  # The subject has moved, so no replica has the weights.
+            return ()
+        auditor_ids = self.read_witnesses()
+        return [member for node_id, member in stage.members.items() if node_id not in auditor_ids]
+
+    def can_start(self) -> bool:
+        """A check waits until the log has it, so that no crash of the lab loses one that has a result."""
+        others = [other for other in self._log.list_checks(self.node_id) if other.verifier_id]
+        if self.state == "held":
+            is_free = not any(other.state == "held" for other in others)
+        else:
+            running_count = sum(type(other.task) is type(self.task) for other in others)
+            is_free = self.state == "disputed" or running_count < UPLOAD_SLOT_COUNT
+        return is_free and self._log.find_logged(self) is not None
+
+    def complete_assignment(self, assignment: AuditAssignment, verifier_id: int) -> Iterable[AuditAssignment]:
+        yield replace(
+            assignment,
+            is_urgent=self.state == "disputed",
+            attestations=list(self.attestations) if verifier_id == REFEREE_ID else [],
+            max_step=get_checked_steps(self._log.stage.config, self.opened.step)[-1],
+            update_sequence=max(self.origin.update_sequence, self._log.edges.find_sequence(self.task)),
+        )
+
+    def read_result(self, sender_id: int, report: AuditReport) -> Event:
+        """A peer's pass is sampled for a second replay, whose witness must be equal."""
+        if sender_id == REFEREE_ID:
+            return "referee_passed" if report.verdict.outcome == "passed" else "failed"
+        self.attestations.append(signed := verify_attestation(self._log.stage, sender_id, report, self.task.statement))
+        if event := self.compare_attestations():
+            return event
+        is_first = len(self.attestations) == 1
+        is_sampled = is_first and self._log.sampler.sample_attestation(signed, self.node_id, self.hop_count)
+        return "inconclusive" if is_sampled else "peer_passed"
+
+    def compare_attestations(self) -> Event | None:
+        """Return the event of attestations that only the referee can decide between."""
+        witnesses = set(self.read_witnesses().values())
+        return "failed" if b"" in witnesses else "unjudged" if len(witnesses) > 1 else None
+
+    def handle_event(self, event: Event, verifier_id: int, verdict: Verdict, is_closed: bool) -> None:
+        stage = self._log.stage
+        if verifier_id in stage.members:
+            stage.offenses.record_outcome("auditing", verifier_id, has_failed=verdict is NO_REPORT)
+        self.is_accused |= event == "failed"
+        if event == "unanswered" and verifier_id:
+            self.is_unserved = verdict.outcome != "unanswered"
+            self._log.changed_ids.add(self.node_id)
+        if is_closed:
+            self._log.close_check(self, verdict)
+        elif self.state in PAUSING_STATES:
+            self._log.update_exclusions()
+
+    def create_progress(self) -> Progress:
+        """A failover may repeat a peer's attempt, but must keep every pause and every contradiction."""
+        if self.state not in PAUSING_STATES and not self.compare_attestations():
+            return Progress()
+        return Progress(self.state, self.is_accused, self.screener_id, list(self.attestations))
+
+
+class CheckLog:
+    """on_passed is called for each passed check. changed_ids collects the nodes whose checks changed."""
+
+    def __init__(
+        self,
+        stage: StageContext,
+        table: CheckTable,
+        sampler: Sampler,
+        edges: EdgeTable,
+        on_passed: Callable[[LoggedCheck, Verdict], None],
+    ) -> None:
+        self.stage = stage
+        self.sampler = sampler
+        self.edges = edges
+        self.checks: dict[bytes, LoggedCheck] = {}
+        self.changed_ids: set[int] = set()
+        self.suspect_ids: set[int] = set()
+        self.excluded_ids: set[int] = set()
+        self.admitted_sequences: dict[int, int] = {}  # By node id, this is the highest of all its sessions.
+        self._table = table
+        self._on_passed = on_passed
+        self._results: defaultdict[int, dict[bytes, tuple[LoggedCheck, CheckClosed]]] = defaultdict(dict)  # unlogged
+        self._postponed: defaultdict[int, list[LoggedCheck]] = defaultdict(list)  # by absent subject
+
+    def open_check(
+        self, origin: Origin, state: OpenState = INITIAL_STATE, sequence: int = -1, is_certain: bool = False
+    ) -> LoggedCheck | None:
+        """Check a statement in at least this state, unless it has a result. sequence is that of a sampled update.
+
+        The check of an absent node opens when it returns, unless it is disputed or is_certain to reveal an offense.
+        """
+        origin = replace(origin, update_sequence=self.edges.find_sequence(origin.task))
+        check_id, node_id = origin.task.statement.compute_id(), origin.task.node_id
+        if check := self.checks.get(check_id):
+            if state in PAUSING_STATES:
+                self._table.apply_event(check, "failed" if state == "disputed" else "unanswered")
+            return check
+        opened = CheckOpened(check_id, node_id, self.stage.state.step, sequence, encode(origin))
+        check = LoggedCheck(self, opened, origin, state)
+        if not (state == "disputed" or is_certain or self.stage.get_subject(node_id)):
+            self._postponed[node_id].append(check)
+        else:
+            self._add_check(check)
+        return self.checks.get(check_id)
+
+    def handle_return(self, node_id: int) -> None:
+        """Call this before the node is told what to keep."""
+        for check in self._postponed.pop(node_id, ()):
+            check.state = "with_referee"
+            self._add_check(check)
+        self._table.retry_subject(node_id)
+
+    def list_checks(self, node_id: int) -> list[LoggedCheck]:
+        return [check for check in self._table.list_checks(node_id) if isinstance(check, LoggedCheck)]
+
+    def list_retained_checks(self, node_id: int) -> list[LoggedCheck]:
+        """A closed check is included until the log has its result, because a failover would reopen it."""
+        return [*self.list_checks(node_id), *(check for check, _ in self._results.get(node_id, {}).values())]
+
+    def has_check(self, statement: Signed) -> bool:
+        """Return whether statement has an open or a closed check."""
+        check_id = statement.compute_id()
+        return check_id in self.checks or self._has_result(statement.signer_id, check_id)
+
+    def add_attestation(self, signed: Signed) -> None:
+        """Add the result of a replay that was not an attempt of this check, if its statement has an open one."""
+        check = self.checks.get(signed.read(Attestation).statement_id)
+        if check is None or signed.signer_id in check.read_witnesses():
+            return
+        check.attestations.append(signed)
+        if check.peer_id == signed.signer_id:  # Its second replay would test nothing.
+            check.peer_id = 0
+            if check.verifier_id == signed.signer_id:
+                self._table.end_attempt(check)
+        if event := check.compare_attestations():
+            self._table.apply_event(check, event)
+
+    def handle_accusation(self, sender_id: int, report: AuditReport) -> None:
+        """Accept a failed replay that an earlier supervisor may have lost. A false one flags its signer."""
+        stage, check = self.stage, self.checks[report.task_id]
+        is_auditor = sender_id in stage.members and stage.offenses.is_allowed(sender_id, "audit")
+        is_party = sender_id == check.node_id or sender_id in self._table.party_ids
+        if check.is_restored and is_auditor and not (is_party or check.is_accused):
+            self.add_attestation(verify_attestation(stage, sender_id, report, check.task.statement))
+
+    def handle_forfeit(self, sender_id: int, signed: Signed) -> None:
+        forfeit = signed.verify(Forfeit, self.stage.state.nodes[sender_id].public_key)
+        if signed.signer_id != sender_id:
+            raise ProtocolError(f"node {sender_id} sent a forfeit of node {signed.signer_id}")
+        if (check := self.checks.get(forfeit.check_id)) and check.node_id == sender_id and check.is_unserved:
+            check.forfeit = signed
+            self._table.apply_event(check, "forfeited")
+
+    def close_check(self, check: LoggedCheck, verdict: Verdict) -> None:
+        stage, node_id = self.stage, check.node_id
+        if check.forfeit and not verdict.witness:
+            stage.offenses.suspend_node("serving_evidence", node_id, "it forfeited a check")
+            stage.emit("audit_forfeited", subject_id=node_id, check_id=check.task_id)
+            member = stage.members.get(node_id)
+            sequences = [check.opened.sequence, self.admitted_sequences.get(node_id, -1)]
+            last_sequence = max(*sequences, *(member.submitted if member else ()))
+            closed = CheckClosed(check.task_id, node_id, "forfeited", last_sequence=last_sequence, forfeit=check.forfeit)
+        else:
+            self._on_passed(check, verdict)
+            auditor_ids = [key for key, witness in check.read_witnesses().items() if witness == verdict.witness]
+            amount = check.hop_count * compute_hop_price(stage.state, check.task.stage_index, check.opened.step)
+            closed = CheckClosed(check.task_id, node_id, "passed", auditor_ids if amount else [], amount)
+        self._remove_check(check)
+        self._results[node_id][check.task_id] = check, closed
+        if node_id in self.excluded_ids:
+            self.update_exclusions()
+
+    def follow_log(self) -> None:
+        """Adopt the open checks of this stage's nodes, whichever supervisor opened them, and drop the closed ones."""
+        state, stage_index = self.stage.state, self.stage.stage_index
+        for node_id, results in list(self._results.items()):
+            for check_id in [key for key in results if self._is_closed_in_log(node_id, key)]:
+                del results[check_id]
+                self.changed_ids.add(node_id)
+            if not results:
+                del self._results[node_id]
+        for check in list(self.checks.values()):
+            # They would flag their signer again after an overturn.
+            check.attestations = [signed for signed in check.attestations if signed.signer_id not in state.flags]
+            has_moved = state.nodes[check.node_id].stage_index != stage_index
+            # The new supervisor of a moved node reads its checks from the log.
+            is_handed_over = has_moved and not any(self._iterate_open_events(check))
+            if is_handed_over or self._is_closed_in_log(check.node_id, check.task_id):
+                self._remove_check(check)
+        for logged in state.ledger.iterate_open_checks():
+            opened = logged.opened  # An upgrade leaves the task empty, and such a check only holds the escrow.
+            is_known = opened.check_id in self.checks or self._has_result(opened.node_id, opened.check_id)
+            if opened.task and not is_known and state.nodes[opened.node_id].stage_index == stage_index:
+                self._add_check(self._restore_check(logged))
+        self.update_exclusions()
+
+    def update_exclusions(self) -> None:
+        checks = self.checks.values()
+        disputes = [check for check in checks if check.is_accused]
+        self.suspect_ids = {check.node_id for check in disputes}
+        # A held dispute can last for ever, so it does not keep its accusers from auditing.
+        accusers = ((check.screener_id, *check.read_witnesses()) for check in disputes if check.state == "disputed")
+        self._table.party_ids = self.suspect_ids.union(*accusers)
+        counts = Counter(check.node_id for check in checks if isinstance(check.task, UpdateTask | ReceiptTask))
+        self.excluded_ids = {check.node_id for check in checks if check.state in PAUSING_STATES}
+        self.excluded_ids.update(node_id for node_id, count in counts.items() if count > MAX_BACKLOG_COUNT)
+        forfeits = (check for results in self._results.values() for check, _ in results.values() if check.forfeit)
+        self.excluded_ids.update(check.node_id for check in forfeits)  # The log refuses its unsaved updates.
+
+    def iterate_unlogged_events(self) -> Iterator[CheckEvent]:
+        for results in self._results.values():
+            for check, closed in results.values():
+                if not self.find_logged(check):
+                    yield check.opened
+                yield closed
+        for check in self.checks.values():
+            yield from self._iterate_open_events(check)
+
+    def find_logged(self, check: LoggedCheck) -> OpenCheck | None:
+        return self.stage.state.ledger.get_balance(check.node_id).open_checks.get(check.task_id)
+
+    def _iterate_open_events(self, check: LoggedCheck) -> Iterator[CheckOpened | CheckProgress]:
+        if not (logged := self.find_logged(check)):
+            yield check.opened
+        if (progress := check.create_progress()) != replace(_read_progress(logged), entry_count=0):
+            state = encode(replace(progress, entry_count=self.stage.state.entry_count))
+            yield CheckProgress(check.task_id, check.node_id, state, is_held=check.state == "held")
+
+    def _restore_check(self, logged: OpenCheck) -> LoggedCheck:
+        """An attestation does not outlast a flag of its signer, even one that was overturned."""
+        progress = _read_progress(logged)
+        check = LoggedCheck(self, logged.opened, decode(logged.opened.task, Origin), progress.state)
+        check.is_restored, check.is_accused, check.screener_id = True, progress.is_accused, progress.screener_id
+        for signed in progress.attestations:
+            balance = self.stage.state.ledger.get_balance(signed.signer_id)
+            if not balance.is_flagged and balance.overturn_entry_count <= progress.entry_count:
+                check.attestations.append(signed)
+        return check
+
+    def _add_check(self, check: LoggedCheck) -> None:
+        if check.task_id not in self.checks and not self._has_result(check.node_id, check.task_id):
+            self.checks[check.task_id] = check
+            self._table.add_check(check)
+            self.changed_ids.add(check.node_id)
+            if check.state in PAUSING_STATES:
+                self.update_exclusions()
+
+    def _remove_check(self, check: LoggedCheck) -> None:
+        del self.checks[check.task_id]
+        self._table.remove_check(check)
+        self.changed_ids.add(check.node_id)
+
+    def _has_result(self, node_id: int, check_id: bytes) -> bool:
+        return check_id in self._results.get(node_id, ()) or self._is_closed_in_log(node_id, check_id)
+
+    def _is_closed_in_log(self, node_id: int, check_id: bytes) -> bool:
+        state = self.stage.state
+        return node_id in state.flags or check_id in state.ledger.get_balance(node_id).closed_checks
+
+
+def _read_progress(logged: OpenCheck | None) -> Progress:
+    return decode(logged.state, Progress) if logged and logged.state else Progress()
+
+
+def _compute_timeout_s(stage: StageContext, task: CheckTask) -> float:
+    timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * stage.state.step_interval_s)
+    if isinstance(task, UpdateTask):
+        hop_bytes = sum(get_nominal_size(stage.config, is_gradient=value) for value in (False, True))
+        tensor_bytes = hop_bytes * len(task.statement.read(UpdateHeader).batch_ids)
+        timeout_s = max(timeout_s, min(MAX_LOSSY_TIMEOUT_S, tensor_bytes / LOSSY_BYTES_PER_S))
+    if isinstance(task, UpdateTask | ReceiptTask):
+        return max(timeout_s, stage.layout.parameter_count / AUDITED_PARAMETERS_PER_S)
+    return timeout_s

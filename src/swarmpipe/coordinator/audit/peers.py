@@ -1,0 +1,41 @@
+"""Draws the replica that replays another's statement."""
+
+from collections.abc import Sequence
+
+from swarmpipe.coordinator.stage_context import Member, StageContext
+
+RANDOM_ATTEMPT_COUNT = 8
+SLOW_SERVICE_RATIO = 3.0  # A replica whose service time exceeds the stage's median by this factor is the last choice.
+
+
+def select_peer(stage: StageContext, subject: Member, peers: Sequence[Member], kind: str) -> int:
+    """Return the id of a random one of peers on another host and account, or 0. kind is a Check.kind.
+
+    The subject declares its own reachability, so that must not narrow the choice.
+    """
+    state = stage.state
+
+    def is_active(member: Member) -> bool:
+        is_willing = member.is_accepting or kind == "tile" or bool(state.stop_reason)
+        return is_willing and not member.is_isolated and member.step >= max(state.step - 1, 0)
+
+    def is_eligible(member: Member) -> bool:
+        return (
+            member.host_id != subject.host_id
+            and state.nodes[member.node_id].account != state.nodes[subject.node_id].account
+            and is_active(member)
+            and stage.offenses.is_allowed(member.node_id, "audit")
+        )
+
+    def is_slow(member: Member) -> bool:
+        return 0 < SLOW_SERVICE_RATIO * stage.typical_service_s < member.service_s
+
+    # If most replicas are inactive, the few colluders can be all of the others. A screen's pass pays nobody.
+    replicas = [member for member in stage.members.values() if member.step >= 0 or member.is_isolated]
+    active_count = sum(is_active(member) if kind == "check" else not member.is_isolated for member in replicas)
+    is_reachable = subject.node_id in stage.members and not subject.is_isolated  # Workers refuse a revoked node.
+    if not (peers and is_reachable) or 2 * active_count < len(replicas):
+        return 0
+    if sampled := list(filter(is_eligible, stage.random.choices(peers, k=RANDOM_ATTEMPT_COUNT))):
+        return min(sampled, key=is_slow).node_id
+    return stage.random.choice([member.node_id for member in filter(is_eligible, peers)] or [0])

@@ -2,7 +2,7 @@
 
 import random
 from collections import deque
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -19,11 +19,8 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.entries import RefusalReason
 from swarmpipe.runlog.messages import StageStatus
-from swarmpipe.runlog.progress import RECENT_POINT_COUNT, StepPoint
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.averages import MovingAverage
-
-OUTAGE_STEPS = RECENT_POINT_COUNT  # For this many steps, the loss of most workers may be an outage of the lab.
 
 
 class Emit(Protocol):
@@ -60,7 +57,6 @@ class Member:
     is_cut_off: bool = False  # It exchanged no tiles in one round, and has stored no round's result since.
     is_isolated: bool = False  # A link survey has found it outside the side that trains: no traffic and no round.
     is_silent: bool = False  # its heartbeat is overdue: no traffic and no new round, but the session continues
-    has_lost_evidence: bool = False  # It was suspended for a check that its previous session left unserved.
     service_s: float = 0.0
     return_s: float = 0.0
     core_shares: dict[str, float] = field(default_factory=dict)
@@ -85,24 +81,6 @@ class Member:
         return self.host_id, self.holder_account
 
 
-def count_saved_workers(state: RunState) -> list[int]:
-    """Return by stage index how many nodes have work in the latest step, or hold it."""
-    return [max(saved.worker_count, len(saved.holders)) for saved in state.stages]
-
-
-def find_lost_majority(state: RunState, statuses: Collection[StageStatus]) -> StepPoint | None:
-    """Return a step within OUTAGE_STEPS of whose workers half have vanished. The rest can have saved steps since."""
-    min_step = max(state.step - OUTAGE_STEPS, state.restored_step)
-    connected_count = sum(len(status.replicas) for status in statuses)
-    departure_steps = [step for status in statuses for step in status.departure_steps]
-    for point in reversed(state.progress.steps[-OUTAGE_STEPS:]):
-        # A node that left before the commit of a step is not in its worker_count.
-        reached_count = connected_count + sum(step >= point.step for step in departure_steps)
-        if point.step >= min_step and point.worker_count and 2 * reached_count <= point.worker_count:
-            return point
-    return None
-
-
 @dataclass(kw_only=True)
 class StageContext:
     state: RunState
@@ -113,23 +91,17 @@ class StageContext:
     emit: Emit
     now: float
     members: dict[int, Member] = field(default_factory=dict)
-    # These have no session, because they are revoked or reach only another coordinator, but they serve their checks.
+    # These have no session, because they are revoked, but they serve their checks.
     detached_subjects: dict[int, Member] = field(default_factory=dict)
-    is_referee_available: bool = True  # the driver sets it
-    max_tick_interval_s: float = 2.0  # Beyond this, the process was paused or starved, and no subject could reach it.
     typical_service_s: float = 0.0  # the members' median at the latest status, or 0
     timeout_count: int = 0  # the rounds since the latest saved step that have failed after their timeout
     aggregation_s: float = 0.0  # the duration of the latest complete Aggregating phase
     statuses: Mapping[int, StageStatus] = field(default_factory=dict)  # the latest of each stage
-    swarm_member_count: int = 0  # of all stages, by their latest statuses
-    departed_ids: set[int] = field(default_factory=set)  # the members that have sent Leave since training ended
     # In the last stage, these are the node id and the batch id of the claims that a duplicate on another path has won.
     lost_claims: deque[tuple[int, int]] = field(default_factory=lambda: deque(maxlen=MAX_REPORTED_FAILURES))
     offenses: OffenseTracker = field(init=False)
-    departure_steps: dict[int, int] = field(init=False)  # StageState.departure_steps, with the unlogged changes
 
     def __post_init__(self) -> None:
-        self.departure_steps = self.get_logged_departures()
         self.offenses = OffenseTracker(self.state, self.emit, self.stage_index)
 
     @property
@@ -143,16 +115,6 @@ class StageContext:
     def get_subject(self, node_id: int) -> Member | None:
         """Return the node if it is connected, and can therefore serve the evidence of a check."""
         return self.members.get(node_id) or self.detached_subjects.get(node_id)
-
-    def get_logged_departures(self) -> dict[int, int]:
-        return self.select_recent_departures(self.state.stages[self.stage_index].departure_steps)
-
-    def select_recent_departures(self, departure_steps: Mapping[int, int]) -> dict[int, int]:
-        """Return the items of departure_steps that are within OUTAGE_STEPS of the latest step."""
-        return {node_id: step for node_id, step in departure_steps.items() if step + OUTAGE_STEPS > self.state.step}
-
-    def has_lost_majority(self) -> bool:
-        return find_lost_majority(self.state, self.statuses.values()) is not None
 
     def find_contact(self, node_id: int) -> Contact | None:
         """Return the contact of a node that is connected to the supervisor of any stage."""

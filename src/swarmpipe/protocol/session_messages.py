@@ -54,8 +54,7 @@ class Register(Message, frozen=True):
     contact: Contact
     incarnation: Count
     entry_count: Count = 0  # of the reply that opened the previous session; a supervisor with a shorter log refuses
-    # The stored evidence of a process that has had no session yet. An open audit that needs more rejects it.
-    evidence_ids: list[bytes] | None = None
+    last_update: Signed | None = None  # the header of the latest update, which is checked if training ends
     save_receipt: SaveReceipt | None = None  # the latest that this directory has received
     process_id: Annotated[bytes, msgspec.Meta(max_length=8)] = b""  # random; two supervisors can grant one incarnation
 

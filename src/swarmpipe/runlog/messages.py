@@ -132,7 +132,7 @@ class StageStatus(Message, frozen=True):
     dataset_errors: dict[int, str] = {}  # first stage only: why it could not read a dataset lately, by index
     groups: list[ReplicaGroup] | None = None  # the result of a current link survey
     isolated_count: int = 0  # of the replicas that are "suspended" because they are outside the side that trains
-    departure_steps: list[int] = []  # of the nodes that have sent Leave or were excluded within OUTAGE_STEPS
+    is_settled: bool = False  # Training has ended, and each check of a connected node has a logged result or is held.
 
 
 class StagePrepared(Message, frozen=True):

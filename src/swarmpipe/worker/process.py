@@ -19,7 +19,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process, select_precision
 from swarmpipe.protocol.access import AccessList
-from swarmpipe.protocol.audit_messages import RetainEvidence
+from swarmpipe.protocol.audit_messages import CheckForfeited, Forfeit, RetainEvidence
 from swarmpipe.protocol.contact import Role
 from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
@@ -52,6 +52,7 @@ USAGE_INTERVAL_S = 5.0
 DRAIN_STEP_COUNT = 6
 MIN_DRAIN_TIMEOUT_S = 60.0  # an audit that its first auditor abandons takes longer than six short steps
 DRAIN_POLL_INTERVAL_S = 0.1
+MAX_LAB_OUTAGE_S = 72 * 3600.0  # during a pause, for a drain that awaits the resumption
 HANDOVER_STEP_COUNT = 3
 MIN_HANDOVER_TIMEOUT_S = 2.0  # A referee lists a step only once its own log has that step.
 SIDE_THREAD_COUNT = 3
@@ -77,11 +78,6 @@ class WorkerProgress:
     copy_warning: str = ""  # why the run needs this worker's copy of the latest step, once it is leaving
 
 
-def _forbid_empty_reply(request: FetchChunks) -> FetchChunks:
-    """An empty reply to anything but a probe voids the escrow, although another copy may have the evidence."""
-    return replace(request, is_evidence=not request.root)
-
-
 class Worker:
     replica_class = Replica
     endpoint: Endpoint
@@ -105,7 +101,6 @@ class Worker:
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
         self._core_report = (-1, time.monotonic(), Counter[str]())  # the step, time and core seconds of the latest
         self._start_error = ""
-        self._is_older_copy = False  # The directory lacks the evidence of a check that opened after the registration.
         self._exit_error: UserError | None = None  # It ends this process once the open audits are answered.
 
     async def run(self) -> None:
@@ -207,7 +202,7 @@ class Worker:
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
         self._compute = self.replica_class.compute_class()
         self._evidence = EvidenceStore(settings.evidence_directory)
-        self.session.evidence_ids = None if settings.forfeits_audits else self._evidence.list_evidence_ids()
+        self.session.get_last_update = self._evidence.get_last_update
         roles: list[Role] = ["worker", "referee", "coordinator"]
         self.endpoint.register(FetchChunks, self._serve_evidence, roles, REPLY_PRIORITIES[FetchChunks])
         try:
@@ -230,7 +225,7 @@ class Worker:
 
     async def _serve_evidence(self, connection: Connection, request: FetchChunks) -> Chunks:
         """Answer until the first replica does. An audit can overtake the Welcome, and a revoked node gets none."""
-        blob, request = self._evidence.get(request.root), _forbid_empty_reply(request)
+        blob = self._evidence.get(request.root)
         if blob is None and connection.peer.role != "worker":  # The referee may have missed a step that an audit needs.
             directory = self.settings.directory
             return await asyncio.to_thread(lambda: select_chunks(find_stored_blob(directory, request.root), request))
@@ -319,12 +314,20 @@ class Worker:
 
     async def _leave_when_finished(self, context: ReplicaContext) -> None:
         await context.changes.wait_until(lambda: context.view.phase == "finished")
+        await self._answer_checks()
         with contextlib.suppress(UnavailableError):
             self.final_credit = await self.get_credit()
         self.is_run_finished = True
         await self._hand_over(lambda: self._handover.answer_time + MIN_DRAIN_TIMEOUT_S)  # after `admin finish --force`
         self.events.emit("run_finished", step=context.saved_step)
         self.leave(drain=False)
+
+    async def _answer_checks(self) -> None:
+        """A late answer releases held credit even after the run has finished, for as long as the lab is running."""
+        session_time = time.monotonic()
+        while self._evidence.pinned_count and time.monotonic() < session_time + MIN_DRAIN_TIMEOUT_S:
+            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+            session_time = time.monotonic() if self.session.supervisor else session_time
 
     def _dispatch(self, connection: Connection, message: Any) -> Any:
         """Pass a message to the current replica, unless its sender is a deposed supervisor."""
@@ -335,24 +338,24 @@ class Worker:
             raise UnavailableError(f"coordinator {peer.node_id} is not this node's supervisor")
         if isinstance(message, StageView):
             self._receipts.store_receipt(message.save_receipt)
-        if isinstance(message, RetainEvidence) and message.inherited_ids:
-            self._leave_if_older_copy(message.inherited_ids)
-        if isinstance(message, FetchChunks) and self._is_older_copy:
-            message = _forbid_empty_reply(message)
+        if isinstance(message, RetainEvidence) and message.unserved_ids:
+            self._handle_unserved_checks(message.unserved_ids)
         if peer.role == "worker" and type(message) in REPLY_PRIORITIES:
             return self.replica.serve_peer(connection, message)
         return self.replica.handlers[type(message)][0](connection, message)
 
-    def _leave_if_older_copy(self, evidence_ids: list[bytes]) -> None:
-        """The supervisor would have rejected this directory, had these checks been open at its registration."""
-        if not self.settings.forfeits_audits and set(evidence_ids).difference(self._evidence.list_evidence_ids()):
-            self._is_older_copy = True
+    def _handle_unserved_checks(self, evidence_ids: dict[bytes, bytes]) -> None:
+        """This node gets no work until these checks are answered. Only its owner may decide to forfeit them."""
+        if self.settings.forfeits_audits:
+            for check_id in evidence_ids:
+                self.session.send(CheckForfeited(self._signer.sign(Forfeit(check_id))))
+        elif set(evidence_ids.values()).difference(self._evidence.list_evidence_ids()):
             self._exit_error = UserError(
                 f"{self.settings.directory} lacks the evidence of an open audit of node {self.node_id}, so it is an "
-                "older copy or damaged; join with the latest copy, or add --forfeit-audits, which voids the "
-                "pending credit"
+                "older copy or damaged, and the node's pending credit is held; join with the latest copy, or add "
+                "--forfeit-audits, which voids that credit"
             )
-            self.leave(drain=True)
+            self.leave(drain=False)
 
     def _handle_close(self, connection: Connection) -> None:
         if self.replica and not self.endpoint.get_connection(connection.peer.node_id):
@@ -440,7 +443,7 @@ class Worker:
             if replica is not self.replica or not is_busy:
                 return
             session_time = time.monotonic() if self.session.supervisor else session_time
-            is_lab_lost = time.monotonic() > session_time + context.config.verification.audit_deadline_s
+            is_lab_lost = time.monotonic() > session_time + MAX_LAB_OUTAGE_S
             if self._awaits_resumption(replica) and not is_lab_lost:
                 restart_timeout()
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)

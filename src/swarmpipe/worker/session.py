@@ -16,6 +16,7 @@ import msgspec
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, Welcome
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.runtime.averages import DurationAverage
 from swarmpipe.runtime.clock import get_boot_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -49,7 +50,7 @@ class Session:
         self.round_trips: deque[float] = deque(maxlen=16)  # These are the seconds of the latest heartbeats.
         self.last_error = ""
         self.is_rejected = False
-        self.evidence_ids: list[bytes] | None = None  # for Register, until the first Welcome
+        self.get_last_update: Callable[[], Signed | None] = lambda: None
         self.get_receipt: Callable[[], SaveReceipt | None] = lambda: None
         self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
         self._interval_s = HEARTBEAT_INTERVAL_S
@@ -245,7 +246,7 @@ class Session:
                     for node_id in [node_id for node_id, task in attempts.items() if task.done()]:
                         reply = self._read_reply(attempts.pop(node_id))
                         if reply.welcome:
-                            self._entry_count, self.evidence_ids = reply.entry_count, None
+                            self._entry_count = reply.entry_count
                             return contacts[node_id], reply.welcome
                         if reply.redirect:  # if that fails, further redirects are what makes the leader move the stage
                             backoff_s = min(backoff_s, HEARTBEAT_INTERVAL_S)
@@ -256,7 +257,7 @@ class Session:
 
     def _create_registration(self, contact: Contact) -> Register:
         return Register(
-            contact, self.incarnation, self._entry_count, self.evidence_ids, self.get_receipt(), self._process_id
+            contact, self.incarnation, self._entry_count, self.get_last_update(), self.get_receipt(), self._process_id
         )
 
     def _read_reply(self, task: asyncio.Task[RegisterReply]) -> RegisterReply:

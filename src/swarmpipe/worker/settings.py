@@ -22,7 +22,7 @@ class WorkerSettings:
     thread_count: int = 1
     device: str = "cpu"
     precision: Precision | None = None  # None: the run's arithmetic on a CPU, and the fastest on a GPU
-    forfeits_audits: bool = False  # It starts although the directory lacks the evidence of an open audit.
+    forfeits_audits: bool = False  # It signs a Forfeit for each held check that the directory cannot answer.
     is_audit_only: bool = False  # it only serves the evidence of its open audits, and downloads nothing
     is_verbose: bool = False
 

@@ -128,14 +128,9 @@ class Leader:
         """A requested finish forgoes its last step if that step has no work or cannot be saved."""
         state = self.state
         if state.has_training_ended:
-            is_due = state.is_finish_forced or state.awaits_referees
-            return (
-                entries.RunFinished(ends_period=True)
-                if is_due and state.phase == "settling" and not self.pending_flags
-                else None
-            )
-        if state.is_finish_forced:  # The first step of a restored run was not saved at the request.
-            return entries.TrainingEnded()
+            is_settled = sum(status.is_settled for status in self._statuses.values()) == len(state.stages)
+            is_due = state.phase == "settling" and is_settled and state.is_step_evaluated
+            return entries.RunFinished(ends_period=True) if is_due and not self.pending_flags else None
         if state.rollback:
             return None
         timeout_s = max(MIN_LAST_STEP_TIMEOUT_S, LAST_STEP_TIMEOUT_STEPS * state.step_interval_s)

@@ -23,7 +23,7 @@ def shorten_entry(entry: entries.Entry) -> entries.Entry:
         match entry:
             case entries.AuditsRecorded(audits=audits) if len(audits.checks) > 1 or len(audits.penalties) > 1:
                 checks, penalties = _take_half(audits.checks), _take_half(audits.penalties)
-                entry = replace(entry, audits=replace(audits, checks=checks, penalties=penalties), is_settled=False)
+                entry = replace(entry, audits=replace(audits, checks=checks, penalties=penalties))
             case entries.NodesFlagged(flags=[_, _, *_]) | entries.NodesConvicted(flags=[_, _, *_]):
                 entry = replace(entry, flags=_take_half(entry.flags))
             case entries.NodesAdmitted(nodes=[_, _, *_]):

@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import dataclass, field
 
-from swarmpipe.coordinator.audit.check import list_logged_suspects
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.delay_budget import ALL_SUSPECTS_ID, ALL_SUSPECTS_RATIO, DelayBudget
@@ -100,7 +99,7 @@ class AdmissionControl:
 
     def awaits_screen(self) -> bool:
         """Return whether the screen of an update in the latest round can still get a report."""
-        return any(map(self._audits.is_screen_running, self._unscreened))
+        return any(map(self._audits.is_screen_open, self._unscreened))
 
     def take_screen_failure(self, deadline: float) -> bool:
         """Return whether the latest round must be repeated without its unscreened updates.
@@ -140,8 +139,6 @@ class AdmissionControl:
         now = self._stage.now
         delay_s, self._delay_time = now - max(cutoff_time, self._delay_time), now
         late_updates = list(filter(self._is_screen_late, self._list_awaited_screens()))
-        for update in late_updates:
-            self._audits.duplicate_screen(update)
         if delay_s > 0:
             suspect_ids, delay = self._list_suspects(), delay_s / screen_wait_s
             if not all(map(self.delays.is_exhausted, suspect_ids)):
@@ -155,7 +152,7 @@ class AdmissionControl:
             for update in (update for member in stage.members.values() for update in member.submitted.values()):
                 if not find_refusal(stage.state, stage.stage_index, update, set()):
                     dependency_ids.update(unpack_ids(update.header.dependencies))
-        return suspect_ids & dependency_ids | self._audits.unjudged_ids
+        return suspect_ids & dependency_ids
 
     def _is_last_cutoff(self, member: Member) -> bool:
         return bool(self._list_expiring_updates(member))
@@ -173,21 +170,20 @@ class AdmissionControl:
     def _list_awaited_screens(self) -> list[SubmittedUpdate]:
         """Return the updates with a running screen whose node has an update at its last cutoff."""
         updates = (update for member in self._list_expiring_members() for update in member.submitted.values())
-        return list(filter(self._audits.is_screen_running, updates))
+        return list(filter(self._audits.is_screen_open, updates))
 
     def _is_screen_late(self, update: SubmittedUpdate) -> bool:
-        return self._stage.now > update.arrival_time + self._audits.max_usual_screen_s
+        return self._stage.now > update.arrival_time + self._stage.state.step_interval_s / 4
 
     def _exceeds_delay_budget(self, update: SubmittedUpdate) -> bool:
         is_late = self._is_screen_late(update) and self.delays.is_exhausted(update.node_id)
-        return (is_late or update in self._overdue) and self._audits.is_screen_running(update)
+        return (is_late or update in self._overdue) and self._audits.is_screen_open(update)
 
     def _list_suspects(self) -> set[int]:
         """A status is earlier than the log, but is missing after a restart, and old if its link is down."""
-        state, stage_index = self._stage.state, self._stage.stage_index
-        logged_ids = {key for key in list_logged_suspects(state) if state.nodes[key].stage_index != stage_index}
+        stage_index = self._stage.stage_index
         other_statuses = (status for index, status in self._statuses.items() if index != stage_index)
-        return logged_ids.union(self._audits.suspect_ids, *(status.suspect_ids for status in other_statuses))
+        return self._audits.suspect_ids.union(*(status.suspect_ids for status in other_statuses))
 
 
 def depends_on_suspect(update: SubmittedUpdate, suspect_ids: Set[int]) -> bool:

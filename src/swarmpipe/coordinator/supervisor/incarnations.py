@@ -46,9 +46,6 @@ class IncarnationRegistry:
         self._registered[node_id], self._process_ids[node_id] = incarnation, process_id
         return ""
 
-    def is_superseded(self, node_id: int, incarnation: int) -> bool:
-        return incarnation < self._get_latest_incarnation(node_id)
-
     def _get_latest_incarnation(self, node_id: int) -> int:
         saved_incarnation = max(0, self._state.get_resolved_sequence(node_id)) >> SEQUENCE_BITS
         return max(saved_incarnation, self._registered.get(node_id, 0))

@@ -29,7 +29,7 @@ from swarmpipe.coordinator.supervisor.weights_proxy import WeightsProxy
 from swarmpipe.data.mixture import Mixture, get_dataset_index
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
-from swarmpipe.protocol.audit_messages import AuditReport, ReceiptsConsumed, SubjectSeen
+from swarmpipe.protocol.audit_messages import AuditReport, ReceiptsConsumed
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS, Contact
 from swarmpipe.protocol.handover_messages import HandoverStatus, RequestHandover
@@ -116,7 +116,6 @@ class SupervisorService:
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
         endpoint.register(RefereeStarted, lambda c, _: self.referees.handle_loss(c.peer.node_id), ["referee"])
         endpoint.register(CandidateRejected, self._handle_rejection, ["coordinator"])
-        endpoint.register(SubjectSeen, self._handle_subject, ["coordinator"])
         register_evidence_proxy(endpoint, state)
         for message_type in MEMBER_MESSAGE_TYPES:
             endpoint.register(message_type, self._handle_member_message, WORKERS)
@@ -133,7 +132,6 @@ class SupervisorService:
                     for member in supervisor.stage.members.values():
                         member.heard_time += stall_s
                 supervisor.stage.now = time.monotonic()
-                supervisor.stage.is_referee_available = self.referees.is_connected(supervisor.stage.stage_index)
                 supervisor.tick()
 
     async def refill_leases(self) -> None:
@@ -297,20 +295,16 @@ class SupervisorService:
             if not exclusion:
                 self.redirects[node.node_id] = node.stage_index
             if redirect and state.ledger.get_balance(node.node_id).open_checks:
-                self._send(redirect.node_id, SubjectSeen(contact, host_id, message.incarnation))
+                self._send(redirect.node_id(contact, host_id, message.incarnation))
             return messages.RegisterReply(redirect=redirect)
-        supervisor, evidence_ids = self._get_supervisor(node.stage_index), message.evidence_ids
-        # An older copy of the directory must not supersede the one that can answer.
-        rejection = "" if evidence_ids is None else supervisor.audits.find_missing_evidence(node.node_id, evidence_ids)
-        if rejection := rejection or self._incarnations.register_incarnation(
-            node.node_id, message.incarnation, message.process_id
-        ):
+        supervisor = self._get_supervisor(node.stage_index)
+        if rejection := self._incarnations.register_incarnation(node.node_id, message.incarnation, message.process_id):
             return messages.RegisterReply(rejection=rejection)
         if exclusion:
             if supervisor.register_subject(contact, host_id, message.incarnation):
                 raise UnavailableError(f"{exclusion}; keep it running until it has answered its open audits")
             return messages.RegisterReply(rejection=exclusion)
-        view = supervisor.register(contact, host_id, message.incarnation)
+        view = supervisor.register(contact, host_id, message.incarnation, message.last_update)
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
         config, access_list = redact_accounts(state.config, node.account), self._endpoint.access.access_list
         return messages.RegisterReply(
@@ -324,13 +318,6 @@ class SupervisorService:
         if not self._is_serving:
             raise UnavailableError("this coordinator has no quorum, so its ledger may be out of date")
         return self._state.ledger.get_credit(connection.peer.node_id)
-
-    def _handle_subject(self, connection: Connection, message: SubjectSeen) -> None:
-        node = self._state.nodes.get(message.contact.node_id)
-        if node and not self._incarnations.is_superseded(node.node_id, message.incarnation):
-            self._get_supervisor(node.stage_index).register_subject(
-                message.contact, message.host_id, message.incarnation
-            )
 
     def _handle_close(self, connection: Connection) -> None:
         if connection.peer.role == "referee" and not connection.is_retiring:  # it may have lost tasks or reports

@@ -35,6 +35,7 @@ from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.referee_messages import CandidateRejected
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import StagePrepared, StageStatus
@@ -118,7 +119,9 @@ class Supervisor:
         if stage.state.pause_entry_count:  # No later step can save the updates of a worker that registers too late.
             self._cutoff_time = self._settle_time + stage.state.step_interval_s
 
-    def register(self, contact: Contact, host_id: str, incarnation: int) -> messages.StageView:
+    def register(
+        self, contact: Contact, host_id: str, incarnation: int, last_update: Signed | None = None
+    ) -> messages.StageView:
         stage, node_id = self.stage, contact.node_id
         member = stage.members.get(node_id)
         if member:  # Another relay leaves the node's address and its direct connections as they are.
@@ -129,16 +132,16 @@ class Supervisor:
             account = stage.state.get_holder_account(node_id)
             stage.members[node_id] = Member(contact, host_id, account, incarnation, stage.now)
             self._wiring.record_session(node_id)
-            stage.departure_steps.pop(node_id, None)
         stage.members[node_id].heard_time, stage.members[node_id].is_confirmed = stage.now, False
+        self.audits.on_member_registered(node_id, last_update)
         self._is_roster_changed = True
         return self._create_view(node_id, pack_ids(stage.state.recent_flag_steps))
 
     def register_subject(self, contact: Contact, host_id: str, incarnation: int) -> bool:
-        """Return whether the node has checks to answer. It gets no session, since its verifiers dial it."""
+        """Return whether a revoked node has checks to answer. It gets no session, since its verifiers dial it."""
         stage, node_id = self.stage, contact.node_id
         stage.detached_subjects.pop(node_id, None)
-        if has_checks := stage.state.phase != "finished" and self.audits.has_checks(node_id, incarnation):
+        if has_checks := self.audits.has_checks(node_id):
             stage.detached_subjects[node_id] = Member(contact, host_id, "", incarnation, stage.now)
         return has_checks
 
@@ -146,8 +149,6 @@ class Supervisor:
         self.stage.detached_subjects.pop(node_id, None)
         if member := self.stage.members.pop(node_id, None):
             self._abandoned.add_session(member)
-            if reason == "left" or self.stage.state.get_rejection(node_id):
-                self.stage.departure_steps[node_id] = self.stage.state.step
             self.stage.emit("member_lost", member_id=node_id, reason=reason)
             self._remove_replica(node_id)
 
@@ -177,9 +178,6 @@ class Supervisor:
             self._survey.handle_report(member, message)
         elif isinstance(message, messages.Leave):
             self.remove_member(node_id, "left")
-            self.audits.on_member_left(node_id)
-            if self.stage.state.has_training_ended:
-                self.stage.departed_ids.add(node_id)
         elif self.round and message.round_id == self.round.round_id and node_id in self.round.replicas:
             self._handle_round_message(self.round, node_id, message)
         return None
@@ -203,7 +201,6 @@ class Supervisor:
                     is_resolved = state.ledger.get_balance(work.node_id).is_resolved
                     member.submitted = {s: update for s, update in member.submitted.items() if not is_resolved(s)}
             self._abandoned.handle_step_saved(record)
-            stage.departure_steps = stage.select_recent_departures(stage.departure_steps)
             self.audits.on_step_saved(record)
             if self.round and self.round.round_id == record.round_id:
                 self.round.attribute_failures()
@@ -255,7 +252,6 @@ class Supervisor:
         stage = self.stage
         if stage.now >= self._audit_time:  # it reads every open task
             self._audit_time = stage.now + AUDIT_INTERVAL_PER_MEMBER_S * len(stage.members)
-            stage.swarm_member_count = sum(len(status.replicas) for status in self._statuses.values())
             self.audits.tick()
             self.admission.track_delays(self._cutoff_time, self._get_screen_wait_s())
             published = self._statuses.get(stage.stage_index)
@@ -488,7 +484,6 @@ class Supervisor:
         late_s = stage.now - self._scheduled_time
         self._min_next_cutoff_time = stage.now + min(late_s, MIN_LATE_INTERVAL_STEPS * stage.state.step_interval_s)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
-        self.audits.on_round_started(self.round.round_id, self.round.admitted)
         self._abandoned.handle_round_started()
         self.admission.on_round_started(self.round.admitted)
         self.audits.follow_replays(self.round.replays)
@@ -580,5 +575,5 @@ class Supervisor:
             hop_failures=self._wiring.list_failures(),
             groups=self._survey.groups,
             isolated_count=self._count_isolated(),
-            departure_steps=list(self.stage.departure_steps.values()),
+            is_settled=self._recorder.is_settled(),
         )

@@ -48,7 +48,7 @@ def add_join_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--forfeit-audits",
         action="store_true",
-        help="start although the directory lacks the evidence of open audits, which voids the pending credit",
+        help="give up each held audit whose evidence is lost, which voids the pending credit and lets the node work",
     )
     trusted = parser.add_argument_group("for the lab's own machines, with a trusted invite")
     trusted.add_argument("--account", metavar="NAME", default="", help="(default: the invite's)")

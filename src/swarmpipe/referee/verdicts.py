@@ -178,7 +178,7 @@ class VerdictService:
         self._events = events
         slot_count = max(1, MAX_REPLAYED_PARAMETERS // max(stage.layout.parameter_count for stage in stages))
         self._cache = ExecutorCache(device)
-        self._subjects = SubjectClient(client, len(stages), directory / "spill")
+        self._subjects = SubjectClient(client.endpoint, directory / "spill")
         self._task_slots = {is_urgent: asyncio.Semaphore(TASK_SLOT_COUNT) for is_urgent in (True, False)}
         self._replay_slots = {is_urgent: asyncio.Semaphore(slot_count) for is_urgent in (True, False)}
         self._tile_slots = asyncio.Semaphore(TASK_SLOT_COUNT)

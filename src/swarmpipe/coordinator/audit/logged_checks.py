@@ -1,4 +1,4 @@
-"""The exact checks. Each is in the log from before its first attempt until its result, and holds its subject's escrow."""
+"""The exact checks. Each is in the log from before its first attempt to its result, and holds its subject's escrow."""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -36,7 +36,7 @@ TIMEOUT_STEPS = 3
 AUDITED_PARAMETERS_PER_S = 1e6  # A replay downloads about 6 bits a parameter, at what training leaves of an uplink.
 LOSSY_BYTES_PER_S = 40_000  # This is half of what one socket carries with 2% loss.
 MAX_LOSSY_TIMEOUT_S = 120.0
-UPLOAD_SLOT_COUNT = 4  # A subject serves this many checks of one type at a time, or on a slow uplink all would time out.
+UPLOAD_SLOT_COUNT = 4  # of one subject and type of task; with more at once, all would time out on a slow uplink
 MAX_BACKLOG_COUNT = 12  # A node with more open checks of passes gets no work, so it cannot outrun its verifiers.
 
 
@@ -204,6 +204,8 @@ class CheckLog:
         for check in self._postponed.pop(node_id, ()):
             check.state = "with_referee"
             self._add_check(check)
+        for check in self.list_checks(node_id):
+            check.is_unserved = False  # This may be another copy of the directory.
         self._table.retry_subject(node_id)
 
     def list_checks(self, node_id: int) -> list[LoggedCheck]:
@@ -255,7 +257,9 @@ class CheckLog:
             member = stage.members.get(node_id)
             sequences = [check.opened.sequence, self.admitted_sequences.get(node_id, -1)]
             last_sequence = max(*sequences, *(member.submitted if member else ()))
-            closed = CheckClosed(check.task_id, node_id, "forfeited", last_sequence=last_sequence, forfeit=check.forfeit)
+            closed = CheckClosed(
+                check.task_id, node_id, "forfeited", last_sequence=last_sequence, forfeit=check.forfeit
+            )
         else:
             self._on_passed(check, verdict)
             auditor_ids = [key for key, witness in check.read_witnesses().items() if witness == verdict.witness]

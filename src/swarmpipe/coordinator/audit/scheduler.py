@@ -83,7 +83,7 @@ class AuditScheduler:
 
     @property
     def excluded_ids(self) -> set[int]:
-        """The nodes that get no work, and whose updates wait: a check of theirs is disputed or held, or many are open."""
+        """The nodes with a disputed or held check, or with many open ones. They get no work, and their updates wait."""
         return self._log.excluded_ids
 
     @property
@@ -139,7 +139,7 @@ class AuditScheduler:
 
     def has_checks(self, node_id: int) -> bool:
         """Return whether the node may still have to serve evidence, here or after a failover."""
-        return any(not check.is_unserved for check in self._log.list_retained_checks(node_id))
+        return bool(self._log.list_retained_checks(node_id))
 
     def on_referee_started(self, running_ids: Collection[bytes] = ()) -> None:
         """running_ids are the tasks that other referees still have."""

@@ -294,8 +294,6 @@ class SupervisorService:
             redirect = state.find_supervisor(node.stage_index, self._description.coordinators)
             if not exclusion:
                 self.redirects[node.node_id] = node.stage_index
-            if redirect and state.ledger.get_balance(node.node_id).open_checks:
-                self._send(redirect.node_id(contact, host_id, message.incarnation))
             return messages.RegisterReply(redirect=redirect)
         supervisor = self._get_supervisor(node.stage_index)
         if rejection := self._incarnations.register_incarnation(node.node_id, message.incarnation, message.process_id):

@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from swarmpipe.coordinator.audit.check_table import get_settlement_deadline_s
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runlog.entries import FinishRequested
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
@@ -27,7 +26,7 @@ from swarmpipe.testbed.simulation.world import World
 
 WORK_WINDOW_S = 5.0
 POLL_INTERVAL_S = 0.5
-SETTLEMENT_MARGIN_S = 60.0  # for the audits of peers, whose reports of a delay do not count, and the last attempt
+FINISH_TIMEOUT_S = 120.0
 
 
 class SimulationError(Exception):
@@ -140,17 +139,12 @@ class Simulation:
         return Counter({record["key"] for record in records if record["event"] == "cheated" and "key" in record})
 
     def _finish_run(self) -> None:
-        """The audits of a node that is absent stay open until the settlement's deadline."""
-        counts, state = self.oracle.entry_counts, self.oracle.state
-        assert state is not None
+        counts = self.oracle.entry_counts
         if has_fault := self.settings.fault_interval_s is not None:
             self.boundary.recovery_time = self.world.scheduler.now  # The command comes with one more fault.
         self.faults.start_command(FinishRequested(), has_fault)
         self.wait_until(lambda: counts["TrainingEnded"], lambda: "the end of training")
-        deadline = self.world.scheduler.now + get_settlement_deadline_s(state.step_interval_s)
-        while self.world.scheduler.now < deadline and not counts["RunFinished"]:
-            self._advance_time()
-        self.wait_until(lambda: counts["RunFinished"], lambda: "the end of the run", SETTLEMENT_MARGIN_S)
+        self.wait_until(lambda: counts["RunFinished"], lambda: "the end of the run", FINISH_TIMEOUT_S)
 
     def _wait_for_training(self, stop_time: float) -> None:
         """The cheaters continue meanwhile."""

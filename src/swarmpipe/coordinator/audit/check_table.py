@@ -146,9 +146,8 @@ class CheckTable:
             if stage.get_subject(check.node_id):
                 check.connected_s = stage.now
             if check.verifier_id:
-                if stage.now >= check.due_s or not (
-                    check.verifier_id == REFEREE_ID or check.verifier_id in stage.members
-                ):
+                has_left = check.verifier_id != REFEREE_ID and check.verifier_id not in stage.members
+                if has_left or stage.now >= check.due_s:
                     self.expire_attempt(check)
             elif check.state != "held" and stage.now > check.connected_s + check.timeout_s:
                 self.apply_event(check, "unanswered")

@@ -193,7 +193,8 @@ class CheckLog:
             return check
         opened = CheckOpened(check_id, node_id, self.stage.state.step, sequence, encode(origin))
         check = LoggedCheck(self, opened, origin, state)
-        if not (state == "disputed" or is_certain or self.stage.get_subject(node_id)):
+        has_moved = self.stage.state.nodes[node_id].stage_index != self.stage.stage_index
+        if not (state == "disputed" or is_certain or has_moved or self.stage.get_subject(node_id)):
             self._postponed[node_id].append(check)
         else:
             self._add_check(check)

@@ -49,6 +49,7 @@ class Screen(Check):
     def __init__(self, screens: "Screens", task: ScreenTask, timeout_s: float) -> None:
         self.evidence_ids = [signed.compute_id() for signed in (task.statement, task.forward, *task.backward) if signed]
         super().__init__(hash_bytes(self.evidence_ids[0]), task, timeout_s)
+        self.reporter_id = 0  # This peer has reported that the subject did not serve it.
         self._screens = screens
 
     def list_peers(self, stage: StageContext) -> Collection[Member]:
@@ -111,11 +112,11 @@ class Screens:
             self.false_alarms[check.node_id] = FalseAlarm(check.screener_id, self._stage.state.step)
 
     def follow_log(self) -> None:
-        """Drop the screens of a flagged node, and of a moved one, whose new supervisor releases their evidence."""
+        """The new supervisor of a moved node knows only the logged checks."""
         state, min_step = self._stage.state, self._stage.state.step - FALSE_ALARM_STEPS
         for screen in [check for check in self._table.checks.values() if isinstance(check, Screen)]:
             if screen.node_id in state.flags or state.nodes[screen.node_id].stage_index != self._stage.stage_index:
-                self._table.remove_check(screen)
+                self.continue_exactly(screen, 0, NO_REPORT)
         self.false_alarms = {key: alarm for key, alarm in self.false_alarms.items() if alarm.step > min_step}
         self._due_steps = {key: step for key, step in self._due_steps.items() if step > state.step}
 
@@ -127,6 +128,9 @@ class Screens:
             offenses.record_outcome("auditing", screener_id, has_failed=verdict is NO_REPORT)
             if verdict.outcome in ("passed", "unanswered", "withheld"):  # Either party can be the cause.
                 offenses.record_outcome("serving_screens", screen.node_id, verdict.outcome != "passed", screener_id)
+                screen.reporter_id = 0 if verdict.outcome == "passed" else screener_id
+        elif screen.reporter_id and verdict.outcome != "deferred":  # False reports would occupy the referee for free.
+            offenses.record_outcome("auditing", screen.reporter_id, verdict.outcome == "passed", screen.node_id)
 
     def continue_exactly(self, screen: Screen, screener_id: int, verdict: Verdict) -> None:
         """Replace screen by a logged check in the same state."""

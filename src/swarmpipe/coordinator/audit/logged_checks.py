@@ -71,6 +71,10 @@ class LoggedCheck(Check):
         self.screener_id = 0  # This node raised an alarm on the statement.
         self.is_restored = False  # An earlier supervisor may have assigned it to any replica.
         self.is_unserved = False  # The subject's latest reply to the referee lacked the evidence.
+        # What a replay earns. Tiles and contributions are duties of the round, like their aggregation.
+        self.hop_count = int(isinstance(self.task, ReceiptTask))
+        if isinstance(self.task, UpdateTask):
+            self.hop_count = len(self.task.statement.read(UpdateHeader).batch_ids)
         self.forfeit: Signed | None = None
         self._log = log
 
@@ -80,11 +84,9 @@ class LoggedCheck(Check):
         return self.origin.update_id or self.task.get_evidence_id()
 
     @property
-    def hop_count(self) -> int:
-        """What a replay earns. Tiles and contributions are duties of the round, like their aggregation."""
-        if isinstance(self.task, UpdateTask):
-            return len(self.task.statement.read(UpdateHeader).batch_ids)
-        return int(isinstance(self.task, ReceiptTask))
+    def is_answerable(self) -> bool:
+        """False if a restore has lost the entries that may have closed the check, and with it released the evidence."""
+        return not self.is_restored or self.opened.step > self._log.stage.state.backups.lost_step
 
     def read_witnesses(self) -> dict[int, bytes]:
         """Return the attested witness of each auditor. That of a failed replay is empty."""
@@ -140,7 +142,7 @@ class LoggedCheck(Check):
             stage.offenses.record_outcome("auditing", verifier_id, has_failed=verdict is NO_REPORT)
         self.is_accused |= event == "failed"
         if event == "unanswered" and verifier_id:
-            self.is_unserved = verdict.outcome != "unanswered"
+            self.is_unserved = verdict.outcome != "unanswered" and self.is_answerable
             self._log.changed_ids.add(self.node_id)
         if is_closed:
             self._log.close_check(self, verdict)
@@ -302,8 +304,8 @@ class CheckLog:
         # A held dispute can last for ever, so it does not keep its accusers from auditing.
         accusers = ((check.screener_id, *check.read_witnesses()) for check in disputes if check.state == "disputed")
         self._table.party_ids = self.suspect_ids.union(*accusers)
-        counts = Counter(check.node_id for check in checks if isinstance(check.task, UpdateTask | ReceiptTask))
-        self.excluded_ids = {check.node_id for check in checks if check.state in PAUSING_STATES}
+        counts = Counter(check.node_id for check in checks if check.hop_count and check.state != "held")
+        self.excluded_ids = {check.node_id for check in checks if check.state in PAUSING_STATES and check.is_answerable}
         self.excluded_ids.update(node_id for node_id, count in counts.items() if count > MAX_BACKLOG_COUNT)
         forfeits = (check for results in self._results.values() for check, _ in results.values() if check.forfeit)
         self.excluded_ids.update(check.node_id for check in forfeits)  # The log refuses its unsaved updates.

@@ -294,7 +294,8 @@ class AuditScheduler:
 
     def _is_checked_at_end(self, header: UpdateHeader) -> bool:
         state = self._stage.state
-        return state.phase != "finished" and is_checked_at_end(state.config, header.version, state.step)
+        is_current = state.phase != "finished" and header.version > state.backups.lost_step
+        return is_current and is_checked_at_end(state.config, header.version, state.step)
 
     def _is_checkable(self, node_id: int, step: int) -> bool:
         """Return whether this supervisor saw the node's updates since step, and has not released their evidence."""

@@ -37,7 +37,6 @@ def sample_honest_settings(seed: int) -> SimulationSettings:
         "local_steps": generator.choice([1, 2]),
         "rebalance_after_s": generator.choice([0.0, 1e6]),
         "audit_rate": generator.choice([0.2, 1.0]),
-        "audit_deadline_s": DEADLINE_S,
     }
     run["probation_audit_rate"] = generator.choice([run["audit_rate"], 1.0])
     swarm = SwarmTable(

@@ -19,8 +19,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.check_table import CheckTable
-from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.screening import ScreenTable
 from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.offenses import OffenseTracker

@@ -1,8 +1,8 @@
 """An update that enters a round with an open screen is saved only after that screen has ended."""
 
 import pytest
-
 from swarmpipe.coordinator.audit.verifiers import Verifiers
+
 from swarmpipe.protocol.audit_messages import ScreenTask
 from swarmpipe.protocol.contact import REFEREE_ID
 from tests.coordinator.scripted_stage import ScriptedStage

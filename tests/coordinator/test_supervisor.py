@@ -3,9 +3,9 @@ from collections import Counter
 
 import msgspec
 import pytest
+from swarmpipe.coordinator.audit.verifiers import Verifiers
 
 from swarmpipe.config.defaults import create_config
-from swarmpipe.coordinator.audit.verifiers import Verifiers
 from swarmpipe.coordinator.leader.decisions import RECORD_LIFETIME_S, Leader
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.leases import LeasePool

@@ -4,8 +4,8 @@ import contextlib
 from unittest import mock
 
 import pytest
-
 from swarmpipe.coordinator.audit.check import read_progress
+
 from swarmpipe.coordinator.leader.rebalancing import Rebalancer
 from swarmpipe.protocol.audit_messages import Verdict
 from swarmpipe.referee.verdicts import VerdictService

@@ -1,6 +1,6 @@
 """The verifier of an unsubmitted pass reports the sources that its signer does not disclose."""
 
-from swarmpipe.coordinator.audit.edges import EdgeTable
+from swarmpipe.audit.edges import EdgeTable
 from swarmpipe.testbed.cheaters.duties import NeverLodge
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from tests.testbed.trust_cases import start_case

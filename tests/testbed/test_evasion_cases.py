@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmpipe.coordinator.audit.sampling import Sampler
+from swarmpipe.audit.sampling import Sampler
 from swarmpipe.protocol.peer_messages import Chunks
 from swarmpipe.testbed.cheaters.evasion import DecoyCheck
 from tests.testbed.trust_cases import start_case

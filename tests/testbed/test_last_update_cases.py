@@ -1,8 +1,8 @@
 """The end of training checks the latest update of each connected node, whatever has restarted before."""
 
 import pytest
-
 from swarmpipe.coordinator.settlement_status import describe_absent_subjects
+
 from swarmpipe.runlog.entries import FinishRequested, PauseChanged, RollbackRequested
 from tests.testbed.copy_cases import start_copy_case
 from tests.testbed.honest_cases import start_honest_case

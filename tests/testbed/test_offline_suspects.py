@@ -1,6 +1,7 @@
 """Suspects that go offline before their verdict hold back their consumers' updates, but not the run."""
 
 from swarmpipe.coordinator.audit.check import read_progress
+
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.testbed.scenario import CheaterGroup
 from tests.testbed.copy_cases import start_copy_case

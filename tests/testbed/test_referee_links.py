@@ -4,8 +4,8 @@ import shutil
 from unittest import mock
 
 import pytest
-
 from swarmpipe.coordinator.audit.check import read_progress
+
 from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.replication.checkpoints import get_checkpoint_directory

@@ -2,8 +2,8 @@
 
 import pytest
 
+from swarmpipe.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.check_table import CheckTable
-from swarmpipe.coordinator.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.protocol.audit_messages import TileTask

@@ -3,8 +3,8 @@
 from contextlib import closing
 
 import pytest
-
 from swarmpipe.coordinator.audit.check import Check, Origin
+
 from swarmpipe.ledger.statements import WHOLE_RUN, compute_node_rows
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.protocol.encoding import decode

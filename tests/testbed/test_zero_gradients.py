@@ -5,9 +5,7 @@ from tests.testbed.trust_cases import start_case
 
 def test_hops_that_skipped_the_weight_gradient_of_a_zero_gradient_are_not_paid(tmp_path, monkeypatch):
     """Every update of stage 0 is sampled, and none of stage 1, whose cheater would otherwise be flagged first."""
-    monkeypatch.setattr(
-        "swarmpipe.coordinator.audit.sampling.Sampler.sample_work", lambda self, *_: self._stage.stage_index == 0
-    )
+    monkeypatch.setattr("swarmpipe.audit.sampling.Sampler.sample_work", lambda self, *_: self._stage.stage_index == 0)
     run = {"screening": False, "max_window_size": 8}
     groups = {"count": 2, "stage": None, "start_s": 10.0}
     with start_case(tmp_path, "zero_gradient_pay", run, seed=2, **groups) as case:

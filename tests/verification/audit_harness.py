@@ -1,7 +1,6 @@
 """One stage's admission and audit decisions, with a real log state and scripted workers and verifiers."""
 
 import itertools
-import math
 import random
 
 from msgspec.structs import replace
@@ -17,6 +16,8 @@ from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditAssignment,
     AuditReport,
+    CheckForfeited,
+    Forfeit,
     ReceiptsConsumed,
     RetainEvidence,
     Verdict,
@@ -50,7 +51,7 @@ class Harness:
     def __init__(self, node_count=6, **settings):
         config = create_config({"model": "tiny", "stage_count": 3, "screening": False, **settings})
         state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 10**6, b""))
-        self.sent, self.statuses = [], {}
+        self.sent, self.statuses, self._absent_members = [], {}, {}
         self.stage = StageContext(
             state=state,
             layout=create_layout(config, 1),
@@ -59,7 +60,6 @@ class Harness:
             send=lambda node_id, message: self.sent.append((node_id, message)),
             emit=lambda event, **fields: None,
             now=100.0,
-            max_tick_interval_s=math.inf,  # One call of advance stands for many ticks.
         )
         self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in range(100, 100 + node_count)}
         for node_id, signer in self.signers.items():
@@ -80,13 +80,30 @@ class Harness:
         self.admission = AdmissionControl(self.stage, GrantTable(self.stage, {}), self.audits, self.statuses)
         for node_id, member in self.stage.members.items():
             member.submitted = {}
-            self.audits.on_member_joined(node_id)
+            self.register_member(node_id)
         self.audits.tick()
+
+    def register_member(self, node_id=SUBJECT_ID, last_update=None):
+        self.audits.on_member_registered(node_id, last_update)
+        self.audits.on_member_joined(node_id)
+
+    def remove_member(self, node_id=SUBJECT_ID):
+        self._absent_members[node_id] = self.stage.members.pop(node_id)
+
+    def return_member(self, node_id=SUBJECT_ID):
+        self.stage.members[node_id] = member = self._absent_members.pop(node_id)
+        member.step, member.submitted = self.stage.state.step, {}
+        self.restart_member(node_id)
+        self.advance(0)
+
+    def forfeit_checks(self, node_id=SUBJECT_ID):
+        """Sign what a worker with --forfeit-audits signs."""
+        for check_id in self.get_retention(node_id).unserved_ids:
+            self.audits.handle(node_id, CheckForfeited(self.signers[node_id].sign(Forfeit(check_id))))
 
     def restart_member(self, node_id=SUBJECT_ID):
         self.stage.members[node_id].incarnation += 1
-        self.stage.members[node_id].has_lost_evidence = False
-        self.audits.on_member_joined(node_id)
+        self.register_member(node_id)
 
     def sign_receipt(self, batch_id=None, node_id=SUBJECT_ID, output_root=b"output"):
         """Return a backward receipt at the latest step, by default of a newly leased batch."""
@@ -132,7 +149,7 @@ class Harness:
         """Log the checks that have opened, and nothing else. No check is assigned before that."""
         events = self.audits.get_outcomes().checks
         if openings := [event for event in events if isinstance(event, entries.CheckOpened)]:
-            self.stage.state.apply_entry(entries.AuditsRecorded(1, entries.AuditOutcomes(openings), False))
+            self.stage.state.apply_entry(entries.AuditsRecorded(1, entries.AuditOutcomes(openings)))
             self.audits.follow_log()
 
     def pop_task(self):
@@ -162,15 +179,6 @@ class Harness:
             verifier_ids.append(self.report(outcome)[0])
         return verifier_ids
 
-    def report_missing_copies(self, outcome="withheld", **fields):
-        """Report that no accuser serves its copy of the evidence to the referee."""
-        self.log_openings()
-        self.advance(0)
-        for verifier_id, message in list(self.sent):
-            if isinstance(message, AuditAssignment) and message.contact.node_id != message.task.node_id:
-                self.sent.remove((verifier_id, message))
-                self.report(outcome, (verifier_id, message), **fields)
-
     def get_retention(self, holder_id=SUBJECT_ID):
         return [item for node_id, item in self.sent if node_id == holder_id and type(item) is RetainEvidence][-1]
 
@@ -185,7 +193,7 @@ class Harness:
         return [update for admission in admissions.values() for update in admission.admitted]
 
     def record_outcomes(self):
-        self.stage.state.apply_entry(entry := entries.AuditsRecorded(1, self.audits.get_outcomes(), False))
+        self.stage.state.apply_entry(entry := entries.AuditsRecorded(1, self.audits.get_outcomes()))
         self.audits.on_outcomes_recorded(entry.audits)
 
     def save_step(self, count=1):

@@ -1,9 +1,9 @@
 """After the loss of most workers, a deadline runs only for a subject that ignores requests on its own session."""
 
 import pytest
+from swarmpipe.coordinator.settlement_status import describe_absent_subjects
 
 from swarmpipe.coordinator.audit.check_table import MIN_SETTLEMENT_S
-from swarmpipe.coordinator.settlement_status import describe_absent_subjects
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog.progress import StepPoint
 from tests.verification.audit_harness import SUBJECT_ID, Harness

@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmpipe.coordinator.audit.sampling import ALARM_RATE
+from swarmpipe.audit.sampling import ALARM_RATE
 from swarmpipe.coordinator.supervisor.stage import MIN_SCREEN_WAIT_S
 from swarmpipe.protocol.audit_messages import MAX_OPEN_TASKS, ReceiptTask, ScreenTask, UpdateTask
 from swarmpipe.protocol.contact import REFEREE_ID

@@ -24,7 +24,6 @@ from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.receipt_check import ReceiptCheck
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
-from swarmpipe.coordinator.settlement_status import describe_absent_subjects
 from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture, create_mix
@@ -137,8 +136,6 @@ class Coordinator:
             ]
         if not reasons and is_step_empty(self.state, self.stage_statuses):
             reasons.append(f"no stage has work for step {self.state.next_step} yet")
-        if absence := describe_absent_subjects(self.state, self.stage_statuses.values()):
-            reasons.append(absence)
         if self.is_leader and self._copies:
             reasons += self._copies.list_wait_reasons()
         if self.is_leader and self.log.append_error:

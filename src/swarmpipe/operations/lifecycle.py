@@ -37,7 +37,7 @@ async def _verify_step(client: AdminClient, step: int) -> None:
             return
 
 
-async def finish_run(client: AdminClient, report: Reporter) -> RunProgress:
+async def finish_run(client: AdminClient, report: Reporter, is_forced: bool = False) -> RunProgress:
     """Return once the connected nodes are checked. The credit behind an unanswered check stays held."""
     await client.commit_entry(FinishRequested())
     return await wait_for_progress(client, lambda progress: progress.phase == "finished", report)

@@ -12,10 +12,10 @@ from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import NamedTuple
 
+from swarmpipe.audit.sampling import RECEIPT_RATE_SHARE
 from swarmpipe.config.flow import get_window_size
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
-from swarmpipe.audit.sampling import RECEIPT_RATE_SHARE
 from swarmpipe.model.layout import StageLayout, create_layout, get_published_size, get_quantized_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.state import get_backup_steps, get_state_size

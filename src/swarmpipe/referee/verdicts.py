@@ -202,7 +202,7 @@ class VerdictService:
 
     async def resend_flags(self) -> None:
         """Send each flag until the log has it or refuses it, even if its supervisor has forgotten the check."""
-        while self.state.phase != "finished":
+        while True:
             for flag in list(self.pending_flags.values()):
                 with contextlib.suppress(UnavailableError, OSError):
                     await self._commit_flag(flag)

@@ -8,6 +8,7 @@ import msgspec
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog.appeals import Appeal
 
 LOG_FORMAT_VERSION = 4
@@ -23,7 +24,7 @@ RefusalReason = Literal[
     "unverified_input",
 ]
 # "expired": the node did not serve the evidence. "unverified": the lab cannot judge it. Both void the node's escrow.
-CheckOutcome = Literal["passed", "cancelled", "expired", "unverified"]
+CheckOutcome = Literal["passed", "cancelled", "forfeited", "expired", "unverified"]
 # A verdict of the referee, the end of audit_deadline_s or of the settlement, or the absence from a routine check.
 VoidKind = Literal["withheld", "missing_step", "deadline", "settlement", "absence"]
 Duty = Literal["aggregate", "hold", "audit", "wire"]
@@ -101,6 +102,7 @@ class CheckProgress(Record, frozen=True, tag=1):
     node_id: int
     state: bytes  # The ledger does not read it.
     needs_review: bool = True  # The check is disputed, or waits for its subject; see Balance. 0.4.0 did not store it.
+    is_held: bool = False
     unanswered_s: float = 0.0  # If state is empty, the check stays routine, and only this counted time is recorded.
 
 
@@ -123,6 +125,7 @@ class CheckClosed(Record, frozen=True, tag=2):
     suspicion_step: int = -1  # A dispute ends without a verdict, so its subject stays a suspect up to this saved step.
     needs_review: bool = True  # This applied to one of the node's open checks; see CheckProgress.
     void_sequence: int = -1  # The subject never served a sampled pass of this update, which becomes unverified.
+    forfeit: Signed | None = None  # the Forfeit of node_id
     cause: VoidCause | None = None  # Only if it voids credit. 0.4.0 did not store it.
 
 
@@ -436,10 +439,7 @@ class AuditsRecorded(BaseEntry, frozen=True):
 
     stage_index: int
     audits: AuditOutcomes
-    is_settled: bool  # the stage has no open audit
     unsaved_hop_counts: dict[int, int] = {}  # By node id: the submitted hops that no step resolved before the end.
-    departed_ids: list[int] = []  # These workers have left or were excluded, so a finish does not wait for them.
-    departure_steps: dict[int, int] | None = None  # Unless None, it replaces StageState.departure_steps.
 
 
 class CommandRefused(BaseEntry, frozen=True):
@@ -450,7 +450,7 @@ class CommandRefused(BaseEntry, frozen=True):
 
 
 class RunFinished(BaseEntry, frozen=True):
-    """Every stage is settled. All credit becomes final or void, and workers exit."""
+    """The connected nodes are checked. All credit without an open check becomes final, and workers exit."""
 
     ends_period: bool = False  # see PeriodEnds; False up to 0.4.0
 

@@ -38,9 +38,6 @@ class StageState(msgspec.Struct):
     optimizer: OptimizerLineage = msgspec.field(default_factory=OptimizerLineage)
     worker_count: int = 0  # This many nodes have work in the latest step.
     scores: list[entries.OutcomeScore] = []
-    departed_ids: set[int] = set()  # from the AuditsRecorded entries since the latest step
-    # By node id: the latest saved step when a member left or was excluded, unless it has registered since.
-    departure_steps: dict[int, int] = {}
 
 
 class RunState(msgspec.Struct):
@@ -76,7 +73,6 @@ class RunState(msgspec.Struct):
     penalties: PenaltyTable = msgspec.field(default_factory=PenaltyTable)
     phase: RunPhase = "training"
     last_step: int | None = None  # after FinishRequested
-    settled_stages: set[int] = set()
     is_finish_forced: bool = False
     added_referees: list[Contact] = []
     baseline_step: int = 0  # only losses from this step on count towards a divergence
@@ -160,17 +156,15 @@ class RunState(msgspec.Struct):
     @property
     def awaits_referees(self) -> bool:
         """Whether only a verdict that some referee has not delivered could still change any credit."""
-        return self.phase == "settling" and len(self.settled_stages) == len(self.stages) and self.is_step_evaluated
+        return self.phase == "settling" and self.is_step_evaluated
 
     @property
     def stop_reason(self) -> str:
         """Why no batch is leased and no training step is saved, or ""."""
         if self.phase == "finished":
-            return f"the run finished at step {self.step}, and all credit is settled"
+            return f"the run finished at step {self.step}"
         if self.rollback:
             return f"rolling back to the weights of step {self.rollback.step}"
-        if self.awaits_referees:
-            return f"training ended at step {self.step}; the referees must confirm their verdicts and their copy of it"
         if self.has_training_ended or (self.has_last_step and not self.is_paused):
             task = (
                 "the last audits are in progress"
@@ -279,10 +273,10 @@ class RunState(msgspec.Struct):
         return f"account {account!r} is suspended after a flag until step {end_step}, in about {hour_count} h"
 
     def accepts_flag(self, flag: Flag) -> bool:
-        """Return False after the run's end, for a flagged node, or if a flag was overturned since this check began."""
+        """Return False for a flagged node, or if a flag was overturned since this check began."""
         balance = self.ledger.get_balance(flag.node_id)
         is_new = not (balance.is_flagged or flag.node_id in self.convictions)
-        return self.phase != "finished" and is_new and flag.entry_count >= balance.overturn_entry_count
+        return is_new and flag.entry_count >= balance.overturn_entry_count
 
     def is_convicted(self, node_id: int) -> bool:
         """Return whether the node is flagged, or will be with the next step."""
@@ -444,13 +438,9 @@ class RunState(msgspec.Struct):
                 self.phase, self.rollback = "settling", None
                 self.batches.close_leases(self.step + 1, self.config.model.stage_count)
             case entries.AuditsRecorded():
-                (self.settled_stages.add if entry.is_settled else self.settled_stages.discard)(entry.stage_index)
                 self._apply_penalties(entry.audits)
                 self.ledger.apply_outcomes(self.step, entry.stage_index, entry.audits)
                 self.ledger.apply_unsaved_hops(entry.unsaved_hop_counts)
-                self.stages[entry.stage_index].departed_ids.update(entry.departed_ids)
-                if entry.departure_steps is not None:
-                    self.stages[entry.stage_index].departure_steps = entry.departure_steps
             case entries.RunFinished():
                 self.phase = "finished"
                 self.ledger.apply_settlement(self.step, self.ledger.list_unsettled_ids())
@@ -577,7 +567,6 @@ class RunState(msgspec.Struct):
             )
             del stage.history[: -2 * config.membership.snapshot_steps - config.pipeline.max_staleness]
             stage.holders, stage.worker_count, stage.scores = record.holders, len(record.work), record.scores
-            stage.departed_ids.clear()
             stage.optimizer.apply_record(record)
             self._apply_penalties(record.audits)
             for work in record.work:

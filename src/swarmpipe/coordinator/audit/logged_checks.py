@@ -103,6 +103,8 @@ class LoggedCheck(Check):
 
     def can_start(self) -> bool:
         """A check waits until the log has it, so that no crash of the lab loses one that has a result."""
+        if self.node_id in self._log.stage.state.convictions:  # The next commit closes its checks.
+            return False
         others = [other for other in self._log.list_checks(self.node_id) if other.verifier_id]
         if self.state == "held":
             is_free = not any(other.state == "held" for other in others)

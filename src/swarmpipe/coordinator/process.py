@@ -48,6 +48,11 @@ from swarmpipe.storage.etcd_log import EtcdLog, EtcdTls
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.storage.log import OrderedLog
 from swarmpipe.storage.sqlite_log import SqliteLog
+from swarmpipe.store.base import Store
+from swarmpipe.store.directory import STORE_DIRECTORY_NAME
+from swarmpipe.store.gateway import serve_gateway
+from swarmpipe.store.locations import connect_store
+from swarmpipe.store.node import StoreNode
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
 from swarmpipe.verification.evidence_service import EvidenceService
@@ -93,6 +98,7 @@ def count_silent_polls(state: RunState) -> int:
 
 class Coordinator:
     endpoint: Endpoint
+    store: Store
     replica: LogReplica
     state: RunState
     mixture: Mixture
@@ -162,13 +168,24 @@ class Coordinator:
             self.endpoint.register(AnnounceReferee, self._handle_referee, ["referee"])
             for register_handlers in self.on_listen:
                 register_handlers(self.endpoint)
+            store_path, tasks = settings.directory / STORE_DIRECTORY_NAME, TaskSet()
+            self.store_node = node = None if description.store else StoreNode(store_path, self.endpoint, peers)
+            self.store = connect_store(description.store, self.endpoint, peers, node.member if node else None)
+            stack.push_async_callback(self.store.close)
             await self.endpoint.listen(settings.listen_host, description.coordinators[self.index].port)
-            self.replica = await LogReplica.open(archive, self._sources, self._set_log_error, log)
-            self.log = ReplicatedLog(log, self.replica, self.endpoint, peers)
-            follow_access_list(self.replica, self.endpoint)
-            serve_archive(archive, self.endpoint)
-            await self._join_log(dataset)
-            await self._serve(dataset)
+            if node:
+                tasks.spawn_service(node.run())
+            tasks.spawn_service(self._start(log, archive, dataset))
+            await tasks.run()
+
+    async def _start(self, log: OrderedLog, archive: Archive, dataset: Dataset) -> None:
+        self.replica = await LogReplica.open(archive, self._sources, self._set_log_error, log)
+        self.log = ReplicatedLog(log, self.replica, self.endpoint, self._peers)
+        follow_access_list(self.replica, self.endpoint)
+        serve_gateway(self.store, self.endpoint)
+        serve_archive(archive, self.endpoint)
+        await self._join_log(dataset)
+        await self._serve(dataset)
 
     async def _join_log(self, dataset: Dataset) -> None:
         """Catch up before announcing or answering anything. At a first start, one coordinator creates the run."""

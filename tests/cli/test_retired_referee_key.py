@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from tests.cli.commands import get_error, run_command
+from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.deployment import Deployment
 
 pytestmark = pytest.mark.swarm
@@ -33,12 +33,12 @@ def test_outdated_directory_issues_no_retired_key(tmp_path, dataset):
 def test_referee_logs_that_its_key_is_retired(tmp_path, dataset):
     with Deployment(tmp_path, dataset) as run:
         retired_directory = shutil.copytree(run.lab / "referee", tmp_path / "retired")
+        run.start_without_referee("coordinator-0")
         options = "--node=referee", "--output-directory", tmp_path / "key"
         run_command("admin", "new-key", run.lab / "coordinator-0", *options)
         shutil.copytree(tmp_path / "key", run.lab / "referee", dirs_exist_ok=True)
-        run.start_lab("coordinator-0", "referee")
-        run.wait_for_status(bool)
-        run_command("admin", "retire-keys", run.lab, "--node=referee")
+        run.start_lab("referee")
+        run.wait_until(lambda: capture_command("admin", "retire-keys", run.lab, "--node=referee")[0] == 0)
         run.stop_process("referee")
         run.start_command("retired", "referee", retired_directory)
         run.wait_until(lambda: "is retired" in run.read_log("retired"))

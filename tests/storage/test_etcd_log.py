@@ -233,8 +233,8 @@ def test_full_database_names_a_remedy_that_works(tmp_path):
         async with aiohttp.ClientSession(raise_for_status=True) as session:
             for url in urls:
                 await session.post(f"{url}/v3/maintenance/defragment", json={})
-        for alarm in (await client.call("maintenance/alarm", {}, 10))["alarms"]:
-            await client.call("maintenance/alarm", alarm | {"action": "DEACTIVATE"}, 10)
+            for alarm in (await (await session.post(f"{url}/v3/maintenance/alarm", json={})).json())["alarms"]:
+                await session.post(f"{url}/v3/maintenance/alarm", json=alarm | {"action": "DEACTIVATE"})
         await client.call("kv/put", {"key": b"heartbeat", "value": bytes(1 << 16)}, 10)
 
     async def run(urls):

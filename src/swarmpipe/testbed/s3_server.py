@@ -14,6 +14,7 @@ from pathlib import Path
 
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.store.s3 import S3Store
 
 BUCKET = "swarmpipe"
@@ -55,7 +56,7 @@ class S3Server:
         keys["secretKey"] = self.environment["AWS_SECRET_ACCESS_KEY"]
         identity = {"name": "lab", "credentials": [keys], "actions": ["Admin", "Read", "Write", "List"]}
         (self._directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
-        # After a start, a second new volume would block all writes for 15 s.
+        # Seven volumes at a time would take seconds.
         (self._directory / "master.toml").write_text("[master.volume_growth]\ncopy_1 = 1\n")
         names = [f"{service}.port{kind}" for service in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
         flags = [f"-{name}={port}" for name, port in zip(names, self._ports, strict=True)]
@@ -74,12 +75,13 @@ class S3Server:
             )
 
     def wait_until_ready(self) -> None:
-        """Create the bucket, and return once it accepts an object."""
-        deadline = time.monotonic() + START_TIMEOUT_S
+        """Create the bucket, and return once it accepts concurrent puts, which takes up to 20 s."""
+        deadline, store = time.monotonic() + START_TIMEOUT_S, S3Store(f"s3://{BUCKET}", self.environment)
         while True:
             with contextlib.suppress(UnavailableError, subprocess.SubprocessError):
                 self.run_shell(f"s3.bucket.create -name {BUCKET}")
-                return run_event_loop(S3Store(f"s3://{BUCKET}", self.environment).put("ready", b""))
+                run_event_loop(map_concurrently(lambda index: store.put(f"ready/{index}", b""), range(32)))
+                return
             if time.monotonic() > deadline:
                 raise UserError(f"SeaweedFS did not start; see {self._directory / 'server.log'}")
             time.sleep(0.2)

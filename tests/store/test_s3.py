@@ -1,0 +1,166 @@
+"""The S3 store against SeaweedFS on loopback. Every client gets explicit credentials and a loopback endpoint."""
+
+import asyncio
+import contextlib
+import signal
+
+import obstore.store
+import psutil
+import pytest
+
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.tasks import map_concurrently
+from swarmpipe.store import s3
+from swarmpipe.store.s3 import S3Store
+from swarmpipe.testbed.launch.preparation import find_free_ports
+from swarmpipe.testbed.s3_server import BUCKET, PORT_COUNT, S3Server
+from tests.store.contract import check_contract, check_paged_listing, run_async
+
+pytestmark = pytest.mark.swarm
+
+ERROR_REPLY = b"HTTP/1.1 %d Error\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    server = S3Server(tmp_path_factory.mktemp("s3"), find_free_ports(PORT_COUNT))
+    server.start_process()
+    try:
+        server.wait_until_ready()
+        yield server
+    finally:
+        server.kill_process()
+
+
+@pytest.fixture
+def url(tmp_path):
+    return f"s3://{BUCKET}/{tmp_path.name}"
+
+
+@contextlib.asynccontextmanager
+async def start_proxy(server, statuses):
+    """Yield an environment whose next connections get the HTTP statuses. The later ones reach server."""
+
+    async def forward_bytes(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while data := await reader.read(1 << 16):
+                writer.write(data)
+
+    async def serve_connection(reader, writer):
+        if statuses:
+            await reader.read(1 << 16)
+            writer.write(ERROR_REPLY % statuses.pop())
+            return writer.close()
+        server_reader, server_writer = await asyncio.open_connection("127.0.0.1", server.port)
+        await asyncio.gather(forward_bytes(reader, server_writer), forward_bytes(server_reader, writer))
+
+    proxy = await asyncio.start_server(serve_connection, "127.0.0.1", 0)
+    with contextlib.closing(proxy):
+        yield server.environment | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"}
+
+
+async def expect_failures(store, pattern):
+    """Return the messages. In particular, get proves no absence."""
+    errors = await asyncio.gather(
+        store.put("a/1", b"1"), store.get("a/2"), store.list_keys("a/"), store.delete("a/3"), return_exceptions=True
+    )
+    assert all(isinstance(error, UnavailableError) and pattern in str(error) for error in errors), errors
+    return " ".join(map(str, errors))
+
+
+@run_async
+async def test_contract_and_paged_listing(server, url):
+    await check_contract(S3Store(url, server.environment))
+    await check_paged_listing(S3Store(f"{url}/nested/", server.environment))
+
+
+def test_server_listens_only_on_loopback(server):
+    (process,) = psutil.Process(server._process.pid).children()
+    assert {connection.laddr.ip for connection in process.net_connections()} == {"127.0.0.1"}
+    assert "-master.telemetry=false" in process.cmdline()
+
+
+@run_async
+async def test_fence_assumptions_hold(server, url):
+    """A listing has every earlier put, and concurrent puts of equal bytes succeed. No conditional write is needed."""
+    stores = [S3Store(url, server.environment) for _ in range(3)]
+
+    async def put_and_list(index):
+        await asyncio.gather(*(store.put(f"a/{index}", b"1") for store in stores[:2]))
+        assert f"a/{index}" in await stores[2].list_keys("a/") and await stores[2].get(f"a/{index}") == b"1"
+
+    await map_concurrently(put_and_list, range(48))
+
+
+@run_async
+async def test_server_errors_are_retried_and_then_reported(server, url):
+    async with start_proxy(server, statuses := [500, 503]) as environment:
+        await S3Store(url, environment).put("a/1", b"1")
+        assert not statuses
+        statuses += [503] * 100
+        await expect_failures(S3Store(url, environment), "503")
+        statuses[:] = [404] * 100
+        with pytest.raises(UnavailableError, match="404"):
+            await S3Store(url, environment).get("a/1")
+        statuses.clear()
+        assert await S3Store(url, environment).get("a/1") == b"1"
+
+
+@run_async
+async def test_frozen_server_times_out_and_recovers(server, url, monkeypatch):
+    store = S3Store(url, server.environment)
+    monkeypatch.setattr(s3, "REQUEST_TIMEOUT_S", 0.5)
+    server.send_signal(signal.SIGSTOP)
+    try:
+        await expect_failures(S3Store(url, server.environment), "failed to")
+    finally:
+        server.send_signal(signal.SIGCONT)
+    await store.put("a/1", b"1")
+
+
+@run_async
+async def test_full_bucket_refuses_puts_and_loses_nothing(server):
+    store = S3Store("s3://limited/run", server.environment)
+    server.run_shell("s3.bucket.create -name limited")
+    await store.put("a/1", bytes(2 << 20))
+
+    async def enforce_quota(size_mb, expected):
+        commands = f"s3.bucket.quota -name limited -op set -sizeMB {size_mb}", "lock", "s3.bucket.quota.enforce -apply"
+        while expected not in server.run_shell(*commands, "unlock"):  # The server learns the size by a heartbeat.
+            await asyncio.sleep(1)
+        await asyncio.sleep(1)
+
+    await enforce_quota(1, "to read only")
+    with pytest.raises(UnavailableError, match="failed to put a/2"):
+        await store.put("a/2", b"2")
+    assert await store.list_keys("a/") == ["a/1"] and await store.get("a/1") == bytes(2 << 20)
+    await enforce_quota(100, "to writable")
+    await store.put("a/2", b"2")
+
+
+@pytest.mark.parametrize("name", ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"])
+@run_async
+async def test_wrong_or_missing_credentials_are_reported_without_their_values(server, url, name, monkeypatch):
+    environment = server.environment | {name: "wrong-value"}
+    messages = await expect_failures(S3Store(url, environment), "403 Forbidden")
+    assert environment["AWS_ACCESS_KEY_ID"] not in messages and environment["AWS_SECRET_ACCESS_KEY"] not in messages
+    monkeypatch.setattr(obstore.store, "S3Store", lambda *_, **__: pytest.fail("a client without keys was created"))
+    with pytest.raises(UserError, match=f"needs the environment variable {name}"):
+        S3Store(url, environment | {name: ""})
+
+
+@run_async
+async def test_missing_bucket_and_damaged_object_prove_no_absence(server, url):
+    with pytest.raises(UnavailableError, match="NoSuchBucket"):
+        await S3Store("s3://absent/run", server.environment).get("a/1")
+    store = S3Store(url, server.environment)
+    await store._client.put_async("a/1", b"x" * 40)
+    with pytest.raises(UnavailableError, match="is damaged"):
+        await store.get("a/1")
+
+
+@pytest.mark.parametrize("text", ["s3://key:secret@bucket/run", "s3://bucket/run?key=secret", "gs://secret", "s3://"])
+def test_invalid_url_is_refused_without_being_repeated(text):
+    with pytest.raises(UserError, match="must be s3://BUCKET/PREFIX") as error:
+        s3.parse_url(text)
+    assert "secret" not in str(error.value)

@@ -19,9 +19,9 @@ from typing import Any
 import numpy as np
 
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
-from swarmpipe.ledger.statements import iterate_states
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.referee.verdicts import TaskReplayer
+from swarmpipe.reports.statements import iterate_states
 from swarmpipe.runlog.lab_directories import get_referee_name
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records

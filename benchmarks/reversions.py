@@ -18,6 +18,7 @@ from unittest import mock
 
 import pytest
 from msgspec.structs import replace
+from swarmpipe.runlog.credit.balance import Balance
 
 from swarmpipe.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.check_table import CheckTable
@@ -36,7 +37,6 @@ from swarmpipe.protocol.work import Receipt
 from swarmpipe.runlog import state
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.credit import accounting, escrow
-from swarmpipe.runlog.credit.balance import Balance
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.cheaters.names import STRATEGIES

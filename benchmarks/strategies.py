@@ -21,7 +21,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.simulate import simulate_scenario
-from swarmpipe.ledger.statements import require_state
+from swarmpipe.reports.statements import require_state
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.cheaters.names import STRATEGIES, TWIN_STRATEGIES, get_eligible_stages
 from swarmpipe.testbed.cheaters.waste import VICTIM_STAGE_INDEX

@@ -5,7 +5,6 @@ import os
 import time
 from collections import defaultdict
 
-from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.encoding import encode
@@ -83,7 +82,7 @@ class SyntheticLog:
             work=work,
             dependencies=b"",
             tiles=[entries.TileRecord(holder_ids[0], os.urandom(32)) for _ in range(tile_count)],
-            audits=entries.AuditOutcomes(hop_price=compute_hop_price(state, stage_index), checks=checks),
+            audits=entries.AuditOutcomes(hop_price=state.get_hop_price(stage_index), checks=checks),
         )
 
 

@@ -17,7 +17,7 @@ import msgspec
 
 from benchmarks.nat.nodes import RELAY_CONTACT, NamespaceLoop
 from benchmarks.nat.topology import INTERNET_ADDRESS, Home, Topology
-from swarmpipe.ledger.statements import require_state
+from swarmpipe.reports.statements import require_state
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.completion import report_run

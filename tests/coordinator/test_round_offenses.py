@@ -11,7 +11,7 @@ from swarmpipe.protocol.blobs import get_digest
 from swarmpipe.protocol.hosts import count_independent, get_network
 from swarmpipe.protocol.round_schedule import GRACE_S
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.credit.accounting import list_hop_prices
+from swarmpipe.runlog.credit import list_hop_prices
 from swarmpipe.verification.round_rules import EMPTY_DIGEST
 from tests.coordinator.scripted_stage import LAYOUT, ScriptedStage
 

@@ -1,8 +1,8 @@
 """The report of a flag names the steps that depend on the node, even if it submitted no update."""
 
 from swarmpipe.dashboard.accounts import create_flag_row
-from swarmpipe.ledger.explanation import describe_flag
 from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.reports.explanation import describe_flag
 from tests.ledger.run_log import RunLog
 
 

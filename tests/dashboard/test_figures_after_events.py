@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.dashboard.text import render_status
-from swarmpipe.ledger.explanation import list_balance_reasons
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.reports.explanation import list_balance_reasons
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.launch import dashboard_source
 from tests.dashboard.synthetic_run import SyntheticRun

@@ -1,42 +1,82 @@
 """Writes the log of a made-up run to an archive, without any process."""
 
+import time
+
 from swarmpipe.config.defaults import create_config
+from swarmpipe.protocol.audit_messages import Forfeit
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.signing import Signer
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.replica import apply_entry
+from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.storage.archive import Archive
+from swarmpipe.testbed.checker.check import check_ledger
+from swarmpipe.testbed.checker.credit import CreditRules
+from swarmpipe.testbed.checker.findings import Findings
 
 START_TIME = 1_768_464_000  # 2026-01-15T08:00Z
 BATCHES_PER_EPOCH = 10
 
 
+def create_signer(node_id):
+    return Signer(node_id, node_id.to_bytes(32, "little"))
+
+
+def get_check_id(sequence):
+    return hash_bytes(b"check %d" % sequence)
+
+
 def open_check(node_id, sequence, step=0):
-    return entries.CheckOpened(b"check %d" % sequence, node_id, step, sequence, b"task")
+    return entries.CheckOpened(get_check_id(sequence), node_id, step, sequence, b"task")
 
 
-def close_check(node_id, sequence, outcome="passed", needs_review=False, **fields):
-    return entries.CheckClosed(b"check %d" % sequence, node_id, outcome, needs_review=needs_review, **fields)
+def close_check(node_id, sequence, outcome="passed", **fields):
+    if outcome == "forfeited":
+        fields.setdefault("forfeit", create_signer(node_id).sign(Forfeit(get_check_id(sequence))))
+    return entries.CheckClosed(get_check_id(sequence), node_id, outcome, **fields)
 
 
 def complete_check(node_id, sequence, outcome="passed", **fields):
     return [open_check(node_id, sequence), close_check(node_id, sequence, outcome, **fields)]
 
 
+def create_restore(is_complete):
+    return entries.RunRestored(generation=1, grant_public_key=b"", is_complete=is_complete)
+
+
+def check_credit_rules(log):
+    """Return the violations that the checker's own rules find in the log's ledger."""
+    (creation, _), *later_entries = iterate_entries(log.archive)
+    rules = CreditRules(creation, {node_id: str(node_id) for node_id in log.state.nodes}, findings := Findings())
+    for entry, records in later_entries:
+        rules.check_entry(entry, records)
+    check_ledger(rules, log.archive, findings)
+    return findings.list_violations()
+
+
 class RunLog:
     """Node 100 + i belongs to accounts[i] and to stage i % stage_count. One step is saved a day."""
 
-    def __init__(self, directory, accounts, dataset_digest=b"", **config_values):
+    def __init__(self, directory, accounts, dataset_digest=b"", is_imported=False, **config_values):
         self.directory = directory
         self.archive = Archive(directory / "coordinator-0" / "archive.sqlite")
         self.config = create_config({"model": "tiny", "stage_count": 2, **config_values})
         self.state = None
         self.sequences = {}
         self.append_entry(
-            entries.RunCreated(entries.LOG_FORMAT_VERSION, self.config, BATCHES_PER_EPOCH, dataset_digest)
+            entries.RunCreated(
+                entries.LOG_FORMAT_VERSION, self.config, BATCHES_PER_EPOCH, dataset_digest, is_imported=is_imported
+            )
         )
         nodes = [
-            entries.NodeRecord(100 + index, b"", account, b"", "", index % self.config.model.stage_count)
+            entries.NodeRecord(
+                100 + index,
+                create_signer(100 + index).public_key,
+                account,
+                b"",
+                "",
+                index % self.config.model.stage_count,
+            )
             for index, account in enumerate(accounts)
         ]
         self.append_entry(entries.NodesAdmitted(nodes))
@@ -47,10 +87,10 @@ class RunLog:
         self.state = apply_entry(self.state, entry, records)
 
     def flag_node(self, node_id, reason="forward mismatch"):
-        self.append_entry(entries.NodesFlagged([entries.Flag(node_id, reason, bytes(32))]))
+        self.append_entry(entries.NodesFlagged([entries.Flag(node_id, reason, bytes(32))], time.time()))
 
     def record_checks(self, *events):
-        self.append_entry(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=list(events)), is_settled=False))
+        self.append_entry(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=list(events)), unix_time=time.time()))
 
     def create_work(self, node_id, hop_counts, sampled_sequences=(), delivered_share=1.0, refused_hops=None):
         """Return one update a hop count, on new batches. A node's sequences count from 1."""

@@ -4,9 +4,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.ledger.hops import iterate_hops
-from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.reports.hops import iterate_hops
 from swarmpipe.runlog.entries import CheckProgress, Flag, FlagOverturned, SettingsChanged
 from swarmpipe.runlog.replica import load_state
 from tests.ledger.run_log import RunLog, close_check, complete_check, open_check
@@ -101,19 +100,16 @@ def test_overturn_restores_the_escrow_except_the_checked_update_and_is_final(log
     assert log.state.accepts_flag(Flag(100, "a later check", b"", log.state.entry_count))
     log.save_step()
     assert log.get_amounts(100) == (25, 0, 1)
-    assert [(row.sequence, row.void_reason) for row in iterate_hops(log.archive)][-1] == (6, "unverified")
+    assert [(row.sequence, row.void_reason) for row in iterate_hops(log.archive)][-1] == (6, "flagged")
 
 
-def test_expired_check_voids_the_escrow_and_unsaved_updates_for_good_but_not_later_work(log):
+def test_forfeit_voids_the_escrow_and_unsaved_updates_for_good_but_not_later_work(log):
     log.save_step(log.create_work(100, [1] * 6), checks=[open_check(100, 5), open_check(100, 6)])
-    log.save_step(log.create_work(100, [10, 20]), checks=[close_check(100, 5, "expired", last_sequence=7)])
-    assert not list(log.state.ledger.iterate_open_checks())
+    log.save_step(log.create_work(100, [10, 20]), checks=[close_check(100, 5, "forfeited", last_sequence=7)])
+    assert [check.opened.sequence for check in log.state.ledger.iterate_open_checks()] == [6]
     log.flag_node(100)
     log.append_entry(FlagOverturned(100))
     assert log.get_amounts(100) == (0, 20, 16)
-    for sequence, expected in ((-1, True), (8, False)):
-        log.record_checks(*complete_check(100, sequence))
-        assert log.state.ledger.get_balance(100).needs_pass == expected
 
 
 def test_partial_contribution_earns_in_proportion_to_that_of_the_others(tmp_path):
@@ -151,7 +147,7 @@ def test_random_history_conserves_credit_and_never_finalizes_an_unchecked_sample
             if generator.random() < 0.4:
                 key, outcome = (
                     (check.opened.node_id, check.opened.sequence),
-                    generator.choice(["passed"] * 7 + ["expired"]),
+                    generator.choice(["passed"] * 7 + ["forfeited"]),
                 )
                 events.insert(0 if outcome == "passed" else len(events), close_check(*key, outcome))
                 passed |= {key} if outcome == "passed" else set()
@@ -192,14 +188,14 @@ def test_fractional_prices_accumulate(log):
 @pytest.mark.parametrize(("vocabulary_size", "expected_prices"), [(256, [100, 100, 128]), (8192, [100, 100, 997])])
 def test_price_follows_the_arithmetic_of_a_stage(tmp_path, vocabulary_size, expected_prices):
     state = RunLog(tmp_path, [], stage_count=3, vocabulary_size=vocabulary_size).state
-    assert [compute_hop_price(state, index) for index in range(3)] == pytest.approx(expected_prices, 0.01)
+    assert [state.get_hop_price(index) for index in range(3)] == pytest.approx(expected_prices, 0.01)
 
 
 @pytest.mark.parametrize(("values", "expected_price"), [({"microbatch_size": 8}, 400), ({"sequence_length": 256}, 228)])
 def test_price_follows_the_tokens_of_a_hop_and_is_the_same_after_a_restart(tmp_path, values, expected_price):
     log = RunLog(tmp_path, [], stage_count=3, microbatch_size=2)
     log.append_entry(SettingsChanged(values))
-    assert compute_hop_price(log.state, 1) == 100, "the step in progress has the former settings"
+    assert log.state.get_hop_price(1) == 100, "the step in progress has the former settings"
     log.save_step()
-    assert compute_hop_price(log.state, 1) == compute_hop_price(load_state(log.archive), 1) == expected_price
-    assert compute_hop_price(log.state, 1, version=0) == 100
+    assert log.state.get_hop_price(1) == load_state(log.archive).get_hop_price(1) == expected_price
+    assert log.state.get_hop_price(1, version=0) == 100

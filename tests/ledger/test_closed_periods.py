@@ -1,6 +1,7 @@
 """A period that was exported never changes, and consecutive periods add up to what is owed."""
 
 import asyncio
+import json
 import time
 from datetime import UTC, datetime
 from types import SimpleNamespace
@@ -11,8 +12,7 @@ from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.operations.unlogged_dates import write_date
 from swarmpipe.runlog import entries
 from tests.cli.commands import capture_command, get_error, run_command
-from tests.compatibility.archives import parse_rows
-from tests.ledger.run_log import START_TIME, RunLog, complete_check
+from tests.ledger.run_log import START_TIME, RunLog, close_check
 
 
 def get_date(offset_s=0.0):
@@ -39,7 +39,7 @@ def test_finish_without_a_last_step_puts_the_settlement_into_the_next_period(lab
     assert lab.export_rows("--to-step", 5) == rows
     lab.finish_run()
     assert lab.export_rows("--to-step", 5) == rows
-    assert "--from-step 6" in capture_command("ledger", "export", lab.coordinator_directory, "--to-step", 5)[2]
+    assert "--from-step 6" in capture_command("ledger", "export", "lab:1", "--to-step", 5)[2]
     assert sum_column(lab.pay_period(6), "payable") == sum_column(rows, "pending") == 8
     assert lab.payouts == lab.sum_owed_credit()
 
@@ -55,40 +55,40 @@ def test_period_that_closed_when_total_steps_was_raised_stays_closed(lab):
     assert rows and lab.export_rows("--to-step", 6) == rows
 
 
-@pytest.mark.parametrize("is_finished_by_0_4_0", [False, True])
-def test_each_decision_after_the_finish_has_its_own_period(lab, is_finished_by_0_4_0):
+def test_each_decision_and_late_answer_after_the_finish_has_its_own_period(lab):
     lab.flag_node(100)
+    lab.hold_credit(101)
+    lab.hold_credit(102)
     lab.append_entry(entries.FinishRequested())
-    lab.save_step(checks=complete_check(101, 2, "unverified"))
-    lab.append_entry(entries.TrainingEnded())
-    lab.append_entry(entries.RunFinished()) if is_finished_by_0_4_0 else lab.finish_run()
+    lab.save_step()
+    lab.finish_run()
     date, rows = get_date(), lab.pay_period(6)
-    assert sum_column(rows, "pending") == 0 and lab.export_rows("--before", date) == rows
-    lab.compensate_all()
+    assert sum_column(rows, "pending") == sum_column(rows, "held") == 4 and lab.export_rows("--before", date) == rows
+    lab.record_checks(close_check(102, 2))
+    lab.compensate()
     lab.overturn_flag(100)
     assert lab.export_rows("--to-step", 6) == lab.export_rows("--before", date) == rows
-    if is_finished_by_0_4_0:  # It may have exported that date before the decisions.
-        message = get_error("ledger", "export", lab.coordinator_directory, "--since", get_date())
-        assert "4 credits" in message and "--from-step 7 includes them, --from-step 9 omits them" in message
-    later_rows = lab.export_rows("--since", date, *[] if is_finished_by_0_4_0 else ["--before", get_date()])
-    assert (sum_column(later_rows, "payable"), sum_column(later_rows, "compensation")) == (2, 2)
-    assert (sum_column(lab.pay_period(7), "compensation"), sum_column(lab.pay_period(8), "payable")) == (2, 2)
-    assert lab.pay_period(9) is None and lab.payouts == lab.sum_owed_credit()
+    later_rows = lab.export_rows("--since", date, "--before", get_date())
+    assert (sum_column(later_rows, "payable"), sum_column(later_rows, "compensation")) == (4, 2)
+    for step, column in [(7, "payable"), (8, "compensation"), (9, "payable")]:
+        assert sum_column(lab.pay_period(step), column) == 2
+    assert lab.pay_period(10) is None and lab.payouts == lab.sum_owed_credit()
 
 
 def test_future_date_closes_no_period_while_a_decision_can_precede_it(lab):
-    lab.save_step(checks=complete_check(101, 2, "unverified"))
+    lab.hold_credit(101)
     lab.finish_run()
-    assert "not closed" in get_error("ledger", "export", lab.coordinator_directory, "--before", get_date(3600))
-    lab.compensate_all()
+    assert "not closed" in get_error("ledger", "export", "lab:1", "--before", get_date(3600))
+    lab.record_checks(close_check(101, 2))
     assert lab.export_rows("--before", get_date(3600)) == lab.export_rows()
 
 
 def test_period_without_an_end_omits_what_the_next_period_has(lab):
-    lab.save_step(checks=complete_check(101, 2, "unverified"))
-    lab.compensate_all()
+    lab.hold_credit(101)
+    lab.save_step()
+    lab.compensate()
     assert lab.export_rows("--from-step", 0) == lab.export_rows("--to-step", 6)
-    assert "--from-step 7" in capture_command("ledger", "export", lab.coordinator_directory, "--from-step", 3)[2]
+    assert "--from-step 7" in capture_command("ledger", "export", "lab:1", "--from-step", 3)[2]
     lab.save_step()
     assert sum_column(lab.export_rows("--from-step", 7), "compensation") == 2
 
@@ -96,17 +96,6 @@ def test_period_without_an_end_omits_what_the_next_period_has(lab):
 @pytest.mark.parametrize("options", [[], ["--hops"], ["--since", "2020-01-01"]])
 def test_period_before_step_0_pays_nothing(lab, options):
     assert lab.export_rows("--before", "2020-02-01", *options) == []
-
-
-def test_period_may_start_at_a_step_that_a_restore_skipped(lab):
-    lab.pay_period(5)
-    lab.restore_backup(lab.write_backup(), "--log", lab.directory)
-    lab.save_step()
-    assert lab.pay_period(6) is None
-    lab.save_step()
-    lab.save_step()
-    assert sum_column(lab.pay_period(lab.state.step), "payable") == 8
-    assert lab.payouts == lab.sum_owed_credit()
 
 
 def patch_live_location(monkeypatch, log, archive_paths):
@@ -125,7 +114,7 @@ def test_exported_date_keeps_its_step_after_the_only_clock_is_corrected(tmp_path
     patch_live_location(monkeypatch, log, [])
 
     def export_payable(*options):
-        return int(parse_rows(run_command("ledger", "export", tmp_path, *options))[0]["payable"])
+        return json.loads(run_command("ledger", "export", tmp_path, "--format=jsonl", *options).split()[0])["payable"]
 
     for step in range(1, 4):
         log.save_step(log.create_work(100, [1]), unix_time=START_TIME + (step + 60 * (step == 3)) * 86400)

@@ -8,12 +8,10 @@ import sys
 
 import pytest
 
-from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
-from swarmpipe.ledger.statements import find_boundary
-from swarmpipe.ledger.unverified import compute_compensation, list_unverified_rows
+from swarmpipe.reports.statements import find_boundary
 from swarmpipe.runlog import entries
 from swarmpipe.runlog import ledger_index as index
-from swarmpipe.runlog.entries import CreditCompensated, FlagOverturned
+from swarmpipe.runlog.entries import FlagOverturned
 from swarmpipe.runlog.replica import Replay
 from tests.cli.commands import get_error, run_command
 from tests.ledger.run_log import START_TIME, RunLog, complete_check, open_check
@@ -42,9 +40,9 @@ def test_rows_by_node_and_account(log):
         ("bob", 101, 14, 13),
     ]
     assert run_command("ledger", "export", log.directory, "--accounts").splitlines() == [
-        "account,node_count,payable,final,pending,void,refused,unverified,compensation",
-        "ada,2,28,28,26,0,0,0,0",
-        "bob,1,14,14,13,0,0,0,0",
+        "account,node_count,payable,final,pending,void,refused,unverified,compensation,held",
+        "ada,2,28,28,26,0,0,0,0,0",
+        "bob,1,14,14,13,0,0,0,0,0",
     ]
 
 
@@ -148,14 +146,15 @@ def test_explanation_accounts_for_every_change(log):
     output = run_command("ledger", "explain", log.directory, "--account", "bob")
     for expected in [
         "5 refused, 5 earned, 6 became final",
-        "12 voided by a flag",
-        "12 restored by an overturn",
-        "20 final, 12 pending, 0 void",
-        "open audits: 1",
-        "final at step 10",
+        "12 became void (flagged)",
+        "12 became pending (overturned)",
+        "12 held by a check",
+        "20 final, 12 pending (12 held), 0 void",
+        "12 credits are held by 1 open checks",
         "5 hops refused (stale): too many steps old",
     ]:
         assert expected in output
+    assert "final at step 9" in run_command("ledger", "explain", log.directory, "--node", 100)
     assert "node_id=7" in get_error("ledger", "explain", log.directory, "--node", 7)
 
 
@@ -180,55 +179,13 @@ def test_index_gives_the_statements_of_a_replay_without_reading_old_records(log,
     assert list_outputs() == expected and log.archive.find_index_row("pages", log.state.entry_count)
 
 
-def test_unverified_credit_is_listed_and_its_compensation_has_its_own_column(log):
-    log.save_step(checks=complete_check(101, 12, "unverified"))
-    assert run_command("ledger", "unverified", log.directory).splitlines()[1:] == [
-        "bob,101,13,0,unverified,7,6,False,0,False"
-    ]
-    assert "has 13 unverified" in find_operator_rejection(log.state, CreditCompensated({101: 14}, "outage"), False)
-    assert "has 0 unverified" in find_operator_rejection(log.state, CreditCompensated({100: 1}, "outage"), False)
-    for _ in range(2):
-        log.append_entry(CreditCompensated({101: 13}, "outage"))
-        log.save_step()
-    rows = [export_rows(log, "--from-step", step, "--to-step", step)[2] for step in (7, 8, 9)]
-    assert [(row["payable"], row["final"], row["unverified"], row["compensation"]) for row in rows] == [
-        (0, 14, 13, 0),
-        (0, 14, 13, 13),
-        (0, 14, 13, 0),
-    ]
-    assert {row["void_reason"] for row in export_rows(log, "--hops") if row["state"] == "void"} == {"unverified"}
-
-
-def test_expired_credit_is_compensated_only_for_excused_nodes(log):
-    log.save_step(checks=complete_check(100, 12, "expired") + complete_check(101, 12, "expired"))
-    totals = compute_compensation(log.state, NODE_IDS, excused_ids=[101])
-    assert totals == {101: 13} and not find_operator_rejection(log.state, CreditCompensated(totals, "appeal"), False)
-    log.append_entry(CreditCompensated(totals, "appeal"))
-    log.save_step(log.create_work(101, [2]))
-    log.save_step(checks=complete_check(101, 13, "unverified"))
-    assert compute_compensation(log.state, NODE_IDS, excused_ids=[]) == {101: 15}
-    assert [row["compensation"] for row in export_rows(log, "--accounts")] == [0, 13]
-    assert [(row.unverified, row.compensation) for row in list_unverified_rows(log.state)] == [(2, 0)]
-
-
-def test_period_of_the_last_step_closes_with_the_settlement(log):
+def test_period_of_the_last_step_closes_with_the_finish(log):
     log.append_entry(entries.FinishRequested())
     log.save_step(log.create_work(100, [1]), checks=[open_check(100, 13)])
     log.append_entry(entries.TrainingEnded())
-    assert "closes when the audits are settled" in get_error("ledger", "export", log.directory, "--to-step", 7)
-    log.append_entry(entries.RunFinished(ends_period=True))
+    assert "closes when the run has finished" in get_error("ledger", "export", log.directory, "--to-step", 7)
+    log.append_entry(entries.RunFinished())
     rows = export_rows(log, "--since", "2026-01-22", "--before", "2026-01-23")
     assert rows == export_rows(log, "--from-step", 7, "--to-step", 7)
-    assert [(row["payable"], row["pending"], row["unverified"]) for row in rows] == [(0, 0, 14), (13, 0, 0), (13, 0, 0)]
+    assert [(row["payable"], row["pending"], row["held"]) for row in rows] == [(0, 14, 14), (13, 0, 0), (13, 0, 0)]
     assert {row["payable"] for row in export_rows(log, "--since", "2026-01-23", "--before", "2026-01-24")} == {0}
-
-
-@pytest.mark.parametrize("covers_payouts", [False, True])
-def test_restore_changes_no_closed_period_and_never_pays_twice(log, covers_payouts):
-    expected = export_rows(log, "--to-step", 6)
-    log.append_entry(entries.RunRestored(100, covers_payouts))
-    log.save_step()
-    assert export_rows(log, "--to-step", 6) == expected
-    assert "skipped by a restore" in get_error("ledger", "export", log.directory, "--to-step", 50)
-    rows = export_rows(log, "--from-step", 100)
-    assert {(row["payable"], row["unverified"]) for row in rows} == {(13, 0) if covers_payouts else (0, 13)}

@@ -1,23 +1,40 @@
 """`ledger export --hops` names the dataset, epoch and batch that a hop has trained on."""
 
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.data.mixture import Mixture
+from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.runlog import entries
 from tests.cli.commands import run_command
+from tests.ledger.paying_lab import PayingLab
+
+
+@pytest.fixture(scope="module")
+def dataset(tmp_path_factory):
+    prepare_stdlib_corpus(directory := tmp_path_factory.mktemp("data") / "dataset")
+    return directory
 
 
 @pytest.fixture
-def locations(lab, small_dataset):
+def lab(tmp_path, monkeypatch, dataset):
+    lab = PayingLab(tmp_path, monkeypatch, dataset_digest=Dataset.open(str(dataset)).digest)
+    lab.location.load_description = lambda: SimpleNamespace(dataset=str(dataset))
+    lab.save_work(hop_count=4)
+    return lab
+
+
+@pytest.fixture
+def locations(lab, dataset, tmp_path):
     """The first 16 batches are of the first dataset. A second, which has only a few, then supplies every other one."""
-    (lab.root / "text.txt").write_text("\n".join(f"line {index} of a short text" for index in range(200)))
-    options = "--output-directory", lab.root / "second", "--heldout-fraction", 0.1, "--jobs", 1
-    run_command("data", "prepare", lab.root / "text.txt", *options)
-    locations = [str(small_dataset), str(lab.root / "second")]
+    (tmp_path / "text.txt").write_text("\n".join(f"line {index} of a short text" for index in range(200)))
+    options = "--output-directory", tmp_path / "second", "--heldout-fraction", 0.1, "--jobs", 1
+    run_command("data", "prepare", tmp_path / "text.txt", *options)
+    locations = [str(dataset), str(tmp_path / "second")]
     digests = [Dataset.open(location).digest for location in locations]
     lab.append_entry(
         entries.SettingsChanged({}, [DatasetRecord("", digests[0], 1.0), DatasetRecord(locations[1], digests[1], 1.0)])

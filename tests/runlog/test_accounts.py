@@ -2,9 +2,9 @@ import pytest
 
 from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.offenses import OffenseTracker
-from swarmpipe.ledger.statements import create_node_rows, sum_by_account
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.session_messages import JoinRequest
+from swarmpipe.reports.statements import create_node_rows, sum_by_account
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.accounts import LEADER_COUNT, CreditSum
 from swarmpipe.runlog.appeals import OVERTURN_ANSWER, Appeal

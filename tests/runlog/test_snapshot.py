@@ -8,7 +8,7 @@ import pytest
 
 from swarmpipe.runlog import entries, replica, snapshot
 from swarmpipe.runlog.appeals import Appeal
-from swarmpipe.runlog.credit.balance import Balance, Notice
+from swarmpipe.runlog.credit import Balance, Notice
 from swarmpipe.runlog.replica import Replay, iterate_entries
 from tests.ledger.run_log import RunLog, open_check
 
@@ -43,11 +43,11 @@ def test_snapshot_writes_only_the_changed_rows_and_restores_the_whole_state(log)
 def test_settlement_in_parts_gives_the_same_balances_and_index(log, monkeypatch):
     monkeypatch.setattr(replica, "SETTLEMENT_NODE_COUNT", 3)
     expected, actual, entry = Replay(log.archive), Replay(log.archive), entries.RunFinished()
-    asyncio.run(actual.settle_in_parts(entry))
+    asyncio.run(actual.settle_in_parts())
     for replay in (expected, actual):
         replay.apply_entry(entry, [])
-    assert len(expected.state.ledger.entry_ids) == 19 and not actual.state.ledger.entry_ids
-    actual.state.ledger.entry_ids = expected.state.ledger.entry_ids
+    assert len(expected.state.ledger.previous_totals) == 19 and not actual.state.ledger.previous_totals
+    actual.state.ledger.previous_totals = expected.state.ledger.previous_totals
     assert (actual.state, actual.index.recent_frames) == (expected.state, expected.index.recent_frames)
 
 
@@ -77,7 +77,7 @@ def test_damaged_row_causes_a_replay_of_the_log_and_is_rewritten(log, change):
 
 
 def test_snapshot_of_a_release_whose_rows_have_other_fields_is_ignored(log, monkeypatch):
-    monkeypatch.setitem(Balance.__annotations__, "pending_lots", list[Notice])
+    monkeypatch.setitem(Balance.__annotations__, "refused_hops", list[Notice])
     monkeypatch.setattr(snapshot, "_hash_schema", snapshot._hash_schema.__wrapped__)
     replay = Replay(log.archive)
     assert replay.index.stored_count == 0 and replay.state == log.state

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.cli.main import main
-from swarmpipe.ledger.hops import iterate_hops
+from swarmpipe.reports.hops import iterate_hops
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.credit import accounting
 from swarmpipe.testbed.checker import check

@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.cli.main import main
-from swarmpipe.ledger.hops import iterate_hops
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, REFEREE_IDS, Contact
 from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.reports.hops import iterate_hops
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker import check
 from swarmpipe.testbed.checker.findings import Promise, Rule

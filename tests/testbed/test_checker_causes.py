@@ -132,7 +132,7 @@ def test_slow_uplink_does_not_excuse_the_full_price(run, capsys, monkeypatch):
 
     (work,) = run.records[1, 0].work
     run.edit_record(1, 0, work=[replace(work, delivered_share=0.1, has_slow_uplink=True)])
-    monkeypatch.setattr("swarmpipe.runlog.credit.accounting.list_hop_prices", list_full_prices)
+    monkeypatch.setattr("swarmpipe.runlog.credit.list_hop_prices", list_full_prices)
     assert "but its saved work earns 0" in check_lab(run, capsys)[1]
 
 

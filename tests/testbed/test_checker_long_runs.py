@@ -6,8 +6,8 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.ledger.statements import compute_node_rows
 from swarmpipe.operations.runs import locate_run
+from swarmpipe.reports.statements import compute_node_rows
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker import check, credit, log_rules, real_run
 from swarmpipe.testbed.checker.real_run import examine_log

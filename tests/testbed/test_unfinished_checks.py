@@ -5,9 +5,9 @@ from contextlib import closing
 import pytest
 from swarmpipe.coordinator.audit.check import Check, Origin
 
-from swarmpipe.ledger.statements import WHOLE_RUN, compute_node_rows
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.protocol.encoding import decode
+from swarmpipe.reports.statements import WHOLE_RUN, compute_node_rows
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker.real_run import examine_log
 from tests.testbed.synthetic_run import SyntheticRun

@@ -2,8 +2,8 @@
 
 import pytest
 
-from swarmpipe.ledger.unverified import list_review_ids
 from swarmpipe.protocol.audit_messages import MAX_EXTENSION_COUNT, AuditAssignment, ReceiptTask, UpdateTask
+from swarmpipe.reports.unverified import list_review_ids
 from swarmpipe.runlog.entries import NodesMoved, RunFinished, RunRestored, TrainingEnded
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_receipt_check, open_tile_check, open_update_check, start_tile_replay

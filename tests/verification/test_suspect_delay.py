@@ -3,12 +3,12 @@
 from types import SimpleNamespace
 
 import pytest
+from swarmpipe.runlog.credit.balance import Balance
 
 from swarmpipe.coordinator.supervisor.delay_budget import ALL_SUSPECTS_RATIO, REFILL_STEPS
+from swarmpipe.ledger.lots import Lot
 from swarmpipe.protocol.audit_messages import ScreenTask, UpdateTask
 from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.runlog.credit.balance import Balance
-from swarmpipe.runlog.credit.lots import Lot
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 CONSUMER_ID = 103

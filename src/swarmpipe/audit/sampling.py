@@ -5,15 +5,15 @@ import math
 from collections.abc import Callable, Collection, Sequence
 
 from swarmpipe.audit.context import AuditContext
-from swarmpipe.ledger.prices import compute_hop_price
+from swarmpipe.ledger.escrow import get_deterrent_rate
+from swarmpipe.ledger.prices import PRICE_SCALE
 from swarmpipe.optimization.schedule import get_outer_rate_ratio
 from swarmpipe.protocol.audit_messages import MAX_SAMPLED_CONTRIBUTIONS
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, HopRecord
-from swarmpipe.runlog.credit.escrow import get_deterrent_rate, get_stake
+from swarmpipe.runlog.credit import get_stake
 from swarmpipe.runlog.divergence import measure_loss_rise
-from swarmpipe.runlog.entries import PRICE_SCALE
 
 ALARM_RATE = 0.5
 RECEIPT_RATE_SHARE = 1 / 2  # of audit_rate, for each hop
@@ -48,7 +48,7 @@ class Sampler:
         if not paid_hop_count:
             return self.sample_work(attestation, 1)
         stage = self._stage
-        amount = paid_hop_count * compute_hop_price(stage.state, stage.stage_index)
+        amount = paid_hop_count * stage.state.get_hop_price(stage.stage_index)
         balance = stage.state.ledger.get_balance(subject_id)
         if not balance.pass_count or balance.stake * PRICE_SCALE < amount:
             return True
@@ -119,7 +119,7 @@ class Sampler:
     def _get_deterrent_rate(self, node_id: int, hop_count: int, min_rate: float) -> float:
         """The result is exact only above min_rate."""
         stage, state = self._stage, self._stage.state
-        hop_credit = compute_hop_price(stage.state, stage.stage_index) / PRICE_SCALE
+        hop_credit = stage.state.get_hop_price(stage.stage_index) / PRICE_SCALE
         stake: float = get_stake(state.config, state.ledger.get_balance(node_id), state.step)
         if get_deterrent_rate(stake, hop_count * hop_credit) > min_rate:
             stake += self._count_unsaved_hops(node_id) * hop_credit

@@ -195,7 +195,7 @@ def print_progress(text: str) -> None:
 
 
 def run_flags(arguments: argparse.Namespace) -> None:
-    from swarmpipe.ledger.statements import require_state
+    from swarmpipe.reports.statements import require_state
     from swarmpipe.runtime.formatting import escape_text, format_table
 
     state = require_state(get_run_location(arguments).open_archive())

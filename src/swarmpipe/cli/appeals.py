@@ -19,8 +19,8 @@ def add_admin_commands(commands: Subparsers) -> None:
 
 
 def run_appeals(arguments: argparse.Namespace) -> None:
-    from swarmpipe.ledger.statements import require_state
     from swarmpipe.operations.appeal_list import describe_appeals
+    from swarmpipe.reports.statements import require_state
 
     print(describe_appeals(require_state(get_run_location(arguments).open_archive()), arguments.all))
 

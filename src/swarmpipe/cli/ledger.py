@@ -1,13 +1,13 @@
 """The `ledger` commands."""
 
 import argparse
-import functools
 import io
 import sys
 import time
 from collections.abc import Sequence
 from datetime import UTC, datetime
-from typing import TYPE_CHECKING
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal
 
 from swarmpipe.cli.arguments import (
     Subparsers,
@@ -21,26 +21,27 @@ from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
 
 if TYPE_CHECKING:
-    from swarmpipe.ledger.statements import AccountRow, NodeRow, Period, Statements
-    from swarmpipe.ledger.unverified import UnverifiedRow
     from swarmpipe.operations.runs import RunLocation
+    from swarmpipe.reports.statements import AccountRow, NodeRow, Period, Statements
+    from swarmpipe.reports.unverified import UnverifiedRow
     from swarmpipe.storage.archive import Archive
 
     Row = AccountRow | NodeRow | UnverifiedRow
 
 EXPLAINED_STEP_COUNT = 200
 
-COMPENSATION_NODE_COUNT = 50_000  # in one log entry, where each takes at most 14 bytes
+COMPENSATION_NODE_COUNT = 50_000  # in one log entry, where each takes at most 5 bytes
 
 
 def add_commands(subparsers: Subparsers) -> None:
-    commands = add_command_group(subparsers, "ledger", "export or explain credit")
+    commands = add_command_group(subparsers, "ledger", "export, explain or pay credit")
     parser = add_command(commands, "export", "print credit per account and node")
     add_run_arguments(parser)
     add_format_argument(parser)
     rows = parser.add_mutually_exclusive_group()
     rows.add_argument("--accounts", action="store_true", help="print one row per account")
     rows.add_argument("--hops", action="store_true", help="print one row per credited hop")
+    rows.add_argument("--transfers", action="store_true", help="print one row per transfer of credit between states")
     add_period_arguments(parser, "`payable` is the credit that became final in the period.")
     parser.set_defaults(run=run_export)
 
@@ -50,22 +51,37 @@ def add_commands(subparsers: Subparsers) -> None:
     add_period_arguments(parser, f"Without a start, the last {EXPLAINED_STEP_COUNT} steps are listed.")
     parser.set_defaults(run=run_explain)
 
-    parser = add_command(commands, "unverified", "list the credit that the lab could not verify, and did not pay")
+    parser = add_command(commands, "payout", "divide a budget over the credit that no payout has covered, and log it")
+    add_run_arguments(parser)
+    terms = parser.add_mutually_exclusive_group(required=True)
+    terms.add_argument("--budget", metavar="AMOUNT", help="the most that the amounts add up to, such as 1500.00")
+    terms.add_argument("--reprint", metavar="N", type=parse_index, help="write the file of payout N again")
+    parser.add_argument("--currency", metavar="CODE", help="ISO 4217, such as USD; required with --budget")
+    parser.add_argument("--output", metavar="FILE", type=Path, required=True, help="a new CSV file")
+    parser.add_argument("--minimum", metavar="AMOUNT", default="0", help="smaller amounts carry over as credit")
+    help_text = "the last step that you paid from period exports, or none; required once after an upgrade"
+    parser.add_argument("--paid-through", metavar="STEP", type=parse_paid_step, help=help_text)
+    help_text = "the last file that this command wrote, or none; required once after a restore that lost entries"
+    parser.add_argument("--last-payout", metavar="FILE", help=help_text)
+    parser.set_defaults(run=run_payout)
+
+    parser = add_command(commands, "unverified", "list the held or void credit that `admin compensate` can pay")
     add_run_arguments(parser)
     add_format_argument(parser)
     parser.set_defaults(run=run_unverified)
 
 
 def add_compensate_command(commands: Subparsers) -> None:
-    parser = add_command(commands, "compensate", "record the decision to pay for unverified or expired credit")
+    parser = add_command(commands, "compensate", "record the decision to pay for held or forfeited credit")
     add_run_arguments(parser)
-    add_owner_arguments(parser).add_argument("--all", action="store_true", help="all unverified credit, but no expired")
-    help_text = "also pay the credit that the lab before a restore may have paid"
-    parser.add_argument("--include-uncertain", action="store_true", help=help_text)
-    help_text = "with --all, also pay the nodes that are flagged, or were disputed or did not answer an audit"
-    parser.add_argument("--skip-review", action="store_true", help=help_text)
+    help_text = "the held credit of all nodes that have not answered a check, cheaters included"
+    add_owner_arguments(parser).add_argument("--all", action="store_true", help=help_text)
     parser.add_argument("--reason", metavar="TEXT", required=True, help="kept in the log")
     parser.set_defaults(run=run_compensate)
+
+
+def parse_paid_step(text: str) -> int | Literal["none"]:
+    return "none" if text.lower() == "none" else parse_index(text)
 
 
 def add_format_argument(parser: argparse.ArgumentParser) -> None:
@@ -98,7 +114,7 @@ def parse_time(text: str) -> datetime:
 
 
 def get_period(arguments: argparse.Namespace, statements: "Statements") -> "Period":
-    from swarmpipe.ledger.statements import Period
+    from swarmpipe.reports.statements import Period
 
     since, before, last_step = arguments.since, arguments.before, arguments.to_step
     if since and before and since >= before:
@@ -120,7 +136,7 @@ def get_payout_period(arguments: argparse.Namespace, statements: "Statements") -
         period = statements.close_period(period.first_step)
         notice = "this period has no end, so it ends at the latest closed step"
     elif period.last_step is not None and state.step <= period.last_step < statements.last_closed_step:
-        notice = "the settlement or a later decision follows this period"
+        notice = "the finish, a late answer or a later decision follows this period"
     else:
         return period
     assert period.last_step is not None
@@ -130,8 +146,8 @@ def get_payout_period(arguments: argparse.Namespace, statements: "Statements") -
 
 def load_statements(location: "RunLocation", archive: "Archive") -> "Statements":
     """Return the statements of archive, with the exported dates that it has not logged yet."""
-    from swarmpipe.ledger.statements import Statements
     from swarmpipe.operations.unlogged_dates import is_date_loggable, read_common_dates
+    from swarmpipe.reports.statements import Statements
 
     statements = Statements(archive)
     for entry in read_common_dates(path.parent for path in location.archive_paths):
@@ -166,7 +182,7 @@ def print_notice(text: str) -> None:
 
 
 def print_rows(rows: "Sequence[Row]", row_type: "type[Row]", row_format: str) -> None:
-    from swarmpipe.ledger.formats import write_rows
+    from swarmpipe.reports.formats import write_rows
 
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(encoding="utf-8")  # The locale's encoding may lack characters of a name.
@@ -175,8 +191,8 @@ def print_rows(rows: "Sequence[Row]", row_type: "type[Row]", row_format: str) ->
 
 @suspend_garbage_collection()  # collections would take three quarters of the time to load the state
 def run_export(arguments: argparse.Namespace) -> None:
-    from swarmpipe.ledger.formats import write_rows
-    from swarmpipe.ledger.statements import AccountRow, NodeRow, sum_by_account
+    from swarmpipe.reports.formats import write_rows
+    from swarmpipe.reports.statements import AccountRow, NodeRow, sum_by_account
 
     location = get_run_location(arguments)
     statements = load_statements(location, archive := location.open_archive())
@@ -184,12 +200,16 @@ def run_export(arguments: argparse.Namespace) -> None:
     if arguments.before:
         record_period_end(location, statements, arguments.before)
     if arguments.hops:
-        from swarmpipe.ledger.hop_batches import LocatedHopRow, locate_hops  # It imports numpy.
-        from swarmpipe.ledger.hops import iterate_hops
+        from swarmpipe.reports.hop_batches import LocatedHopRow, locate_hops  # It imports numpy.
+        from swarmpipe.reports.hops import iterate_hops
 
         hops = iterate_hops(archive, period)
         rows = locate_hops(hops, statements.state, lambda: location.load_description().dataset, print_notice)
         write_rows(rows, LocatedHopRow, arguments.format, sys.stdout)
+    elif arguments.transfers:
+        from swarmpipe.reports.hops import TransferRow, iterate_transfers
+
+        write_rows(iterate_transfers(archive, period), TransferRow, arguments.format, sys.stdout)
     elif arguments.accounts:
         print_rows(sum_by_account(statements.compute_node_rows(period)), AccountRow, arguments.format)
     else:
@@ -198,8 +218,8 @@ def run_export(arguments: argparse.Namespace) -> None:
 
 @suspend_garbage_collection()
 def run_explain(arguments: argparse.Namespace) -> None:
-    from swarmpipe.ledger.explanation import explain_balances, select_node_ids
-    from swarmpipe.ledger.statements import Period
+    from swarmpipe.reports.explanation import explain_balances, select_node_ids
+    from swarmpipe.reports.statements import Period
 
     location = get_run_location(arguments)
     statements = load_statements(location, location.open_archive())
@@ -215,49 +235,74 @@ def run_explain(arguments: argparse.Namespace) -> None:
 
 @suspend_garbage_collection()
 def run_unverified(arguments: argparse.Namespace) -> None:
-    from swarmpipe.ledger.statements import require_state
-    from swarmpipe.ledger.unverified import UnverifiedRow, list_unverified_rows
+    from swarmpipe.reports.statements import require_state
+    from swarmpipe.reports.unverified import UnverifiedRow, list_unverified_rows
 
     rows = list_unverified_rows(require_state(get_run_location(arguments).open_archive()))
     print_rows(rows, UnverifiedRow, arguments.format)
 
 
+@suspend_garbage_collection()
+def run_payout(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.log_writer import open_log_writer
+    from swarmpipe.operations.payouts import PayoutRequest, make_payout, reprint_payout
+    from swarmpipe.reports.payout_files import format_amount
+    from swarmpipe.reports.statements import Statements
+
+    if arguments.budget is not None and arguments.currency is None:
+        raise UserError("--budget needs --currency, such as USD")
+    with open_log_writer(get_run_location(arguments)) as writer:
+        statements, last_payout = Statements(writer.archive), arguments.last_payout
+        payout_count = len((book := statements.state.ledger.payouts).items)
+        if arguments.reprint is not None:
+            payout, rows = reprint_payout(statements, arguments.reprint, arguments.output, writer.commit_entries)
+        else:
+            request = PayoutRequest(
+                budget=arguments.budget,
+                currency=arguments.currency,
+                output_path=arguments.output,
+                minimum=arguments.minimum,
+                paid_through=arguments.paid_through,
+                last_payout=last_payout if last_payout in (None, "none") else Path(last_payout),
+            )
+            payout, rows = make_payout(statements, request, writer.commit_entries)
+    amount, budget = (format_amount(n, payout.decimal_count) for n in (sum(row.amount for row in rows), payout.budget))
+    print(
+        f"Payout {payout.number}, up to step {payout.step}: {amount} of {budget} "
+        f"{payout.currency} to {sum(row.amount > 0 for row in rows):,} accounts, for "
+        f"{sum(row.credit for row in rows):,} credits. Wrote {arguments.output}."
+    )
+    if payout_count and payout.number <= book.items[-1].payout.number:
+        print("This payout was logged earlier. Pay its file only if you have not paid it yet.")
+
+
+@suspend_garbage_collection()
 def run_compensate(arguments: argparse.Namespace) -> None:
-    from swarmpipe.ledger.explanation import select_node_ids
-    from swarmpipe.ledger.statements import require_state
-    from swarmpipe.ledger.unverified import compute_compensation, list_review_ids, sum_uncertain_credit
-    from swarmpipe.operations.client import AdminClient
+    from swarmpipe.operations.log_writer import open_log_writer
+    from swarmpipe.reports.explanation import select_node_ids
+    from swarmpipe.reports.statements import require_state
+    from swarmpipe.reports.unverified import is_unanswered
     from swarmpipe.runlog.entries import CreditCompensated
 
-    location = get_run_location(arguments)
-    live, state = location.require_live(), require_state(location.open_archive())
-    node_ids = list(state.nodes) if arguments.all else select_node_ids(state, arguments.account, arguments.node)
-    if arguments.all and not arguments.skip_review and (review_ids := list_review_ids(state)):
-        node_ids = [node_id for node_id in node_ids if node_id not in review_ids]
-        print(
-            f"{len(review_ids)} nodes are flagged, or were disputed or did not answer an audit, so their work may be "
-            "forged; only --skip-review, --account or --node pays them."
-        )
-    omits_uncertain = arguments.all and not arguments.include_uncertain
-    excused_ids = set() if arguments.all else {arguments.node, *state.appeals}
-    totals = compute_compensation(state, node_ids, excused_ids, omits_uncertain)
-    if not arguments.include_uncertain and (uncertain_credit := sum_uncertain_credit(state, node_ids, excused_ids)):
-        notice = (
-            f"The lab before a restore may have paid {uncertain_credit:,} credits of these nodes. Compare "
-            "`swarmpipe ledger unverified` with your payouts; only --include-uncertain pays them."
-        )
-        if not arguments.all:
-            raise UserError(notice)
-        print(notice)
-    if not totals:
-        raise UserError(
-            "no unverified credit of these nodes is without compensation; see `swarmpipe ledger unverified`. "
-            "Expired credit needs --node, or --account and an appeal, and uncertain credit --include-uncertain"
-        )
-    items, unix_time = list(totals.items()), time.time()
-    for start in range(0, len(items), COMPENSATION_NODE_COUNT):  # After a failure, the same command pays the rest.
-        part = dict(items[start : start + COMPENSATION_NODE_COUNT])
-        entry = CreditCompensated(part, arguments.reason, unix_time, omits_uncertain)
-        live.execute(functools.partial(AdminClient.commit_entry, entry=entry))
-    amount = sum(total - state.ledger.get_balance(node_id).compensation for node_id, total in totals.items())
-    print(f"Recorded {amount:,} credits for {len(totals)} nodes. The ledger shows them in its column `compensation`.")
+    if not arguments.reason.strip():
+        raise UserError("--reason is empty")
+    with open_log_writer(get_run_location(arguments)) as writer:
+        state, credits = require_state(writer.archive), dict[bool, dict[int, int]]()
+        for node_id in state.nodes if arguments.all else select_node_ids(state, arguments.account, arguments.node):
+            balance = state.ledger.read_balance(node_id)
+            includes_forfeited = not arguments.all and (node_id == arguments.node or node_id in state.appeals)
+            is_routine = arguments.all and not is_unanswered(state, balance)
+            if not is_routine and (credit := balance.sum_compensable_credit(includes_forfeited)):
+                credits.setdefault(includes_forfeited, {})[node_id] = credit
+        if not credits:
+            raise UserError(
+                "these nodes have no credit to compensate; see `swarmpipe ledger unverified`. "
+                "Forfeited credit needs --node, or --account and an appeal"
+            )
+        for includes_forfeited, amounts in credits.items():
+            node_ids = list(amounts)
+            for start in range(0, len(node_ids), COMPENSATION_NODE_COUNT):
+                part = node_ids[start : start + COMPENSATION_NODE_COUNT]
+                writer.commit_entries([CreditCompensated(part, includes_forfeited, arguments.reason, time.time())])
+    amount, node_count = sum(sum(item.values()) for item in credits.values()), sum(map(len, credits.values()))
+    print(f"Recorded {amount:,} credits for {node_count} nodes. The ledger shows them in its column `compensation`.")

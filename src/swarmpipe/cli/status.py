@@ -25,7 +25,7 @@ def run_status(arguments: argparse.Namespace) -> None:
     if location.live is None:
         from swarmpipe.dashboard.collector import create_status
         from swarmpipe.dashboard.observations import Observations
-        from swarmpipe.ledger.statements import require_state
+        from swarmpipe.reports.statements import require_state
 
         state = require_state(location.open_archive())
         reasons = [f"{location.name} is a stored run, not a live one"]

@@ -1,8 +1,8 @@
 // The account search, and the details of flags and appeals.
 import { createElement, createList, fetchJson, formatCount, formatTime, getElement, renderChildren } from "./elements.js";
 
-const formatCredit = ({ final, pending, void: voided, refused }) =>
-  `${formatCount(final)} final, ${formatCount(pending)} pending and ${formatCount(voided)} void credits; ${formatCount(refused)} refused hops`;
+const formatCredit = ({ final, pending, held, void: voided, refused }) =>
+  `${formatCount(final)} final, ${formatCount(pending)} pending (${formatCount(held)} held) and ${formatCount(voided)} void credits; ${formatCount(refused)} refused hops`;
 
 // dashboard.js searches for the query in the address.
 export function createSearchLink(query, text = query) {

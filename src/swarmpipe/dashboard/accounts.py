@@ -10,7 +10,7 @@ from collections.abc import Mapping
 import msgspec
 
 from swarmpipe.dashboard.status import AccountDetails, AccountMatches, AppealRow, FlagRow, NodeDetails
-from swarmpipe.ledger.explanation import list_balance_reasons
+from swarmpipe.reports.explanation import list_balance_reasons
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 
@@ -89,9 +89,9 @@ def create_appeal_row(state: RunState, node_id: int) -> AppealRow | None:
         _list_review_actions(node_id) if node_id in state.flags else [],
         state.ledger.get_balance(node_id),
     )
-    if (credit := balance.sum_compensable_credit(includes_expired=True) - balance.compensation) > 0:
+    if (credit := balance.sum_compensable_credit(includes_forfeited=True)) > 0:
         actions.append(
-            f"To pay {credit:,} void credits: `swarmpipe admin compensate RUN --node {node_id} --reason TEXT`"
+            f"To pay {credit:,} held or void credits: `swarmpipe admin compensate RUN --node {node_id} --reason TEXT`"
         )
     actions.append(f"To close the appeal: `swarmpipe admin answer RUN {node_id} TEXT`")
     account = state.nodes[node_id].account
@@ -117,7 +117,13 @@ def _fold_name(name: str) -> str:
 def _get_credit(state: RunState, node_id: int) -> dict[str, int]:
     credit = state.ledger.get_credit(node_id)
     refused = sum(credit.refused.values())
-    return {"final": credit.final, "pending": credit.pending, "void": credit.void, "refused": refused}
+    return {
+        "final": credit.final,
+        "pending": credit.pending,
+        "held": credit.held,
+        "void": credit.void,
+        "refused": refused,
+    }
 
 
 def _describe_node(state: RunState, node_id: int, conditions: Mapping[int, str]) -> NodeDetails:

@@ -23,8 +23,8 @@ from swarmpipe.dashboard.status import (
     RunStatus,
     StageRow,
 )
-from swarmpipe.ledger.step_times import estimate_last_step, estimate_step_s, get_saved_fraction
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, get_supervisor_host_index
+from swarmpipe.reports.step_times import estimate_last_step, estimate_step_s, get_saved_fraction
 from swarmpipe.runlog.messages import StageStatus, StageTraffic
 from swarmpipe.runlog.state import RunState
 

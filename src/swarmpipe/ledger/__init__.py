@@ -1,1 +1,1 @@
-"""Statements, explanations and prices of the credit in the log."""
+"""Transfers, escrow, prices and payouts. These rules are pure, and runlog/credit.py applies the log to them."""

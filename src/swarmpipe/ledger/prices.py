@@ -4,22 +4,17 @@ import functools
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout, get_block_indices
-from swarmpipe.runlog.entries import PRICE_SCALE
-from swarmpipe.runlog.state import RunState
+
+PRICE_SCALE = 100  # A hop price of this value is one credit.
 
 
-def compute_hop_price(state: RunState, stage_index: int, version: int | None = None) -> int:
-    """Return the price of a hop with the weights of step version, by default the latest, in units of 1 / PRICE_SCALE.
+@functools.cache
+def compute_hop_price(config: RunConfig, initial_config: RunConfig, stage_index: int) -> int:
+    """Return the price of a hop, in units of 1 / PRICE_SCALE.
 
     One credit is a hop through blocks_per_stage blocks, with the microbatch that the run was created with.
     Recomputation is not paid, since it depends on the worker's memory and nobody can verify it.
     """
-    config = state.config if version is None else state.get_config(version)
-    return _compute_price(config, state.get_config(-1), stage_index)
-
-
-@functools.cache
-def _compute_price(config: RunConfig, initial_config: RunConfig, stage_index: int) -> int:
     layout, block_count = create_layout(config, stage_index), len(get_block_indices(config, stage_index))
     head_products = config.model.vocabulary_size * config.model.width  # For each token; the embedding is a lookup.
     block_parameters = (layout.parameter_count - head_products * (layout.is_first or layout.is_last)) / block_count

@@ -7,8 +7,8 @@ import unicodedata
 from dataclasses import dataclass
 from pathlib import Path
 
-from swarmpipe.ledger.formats import escape_value
 from swarmpipe.operations.invites import check_account
+from swarmpipe.reports.formats import escape_value
 from swarmpipe.runtime.errors import UserError
 
 DELIMITERS = ",;\t"

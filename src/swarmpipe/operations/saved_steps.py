@@ -6,7 +6,6 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Self
 
-from swarmpipe.ledger.statements import Period, iterate_states, require_period, require_state
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.runs import RunLocation
@@ -14,6 +13,7 @@ from swarmpipe.protocol.session_messages import GetSources, Sources
 from swarmpipe.replication.catch_up import StageFollower
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.reports.statements import Period, iterate_states, require_period, require_state
 from swarmpipe.runlog.referees import COPY_COUNT
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.arrays import Floats

@@ -4,7 +4,6 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from swarmpipe.coordinator.process import Coordinator
-from swarmpipe.ledger.explanation import describe_node
 from swarmpipe.operations.volunteer_messages import (
     AppealStatement,
     FileAppeal,
@@ -13,6 +12,7 @@ from swarmpipe.operations.volunteer_messages import (
     NodeAccount,
 )
 from swarmpipe.protocol.signing import Signed, Statement
+from swarmpipe.reports.explanation import describe_node
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runlog.entries import AppealFiled, Proposal
 from swarmpipe.runlog.state import RunState

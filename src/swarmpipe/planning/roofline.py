@@ -16,6 +16,7 @@ from swarmpipe.audit.sampling import RECEIPT_RATE_SHARE
 from swarmpipe.config.flow import get_window_size
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
+from swarmpipe.ledger.escrow import get_deterrent_rate
 from swarmpipe.model.layout import StageLayout, create_layout, get_published_size, get_quantized_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
@@ -30,7 +31,6 @@ from swarmpipe.planning.requirements import (
 )
 from swarmpipe.protocol.work import get_token_dtype
 from swarmpipe.replication.catch_up import JOIN_SOURCE_COUNT
-from swarmpipe.runlog.credit.escrow import get_deterrent_rate
 from swarmpipe.transport.scheduler import BULK_SHARE_DURING_AVERAGING
 from swarmpipe.verification.offset_tiles import count_compared_tiles
 from swarmpipe.worker.memory import UPDATE_LIFETIME_STEPS, estimate_trace_count

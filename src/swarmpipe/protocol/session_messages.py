@@ -351,3 +351,4 @@ class Credit(Message, frozen=True):
     void: int = 0
     refused: dict[str, int] = {}  # by reason
     open_audit_count: int = 0
+    held: int = 0  # the part of pending that waits for those checks

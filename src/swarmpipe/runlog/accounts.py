@@ -4,7 +4,7 @@ import heapq
 
 import msgspec
 
-from swarmpipe.runlog.credit.balance import Totals
+from swarmpipe.ledger.transfers import Totals
 from swarmpipe.runlog.tables import Table
 
 LEADER_COUNT = 20
@@ -15,12 +15,16 @@ class CreditSum(msgspec.Struct, array_like=True, gc=False):
     pending: int = 0
     void: int = 0
     refused: int = 0
+    held: int = 0
+    compensation: int = 0
 
     def add_change(self, previous: Totals, current: Totals) -> None:
         self.final += current.final - previous.final
         self.pending += current.pending - previous.pending
-        self.void += current.void - previous.void
+        self.void += current.total_void - previous.total_void
         self.refused += current.refused - previous.refused
+        self.held += current.held - previous.held
+        self.compensation += current.compensated - previous.compensated
 
 
 class Account(msgspec.Struct, array_like=True, gc=False):

@@ -7,12 +7,15 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DatasetRecord
+from swarmpipe.ledger.lots import Lot
+from swarmpipe.ledger.payouts import Payout, PayoutRow
+from swarmpipe.ledger.prices import PRICE_SCALE
+from swarmpipe.ledger.transfers import Transfer
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog.appeals import Appeal
 
 LOG_FORMAT_VERSION = 4
-PRICE_SCALE = 100  # a hop price of this value is one credit
 
 RefusalReason = Literal[
     "stale",
@@ -23,10 +26,7 @@ RefusalReason = Literal[
     "forfeited",
     "unverified_input",
 ]
-# "expired": the node did not serve the evidence. "unverified": the lab cannot judge it. Both void the node's escrow.
-CheckOutcome = Literal["passed", "cancelled", "forfeited", "expired", "unverified"]
-# A verdict of the referee, the end of audit_deadline_s or of the settlement, or the absence from a routine check.
-VoidKind = Literal["withheld", "missing_step", "deadline", "settlement", "absence"]
+CheckOutcome = Literal["passed", "cancelled", "forfeited"]
 Duty = Literal["aggregate", "hold", "audit", "wire"]
 
 
@@ -85,14 +85,6 @@ class CheckOpened(Record, frozen=True, tag=0):
     step: int  # The latest saved step when the statement was admitted.
     sequence: int  # The update that the statement commits to, or -1 for another statement.
     task: bytes  # What a new supervisor needs to assign the check; the ledger does not read it.
-    # Unless it has a CheckProgress.state, a restore or the end of the run drops it, and its node keeps the escrow.
-    is_routine: bool = False
-    sampled_sequence: int = -1  # The admission of this update drew the check, so the update is paid only after a pass.
-
-    @property
-    def concerned_sequence(self) -> int:
-        """The update that is unverified if the check ends without a result, or -1."""
-        return max(self.sequence, self.sampled_sequence)
 
 
 class CheckProgress(Record, frozen=True, tag=1):
@@ -101,16 +93,7 @@ class CheckProgress(Record, frozen=True, tag=1):
     check_id: bytes
     node_id: int
     state: bytes  # The ledger does not read it.
-    needs_review: bool = True  # The check is disputed, or waits for its subject; see Balance. 0.4.0 did not store it.
-    is_held: bool = False
-    unanswered_s: float = 0.0  # If state is empty, the check stays routine, and only this counted time is recorded.
-
-
-class VoidCause(Record, frozen=True):
-    """For `check`, since a supervisor's events can be rotated, lost or on another machine."""
-
-    kind: VoidKind
-    reached_count: int  # of the stage's workers: the connected ones, and those that have left since training ended
+    is_held: bool = False  # The check is overdue.
 
 
 class CheckClosed(Record, frozen=True, tag=2):
@@ -122,11 +105,7 @@ class CheckClosed(Record, frozen=True, tag=2):
     auditor_ids: list[int] = []
     audit_amount: int = 0  # What each auditor of a passed check earns, in units of 1 / PRICE_SCALE.
     last_sequence: int = -1  # If the escrow is voided, so are the unsaved updates up to this sequence.
-    suspicion_step: int = -1  # A dispute ends without a verdict, so its subject stays a suspect up to this saved step.
-    needs_review: bool = True  # This applied to one of the node's open checks; see CheckProgress.
-    void_sequence: int = -1  # The subject never served a sampled pass of this update, which becomes unverified.
     forfeit: Signed | None = None  # the Forfeit of node_id
-    cause: VoidCause | None = None  # Only if it voids credit. 0.4.0 did not store it.
 
 
 CheckEvent = CheckOpened | CheckProgress | CheckClosed
@@ -217,6 +196,7 @@ class RunCreated(BaseEntry, frozen=True):
     dataset_digest: bytes
     datasets: list[DatasetRecord] = []  # the mix; none means the first dataset alone
     grant_public_key: bytes = b""
+    is_imported: bool = False  # `admin upgrade` wrote the entries up to ImportFinished.
 
 
 class RolesAssigned(BaseEntry, frozen=True):
@@ -291,16 +271,75 @@ class NodesConvicted(BaseEntry, frozen=True):
 
 class FlagOverturned(BaseEntry, frozen=True):
     node_id: int
-    unix_time: float = 0.0  # 0 up to 0.4.0, whose overturns also released credit that a former lab may have paid
+    unix_time: float = 0.0
 
 
 class CreditCompensated(BaseEntry, frozen=True):
-    """The operator's decision to pay for unverified credit. It never becomes final credit."""
+    """The operator's decision to pay the credit that these nodes have held. It never becomes final credit."""
 
-    totals: dict[int, int]  # by node id, earlier decisions included, so that a repeated entry changes nothing
+    node_ids: list[int]
+    includes_forfeited: bool
     reason: str
-    unix_time: float = 0.0  # 0 up to 0.4.0
-    omits_uncertain: bool = False  # totals exclude each Balance.uncertain_credit, and add no expired credit
+    unix_time: float
+
+
+class PayoutLogged(BaseEntry, frozen=True):
+    """One part of a payout's rows. The payout counts from its last part on."""
+
+    payout: Payout
+    part_index: int
+    is_last: bool
+    rows: list[PayoutRow]
+
+
+class PayoutWritten(BaseEntry, frozen=True):
+    """The operator has the file of this payout, so the next one may follow."""
+
+    number: int
+
+
+class CreditImported(BaseEntry, frozen=True):
+    """The transfers that an earlier release derived from the next entry of its log."""
+
+    transfers: list[Transfer]
+    passes: list[tuple[int, int]] = []  # the node id and sequence of each update that passed an audit
+
+
+class ImportedEscrow(Record, frozen=True):
+    """A node's credit that is not final at the end of the imported history; see Escrow."""
+
+    node_id: int
+    pending_lots: list[Lot]
+    flagged_lots: list[Lot]
+    disputed_sequences: list[int]
+    confirmed_count: int  # of pending_lots
+    hop_remainder: int
+    audit_remainder: int
+    last_work_step: int
+    forfeited_sequence: int
+    pass_count: int
+    forfeited_credit: int = 0
+    unverified_credit: int = 0
+    held_lots: list[Lot] = []
+
+
+class EscrowsImported(BaseEntry, frozen=True):
+    escrows: list[ImportedEscrow]
+
+
+class PeriodEnd(Record, frozen=True):
+    """The period of step ends with this entry. It replaces the save of step, if there is one."""
+
+    entry_index: int
+    step: int
+    unix_time: float = 0.0  # Only an entry after the finish has one. The others follow the date of the latest save.
+    is_skipped: bool = False  # In imported history: only a former lab can have the rest of this step's entries.
+
+
+class ImportFinished(BaseEntry, frozen=True):
+    """From here on, entries transfer credit by this release's rules."""
+
+    period_ends: list[PeriodEnd]
 
 
 class PeriodClosed(BaseEntry, frozen=True):
@@ -440,6 +479,7 @@ class AuditsRecorded(BaseEntry, frozen=True):
     stage_index: int
     audits: AuditOutcomes
     unsaved_hop_counts: dict[int, int] = {}  # By node id: the submitted hops that no step resolved before the end.
+    unix_time: float = 0.0  # It dates an answer after the finish.
 
 
 class CommandRefused(BaseEntry, frozen=True):
@@ -452,12 +492,13 @@ class CommandRefused(BaseEntry, frozen=True):
 class RunFinished(BaseEntry, frozen=True):
     """The connected nodes are checked. All credit without an open check becomes final, and workers exit."""
 
-    ends_period: bool = False  # see PeriodEnds; False up to 0.4.0
 
-
+CreditEntry = CreditCompensated | PayoutLogged | PayoutWritten | CreditImported | EscrowsImported | ImportFinished
 OperatorEntry = (
     FlagOverturned
     | CreditCompensated
+    | PayoutLogged
+    | PayoutWritten
     | PeriodClosed
     | InviteCreated
     | InvitesImported
@@ -496,6 +537,9 @@ Entry = (
     | AuditsRecorded
     | CommandRefused
     | RunFinished
+    | CreditImported
+    | EscrowsImported
+    | ImportFinished
     | OperatorEntry
 )
 Proposal = tuple[Entry, list[bytes]]  # with the blobs that must be durable on a majority first

@@ -11,9 +11,9 @@ from typing import TypeVar
 
 import msgspec
 
+from swarmpipe.ledger.transfers import Totals, Transfer
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.credit.balance import Totals
 from swarmpipe.runlog.state import RunState
 from swarmpipe.storage.archive import Archive, DamagedArchiveError, IndexRow
 
@@ -29,6 +29,7 @@ class Frame(msgspec.Struct, frozen=True, array_like=True):
     step: int  # the latest saved one
     totals: dict[int, Totals]  # by node id
     unix_time: float | None = None  # if the entry saved the step
+    transfers: list[Transfer] = []  # those with a reason
 
 
 class Save(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -40,9 +41,12 @@ class Save(msgspec.Struct, frozen=True, array_like=True, gc=False):
 def create_frame(state: RunState, entry: entries.Entry) -> Frame | None:
     """Return the frame of the entry that state has just applied, if it saved a step or affected credit."""
     ledger, unix_time = state.ledger, entry.unix_time if isinstance(entry, entries.StepSaved) else None
-    node_ids = [node.node_id for node in entry.nodes] if isinstance(entry, entries.NodesAdmitted) else ledger.entry_ids
+    node_ids = [n.node_id for n in entry.nodes] if isinstance(entry, entries.NodesAdmitted) else ledger.previous_totals
     totals = {node_id: ledger.get_balance(node_id).totals for node_id in node_ids}
-    return Frame(state.entry_count - 1, state.step, totals, unix_time) if totals or unix_time is not None else None
+    if not totals and unix_time is None:
+        return None
+    transfers = [transfer for transfer in ledger.entry_transfers if transfer.reason]
+    return Frame(state.entry_count - 1, state.step, totals, unix_time, transfers)
 
 
 class LedgerIndex:

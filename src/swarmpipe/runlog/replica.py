@@ -7,11 +7,11 @@ import functools
 import itertools
 from collections.abc import Callable, Iterator, Sequence
 
+from swarmpipe.ledger.transfers import Totals
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runlog.archive_client import ArchiveClient
 from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.credit.balance import Totals
 from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, RunFinished, StageRecord, StepSaved
 from swarmpipe.runlog.ledger_index import Frame, LedgerIndex, create_frame
@@ -138,17 +138,16 @@ class Replay:
         elif frame := create_frame(self.state, entry):
             self.index.recent_frames.append(frame)
 
-    async def settle_in_parts(self, entry: RunFinished) -> None:
-        """Do the work of the next entry ahead of it. It visits every node of the holding period, about 40,000."""
+    async def settle_in_parts(self) -> None:
+        """Do the work of RunFinished ahead of it. It visits every node of the holding period, about 40,000."""
         assert self.state is not None
         ledger = self.state.ledger
-        node_ids = list(ledger.list_unsettled_ids())
+        node_ids = ledger.list_due_ids(self.state.config, self.state.step, is_finished=True)
         for start in range(0, len(node_ids), SETTLEMENT_NODE_COUNT):
             await asyncio.sleep(YIELD_S)
-            ledger.entry_ids = set()
-            ledger.apply_settlement(self.state.step, node_ids[start : start + SETTLEMENT_NODE_COUNT])
-            self.state.complete_entry(entry)
-            self._settled_totals.update({node_id: ledger.balances[node_id].totals for node_id in ledger.entry_ids})
+            ledger.clear_entry()
+            self.state.release_credit(node_ids[start : start + SETTLEMENT_NODE_COUNT], is_finished=True)
+            self._settled_totals.update({key: ledger.balances[key].totals for key in ledger.previous_totals})
 
     def save_snapshot(self) -> None:
         self._prepare_snapshot()()
@@ -246,7 +245,7 @@ class LogReplica:
                 is_step = isinstance(entry, StepSaved)
                 records = await self.archive.run_in_thread(read_records, self.archive, entry) if is_step else []
                 if isinstance(entry, RunFinished):
-                    await self._replay.settle_in_parts(entry)
+                    await self._replay.settle_in_parts()
                 self.state, self.position = self._replay.begin_entry(entry, records), self.position.add_entry(data)
                 try:
                     check_wire_version(self.state.config.membership.min_wire_version)

@@ -10,6 +10,7 @@ from swarmpipe.config.changes import PASS_KEYS, apply_changes
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
+from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.hosts import count_independent
@@ -20,7 +21,7 @@ from swarmpipe.runlog.accounts import Accounts
 from swarmpipe.runlog.appeals import OVERTURN_ANSWER, Appeal
 from swarmpipe.runlog.backups import Backups
 from swarmpipe.runlog.batches import BatchTable
-from swarmpipe.runlog.credit.accounting import Ledger
+from swarmpipe.runlog.credit import Ledger
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
@@ -103,7 +104,9 @@ class RunState(msgspec.Struct):
         config = entry.config
         stages = [StageState() for _ in range(config.model.stage_count)]
         rate = config.optimizer.learning_rate
-        state = cls(config, entry.batches_per_epoch, entry.dataset_digest, stages, rate, Progress(), Ledger())
+        state = cls(
+            config, entry.batches_per_epoch, entry.dataset_digest, stages, rate, Progress(), Ledger(entry.is_imported)
+        )
         state.backups.add_lab(entry.grant_public_key, starts_history=True)
         if entry.datasets:
             state._add_data_phase(0, entry.datasets)
@@ -224,6 +227,11 @@ class RunState(msgspec.Struct):
         """Return the settings of the passes that used the weights of this step."""
         return next((config for stop_step, config in self.earlier_configs if version < stop_step), self.config)
 
+    def get_hop_price(self, stage_index: int, version: int | None = None) -> int:
+        """Return the price of a hop with the weights of step version, by default the latest."""
+        config = self.config if version is None else self.get_config(version)
+        return compute_hop_price(config, self.get_config(-1), stage_index)
+
     def get_base_rate(self, step: int) -> float:
         """Return the base_learning_rate that produced step. A change takes effect after the step in progress."""
         return next((rate for saved_step, rate in self.rate_changes if saved_step + 1 >= step), self.base_learning_rate)
@@ -337,8 +345,9 @@ class RunState(msgspec.Struct):
 
     def begin_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         """Apply all of an entry that decisions depend on. complete_entry must follow before the next entry."""
-        self.ledger.entry_ids, self.ledger.entry_passes = set(), []
-        self.period_ends.apply_entry(entry, self.entry_count, self.step, self.next_step)
+        self.ledger.clear_entry()
+        if isinstance(entry, entries.CreditEntry):
+            self.ledger.apply_entry(entry, self.step, self.entry_count)
         was_paused = self.is_paused or self.divergence
         match entry:
             case entries.RolesAssigned():
@@ -376,10 +385,7 @@ class RunState(msgspec.Struct):
             case entries.FlagOverturned():
                 self._set_flag(entry.node_id, None)
                 self._answer_appeal(entry.node_id, OVERTURN_ANSWER)
-                self.ledger.apply_overturn(self.step, self.entry_count + 1, entry)
-            case entries.CreditCompensated():
-                for node_id, total in entry.totals.items():
-                    self.ledger.apply_compensation(self.step, node_id, total, entry.omits_uncertain)
+                self.ledger.apply_overturn(self.step, self.entry_count + 1, entry.node_id)
             case entries.InviteCreated():
                 self._add_invites([entry.invite])
             case entries.InvitesImported():
@@ -427,6 +433,8 @@ class RunState(msgspec.Struct):
             case entries.BackupStarted() | entries.BackupFinished():
                 self.backups.apply_entry(entry, self.step)
             case entries.RunRestored():
+                if not entry.is_complete:
+                    self.ledger.payouts.record_loss(self.entry_count)
                 self.backups.apply_entry(entry, self.step)
                 self.leader_index, self.supervisor_indices, self.supervisor_hosts, self.added_referees = -1, [], [], []
                 self.revoked_invite_ids.update(self.invites if entry.revokes_invites else ())
@@ -443,25 +451,30 @@ class RunState(msgspec.Struct):
                 self.ledger.apply_unsaved_hops(entry.unsaved_hop_counts)
             case entries.RunFinished():
                 self.phase = "finished"
-                self.ledger.apply_settlement(self.step, self.ledger.list_unsettled_ids())
         is_step_forbidden = self.has_training_ended or self.has_last_step or self.step < 0
         if is_step_forbidden or not (self.is_paused or self.divergence) or isinstance(entry, entries.StepSaved):
             self.pause_entry_count = 0
         elif not was_paused:
             self.pause_entry_count = self.entry_count + 1
-        self.period_ends.update_open_step(entry, self.has_last_step)
+        self.period_ends.apply_entry(entry, self.entry_count, self.step, self.has_last_step)
         self.entry_count += 1
 
     def complete_entry(self, entry: entries.Entry) -> None:
         """Release the credit that has left escrow, and update the sums. For a step, this is half of the work."""
-        if isinstance(entry, entries.StepSaved):
-            self.ledger.release_escrow(self.config, entry.step)
-        changes = []
-        for node_id in self.ledger.entry_ids:
-            balance = self.ledger.balances[node_id]
-            previous, balance.totals = balance.totals, balance.compute_totals()
-            if node := self.nodes.get(node_id):
-                changes.append((node.account, previous, balance.totals))
+        ledger, is_finished = self.ledger, self.phase == "finished"
+        is_due = is_finished or isinstance(entry, entries.StepSaved)
+        self.release_credit(ledger.list_due_ids(self.config, self.step, is_finished) if is_due else [], is_finished)
+        if is_finished and ledger.entry_transfers and not isinstance(entry, entries.RunFinished):
+            self.period_ends.add_late_entry(self.entry_count - 1, getattr(entry, "unix_time", 0.0))
+
+    def release_credit(self, node_ids: Sequence[int], is_finished: bool) -> None:
+        """End an entry, or one part of RunFinished."""
+        self.ledger.release_credit(self.config, self.step, is_finished, node_ids)
+        changes = [
+            (node.account, previous, current)
+            for node_id, previous, current in self.ledger.list_changes()
+            if (node := self.nodes.get(node_id))
+        ]
         if changes:
             self.accounts.add_changes(changes)
 
@@ -474,7 +487,7 @@ class RunState(msgspec.Struct):
         for flag in flags:
             self.convictions.pop(flag.node_id, None)
             self._set_flag(flag.node_id, flag)
-            self.ledger.apply_flag(self.step, unix_time, flag)
+            self.ledger.apply_flag(self.step, unix_time, flag, is_late)
             for stage in self.stages:
                 stage.optimizer.apply_flag(flag.node_id)
 

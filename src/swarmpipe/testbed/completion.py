@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from pathlib import Path
 
-from swarmpipe.ledger.statements import require_state
+from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.testbed.history import Record, read_history
 from swarmpipe.testbed.layout import (

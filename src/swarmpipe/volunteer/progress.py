@@ -10,8 +10,8 @@ from rich.console import Console
 from rich.live import Live
 from rich.text import Text
 
-from swarmpipe.ledger.reasons import describe_refusals
 from swarmpipe.protocol.session_messages import Credit
+from swarmpipe.reports.reasons import describe_refusals
 from swarmpipe.runtime.formatting import escape_text, format_bytes
 
 if TYPE_CHECKING:
@@ -56,7 +56,9 @@ def describe_progress(
             f"credit   {credit.final:,} final, {credit.pending:,} pending, {refused_count:,} refused"
             + (f", {credit.void:,} void (`swarmpipe volunteer ledger` says why)" if credit.void else "")
         )
-        if credit.pending and not credit.final:
+        if credit.held:
+            lines.append(f"         {credit.held:,} pending credits are held until the worker answers its checks")
+        elif credit.pending and not credit.final:
             lines.append("         later work, or a holding period, makes pending credit final")
         lines += [f"         {line}" for line in describe_refusals(credit.refused)]
     return [*lines, f"traffic  {format_bytes(month_traffic_bytes)} this month"]

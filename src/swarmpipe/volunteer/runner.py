@@ -260,8 +260,10 @@ class VolunteerRunner:
 
     def _describe_exit(self) -> str:
         if self._is_run_finished:
+            if self.credit and self.credit.held:
+                return f"the run has finished; {self.credit.held:,} credits are held until the worker joins again"
             return "the run has finished, and your credit is settled"
-        text, advice = "stopped", "join again before their deadline, or the pending credit is void"
+        text, advice = "stopped", "the pending credit is held until you join again and the worker answers them"
         if self.progress is not None and self.progress.open_audit_count:
             text = f"stopped with audits open; {advice}"
         elif self._has_unanswered_audits():

@@ -12,7 +12,6 @@ from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, Op
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.coordinator.audit.check_table import NO_REPORT, Check, CheckTable, verify_attestation
 from swarmpipe.coordinator.stage_context import Member, StageContext
-from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditAssignment,
@@ -27,7 +26,7 @@ from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import UpdateHeader, get_checked_steps
-from swarmpipe.runlog.credit.balance import OpenCheck
+from swarmpipe.runlog.credit import OpenCheck
 from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckProgress
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -268,7 +267,7 @@ class CheckLog:
         else:
             self._on_passed(check, verdict)
             auditor_ids = [key for key, witness in check.read_witnesses().items() if witness == verdict.witness]
-            amount = check.hop_count * compute_hop_price(stage.state, check.task.stage_index, check.opened.step)
+            amount = check.hop_count * stage.state.get_hop_price(check.task.stage_index, check.opened.step)
             closed = CheckClosed(check.task_id, node_id, "passed", auditor_ids if amount else [], amount)
         self._remove_check(check)
         self._results[node_id][check.task_id] = check, closed

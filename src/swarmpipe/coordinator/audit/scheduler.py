@@ -12,7 +12,6 @@ from swarmpipe.coordinator.audit.logged_checks import CheckLog, LoggedCheck, Ori
 from swarmpipe.coordinator.audit.screening import Screens, select_pass_task
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
-from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.audit_messages import (
     AuditReport,
     CheckForfeited,
@@ -258,7 +257,7 @@ class AuditScheduler:
     def get_outcomes(self) -> AuditOutcomes:
         """Return what the log lacks. Recording it more than once changes nothing."""
         stage, events = self._stage, list(self._log.iterate_unlogged_events())
-        hop_price = compute_hop_price(stage.state, stage.stage_index)
+        hop_price = stage.state.get_hop_price(stage.stage_index)
         return AuditOutcomes(penalties=list(stage.offenses.unsaved), hop_price=hop_price, checks=events)
 
     def _cancel_replays(self) -> None:

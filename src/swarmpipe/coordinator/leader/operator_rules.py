@@ -19,7 +19,9 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
         case entries.FlagOverturned():
             return "" if entry.node_id in state.flags else f"node {entry.node_id} is not flagged"
         case entries.CreditCompensated():
-            return find_compensation_rejection(state, entry)
+            return "" if all(map(state.nodes.__contains__, entry.node_ids)) else "the entry names an unknown node"
+        case entries.PayoutLogged():
+            return state.ledger.payouts.find_rejection(entry.payout, entry.part_index)
         case entries.PeriodClosed():
             is_ordered = state.period_ends.clamp_step(entry.unix_time, entry.first_step) == entry.first_step
             return "" if is_ordered else "another export has just closed a period near this date; repeat this one"
@@ -45,7 +47,13 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             is_new = entry.generation > state.key_generations.get(entry.node_id, 0)
             is_accepted = is_new or entry.kept_key == state.kept_keys.get(entry.node_id)
             return "" if is_accepted else f"another command has retired the key that node {entry.node_id} runs with"
-        case entries.InviteCreated() | entries.InvitesImported() | entries.BackupStarted() | entries.BackupFinished():
+        case (
+            entries.InviteCreated()
+            | entries.InvitesImported()
+            | entries.PayoutWritten()
+            | entries.BackupStarted()
+            | entries.BackupFinished()
+        ):
             return ""
     if state.has_training_ended:
         return f"training ended at step {state.step}; start a new run from an export of it with initial_weights"
@@ -56,13 +64,6 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
     if isinstance(entry, entries.LearningRateChanged):
         return find_rate_rejection(state, entry.learning_rate, is_confirmed)
     return ""
-
-
-def find_compensation_rejection(state: RunState, entry: entries.CreditCompensated) -> str:
-    for node_id, total in entry.totals.items():
-        if not 0 < total <= (credit := state.ledger.get_balance(node_id).sum_compensable_credit(includes_expired=True)):
-            return f"node {node_id} has {credit} unverified or expired credits, so it cannot be compensated for {total}"
-    return "" if entry.reason.strip() else "the reason is empty"
 
 
 def find_rate_rejection(

@@ -230,7 +230,7 @@ class LeaderService:
         if proposal and self.copies.permits_entry(proposal[0], leader.pending_flags):
             if isinstance(proposal[0], entries.StepSaved):
                 self._events.emit("step_proposed", step=proposal[0].step)
-            if isinstance(proposal[0], entries.NodesFlagged):
+            if isinstance(proposal[0], entries.NodesFlagged | entries.AuditsRecorded):
                 return msgspec.structs.replace(proposal[0], unix_time=self._get_unix_time()), []
             return proposal
         requests, self._pending_joins = list(self._pending_joins.values()), {}

@@ -164,8 +164,7 @@ class AdmissionControl:
         """Return the updates of member that are stale after the next step, and that a verdict could still admit."""
         state = self._stage.state
         version = state.step - state.config.pipeline.max_staleness
-        updates = (update for update in member.submitted.values() if update.header.version == version)
-        return [update for update in updates if not has_unverified_input(state, update)]
+        return [update for update in member.submitted.values() if update.header.version == version]
 
     def _list_awaited_screens(self) -> list[SubmittedUpdate]:
         """Return the updates with a running screen whose node has an update at its last cutoff."""
@@ -196,12 +195,6 @@ def has_unresolved_update(member: Member, admissions: Mapping[int, NodeAdmission
     return bool(admission.deferred_sequences) or max(member.submitted, default=-1) > admission.resolved_sequence
 
 
-def has_unverified_input(state: RunState, update: SubmittedUpdate) -> bool:
-    """Return whether the log keeps a dependency of update a suspect through its last cutoff, whatever any verdict."""
-    last_step = update.header.version + state.config.pipeline.max_staleness
-    return depends_on_suspect(update, {key for key, step in state.ledger.suspicion_steps.items() if step >= last_step})
-
-
 def find_refusal(
     state: RunState, stage_index: int, update: SubmittedUpdate, planned_ids: set[int]
 ) -> RefusalReason | None:
@@ -210,7 +203,7 @@ def find_refusal(
     if state.depends_on_flagged(header.dependencies):
         return "flagged_dependency"
     balance = state.ledger.get_balance(update.node_id)
-    if balance.is_forfeited(header.sequence) or header.version <= balance.expiry_step:  # A new session can repeat it.
+    if balance.is_forfeited(header.sequence):
         return "forfeited"
     account = state.nodes[update.node_id].account
     if header.version >= state.min_version and not is_arithmetic_allowed(state.config, header.arithmetic, account):
@@ -235,8 +228,6 @@ def admit_updates(
         deferred_sequences: list[int] = []
         for sequence, update in sorted(member.submitted.items()):
             reason = find_refusal(state, stage_index, update, planned_ids)
-            if not reason and has_unverified_input(state, update):
-                reason = "unverified_input"
             # A fresh grant proves a lease, so this log is behind. The update waits for the entry, or becomes stale.
             if reason == "unleased_batch" or (not reason and is_blocked(update)):
                 break

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
-from swarmpipe.runlog.credit.accounting import TRAINING_ENDED_REASON
+from swarmpipe.runlog.credit import TRAINING_ENDED_REASON
 from swarmpipe.runlog.entries import AuditsRecorded, CheckClosed, CheckEvent, CheckProgress
 from swarmpipe.runlog.messages import RecordAudits
 

@@ -34,7 +34,7 @@ from swarmpipe.protocol.session_messages import (
 )
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement
-from swarmpipe.runlog.credit.accounting import FULLY_PAID_RATIO
+from swarmpipe.runlog.credit import FULLY_PAID_RATIO
 from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate

@@ -10,9 +10,8 @@ from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.testbed.checker.check_results import CheckTracker
 from swarmpipe.testbed.checker.findings import Findings, Rule
 from swarmpipe.testbed.checker.observations import Observations
-from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, Fault, GroundTruth
+from swarmpipe.testbed.checker.truth import GroundTruth
 
-CUT_ACTIONS = ("partition", "cut_links")
 MAX_UNATTRIBUTED_STEPS = 6
 MAX_DAMAGED_STEPS = 12  # consecutive
 MAX_ROUND_COUNT = 5  # of one step
@@ -40,13 +39,12 @@ class BoundaryRules:
         elif isinstance(entry, entries.RoundsRepeated):
             self._is_repeated = True
         elif isinstance(entry, entries.AuditsRecorded):
-            later_times = (time for time in self._observations.save_times.values() if time > self._step_time)
-            self._check_audits(entry.audits, min(later_times, default=self._truth.stop_time))
+            self._check_audits(entry.audits)
         for record in records:
             self._step_time = self._observations.save_times.get(record.step, self._step_time)
             replica_count = sum(bool(work.updates) for work in record.work)
             self._replica_counts[record.stage_index] = max(self._replica_counts[record.stage_index], replica_count)
-            self._check_audits(record.audits, self._step_time)
+            self._check_audits(record.audits)
             self._check_round_count(record)
             if replica_count > MIN_OTHER_REPLICA_COUNT:
                 self._check_aggregators(record)
@@ -60,41 +58,12 @@ class BoundaryRules:
             if is_replaceable:
                 self._check_damage(node_id)
 
-    def _check_audits(self, audits: AuditOutcomes, latest_time: float) -> None:
+    def _check_audits(self, audits: AuditOutcomes) -> None:
         self._attributed_ids.update(penalty.node_id for penalty in audits.penalties)
-        for opened, closed in self._checks.follow_events(audits.checks):
-            if not (closed and self._truth.is_honest(closed.node_id)):
-                continue
-            if closed.outcome == "expired":
-                self._check_expiry(closed.node_id, latest_time)
-            elif closed.outcome == "unverified" or closed.void_sequence >= 0:
-                self._check_unverified(self._truth.names[closed.node_id], opened.step, latest_time)
-
-    def _check_unverified(self, name: str, opened_step: int, latest_time: float) -> None:
-        """A run ends without a node that is absent. A cut can name either of its sides, so any cut may explain that."""
-        message = f"the lab could not verify an audit of {name}, and left it unpaid"
-        faults = self._list_faults(opened_step, latest_time)
-        if any(fault.name == name or fault.cause in CUT_ACTIONS for fault in faults):
-            self._findings.add_warning(message)
-        else:
-            self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, f"{message}, although the node had no fault")
-
-    def _check_expiry(self, node_id: int, latest_time: float) -> None:
-        """Only the node's own absence for audit_deadline_s, or the loss of its evidence, may void its credit."""
-        name, end_time = self._truth.names[node_id], latest_time + TIME_TOLERANCE_S
-        faults = self._truth.list_faults(name, 0.0, end_time)
-        # A cut can name either of its sides, so the duration of every cut counts.
-        faults += [fault for fault in self._truth.faults if fault.cause in CUT_ACTIONS and fault.start <= end_time]
-        intervals = {(fault.start, min(fault.end, end_time)) for fault in faults}
-        absence_s = sum(end - start + 2 * TIME_TOLERANCE_S for start, end in intervals)
-        if absence_s >= self._config.verification.audit_deadline_s or node_id in self._truth.retired_ids:
-            return
-        message = f"the honest node {node_id} ({name}) forfeited its pending credit after {absence_s:.0f} s of faults"
-        self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, message)
-
-    def _list_faults(self, first_step: int, end_time: float) -> list[Fault]:
-        start_time = self._observations.save_times.get(first_step, 0.0)
-        return [fault for fault in self._truth.faults if fault.overlaps(start_time, end_time)]
+        for _, closed in self._checks.follow_events(audits.checks):
+            if closed and closed.outcome == "forfeited" and self._truth.is_honest(node_id := closed.node_id):
+                message = f"the honest node {node_id} ({self._truth.names[node_id]}) forfeited its escrow"
+                self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, message)
 
     def _check_aggregators(self, record: StageRecord) -> None:
         if (start_time := self._observations.round_times.get(record.round_id.hex())) is None:
@@ -125,7 +94,8 @@ class BoundaryRules:
     def _check_round_count(self, record: StageRecord) -> None:
         """Without a fault or a flag, only a cheater makes a stage repeat its round."""
         round_count = self._observations.round_counts[record.stage_index, record.step]
-        has_faults = bool(self._list_faults(record.step - 1, self._step_time))
+        start_time = self._observations.save_times.get(record.step - 1, 0.0)
+        has_faults = any(fault.overlaps(start_time, self._step_time) for fault in self._truth.faults)
         if round_count > MAX_ROUND_COUNT + self._is_repeated and self._observations.cheats and not has_faults:
             self._findings.add_violation(
                 Rule.BOUNDED_DAMAGE, f"stage {record.stage_index} needed {round_count} rounds for step {record.step}"

@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
-from swarmpipe.ledger.hops import iterate_hops
-from swarmpipe.ledger.statements import WHOLE_RUN, compute_node_rows
+from swarmpipe.reports.hops import iterate_hops
+from swarmpipe.reports.statements import WHOLE_RUN, compute_node_rows
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runtime.errors import UserError

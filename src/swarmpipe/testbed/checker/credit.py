@@ -1,5 +1,6 @@
-"""Compares the exported ledger with the saved steps, audit outcomes and flags in the log."""
+"""Compares the exported ledger with the saved steps, checks, flags and payouts in the log."""
 
+import contextlib
 import functools
 import itertools
 import math
@@ -11,13 +12,17 @@ from typing import Literal
 import msgspec
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.ledger.hops import HopRow
-from swarmpipe.ledger.statements import NodeRow
+from swarmpipe.ledger.prices import PRICE_SCALE
 from swarmpipe.model.layout import create_layout, get_block_indices
+from swarmpipe.protocol.audit_messages import Forfeit
+from swarmpipe.reports.hops import HopRow
+from swarmpipe.reports.statements import NodeRow
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.entries import PRICE_SCALE, AuditOutcomes, StageRecord
+from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
+from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.checker.log_position import LogPosition
+from swarmpipe.testbed.checker.payout_rules import PayoutRules
 
 PAID_SHARE = 0.5
 FULL_PRICE_RATIO = 0.9  # Of the median share among the paid contributions.
@@ -34,7 +39,6 @@ class SavedWork(msgspec.Struct, gc=False):
 
     position: int  # among its node's saved updates
     step: int
-    is_sampled: bool
     hop_count: int
     checksum: int
     credit: int
@@ -44,16 +48,18 @@ class SavedWork(msgspec.Struct, gc=False):
 class NodeHistory(msgspec.Struct, array_like=True):
     updates: dict[int, SavedWork] = {}  # by sequence
     passed_sequences: set[int] = set()
-    dismissed_sequences: set[int] = set()  # those whose audits a flag or an absence closed
+    sampled_sequences: set[int] = set()  # of the updates whose check has not passed
+    disputed_sequences: set[int] = set()  # of the updates that a flag, or a check that it closed, concerns
     checked_sequences: dict[bytes, int] = {}  # by the id of every check that was opened
     open_steps: dict[bytes, int] = {}  # the step that recorded each open check
-    routine_ids: set[bytes] = set()  # of the open checks that a restore or the end of the run drops
-    sampled_sequences: dict[bytes, int] = {}  # by check id, the updates with a sampled pass that has not passed
+    imported_credit: int = 0  # what an earlier release's rules had earned it
+    imported_held_credit: int = 0  # the part that only a compensation can pay
     # The next two count units of 1 / PRICE_SCALE.
     hop_amount: int = 0
     audit_amount: int = 0
     flag_step: int | None = None
-    expiry_step: float = -1
+    forfeit_step: float = -1
+    compensation_step: float = -1
     forfeited_sequence: int = -1
     last_step: int = 0  # in which the log named it
     # The rest summarizes the updates that were folded, that is, removed from updates.
@@ -65,9 +71,6 @@ class NodeHistory(msgspec.Struct, array_like=True):
 
     def list_open_sequences(self) -> list[int]:
         return [self.checked_sequences[key] for key in self.open_steps]
-
-    def dismiss_sampled_passes(self) -> None:
-        self.dismissed_sequences.update(self.sampled_sequences.values())
 
 
 class NodeHistories(dict[int, NodeHistory]):
@@ -107,45 +110,62 @@ class CreditRules:
         self._is_settled = False
         self._position = LogPosition(run.config, findings)
         self._nodes = NodeHistories()
-        self._has_forfeited_all = False
+        self._public_keys: dict[int, bytes] = {}
+        self._payouts = PayoutRules(findings)
+        self._imported_step = math.inf if run.is_imported else -1  # Up to it, the log states each transfer.
         self._new_update_count = 0  # since the latest fold
         self.has_all_updates = True
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved | entries.SettingsChanged):
             self._position.follow_entry(entry)
-        if isinstance(entry, entries.NodesFlagged):
-            for flag in entry.flags:
-                node = self._nodes[flag.node_id]
-                node.dismissed_sequences.update(node.list_open_sequences(), [flag.update_sequence])
-                node.dismiss_sampled_passes()
-                node.flag_step, node.open_steps = self._step, {}
-                if not flag.evidence_id:
-                    self._report(f"the flag of node {flag.node_id} names no evidence")
-        elif isinstance(entry, entries.FlagOverturned):
-            node = self._nodes[entry.node_id]
-            node.releasable_credit += node.flagged_credit
-            node.flag_step, node.flagged_credit = None, 0
-        elif isinstance(entry, entries.StepSaved):
-            self._step = entry.step
-            self._check_prices(records)
-            for record in records:
-                self._add_record(record)
-            if self._new_update_count >= FOLD_INTERVAL:
-                self._fold_nodes()
-        elif isinstance(entry, entries.AuditsRecorded):
-            self._add_outcomes(self._step + 0.5, entry.audits)
-        elif isinstance(entry, entries.RunFinished):
-            self._is_settled = True
-            for node in self._nodes.values():
-                if node.open_steps.keys() - node.routine_ids:
-                    node.expiry_step = self._step + 0.5
-                node.dismiss_sampled_passes()
-                node.open_steps = {}
+        self._payouts.check_entry(entry)
+        match entry:
+            case entries.StepSaved():
+                self._step = entry.step
+                if entry.step > self._imported_step:
+                    self._check_prices(records)
+                    for record in records:
+                        self._add_record(record)
+                if self._new_update_count >= FOLD_INTERVAL:
+                    self._fold_nodes()
+            case entries.AuditsRecorded() if self._imported_step < math.inf:
+                self._add_outcomes(self._step + 0.5, entry.audits)
+            case entries.NodesAdmitted():
+                self._public_keys.update({node.node_id: node.public_key for node in entry.nodes})
+            case entries.FlagOverturned():
+                node = self._nodes[entry.node_id]
+                node.releasable_credit += node.flagged_credit
+                node.flag_step, node.flagged_credit = None, 0
+            case entries.CreditCompensated():
+                for node_id in entry.node_ids:
+                    node = self._nodes[node_id]
+                    node.compensation_step, node.imported_held_credit = self._step + 0.5, 0
+            case entries.CreditImported():
+                for transfer in entry.transfers:
+                    if transfer.source == "unearned" and transfer.target != "compensated":
+                        self._nodes[transfer.node_id].imported_credit += transfer.credit
+            case entries.EscrowsImported():
+                for escrow in entry.escrows:
+                    node = self._nodes[escrow.node_id]
+                    node.hop_amount, node.audit_amount = escrow.hop_remainder, escrow.audit_remainder
+                    node.forfeited_sequence = escrow.forfeited_sequence
+                    node.imported_held_credit = sum(lot.credit for lot in escrow.held_lots)
+            case entries.ImportFinished():
+                self._imported_step = self._step
+            case entries.RunFinished():
+                self._is_settled = True
+        for flag in entries.list_flags(entry):
+            node = self._nodes[flag.node_id]
+            node.disputed_sequences.update(node.list_open_sequences(), [flag.update_sequence])
+            node.flag_step, node.open_steps = self._step, {}
+            if not flag.evidence_id:
+                self._report(f"the flag of node {flag.node_id} names no evidence")
 
     def check_export(self, hop_rows: Iterable[HopRow], node_rows: Iterable[NodeRow]) -> None:
         """Verify the ledger that was exported after the last entry. Call it once, and only if has_all_updates."""
         final_counts: Counter[int] = Counter()
+        hop_rows = (row for row in hop_rows if row.step > self._imported_step)
         for _, (row, *other_rows) in itertools.groupby(hop_rows, get_shared_fields):
             batch_ids = [item.epoch * self._batches_per_epoch + item.batch_index for item in (row, *other_rows)]
             self._findings.coverage["ledger rows"] += len(batch_ids)
@@ -157,54 +177,57 @@ class CreditRules:
                 work.hop_count -= len(batch_ids)
                 final_counts[row.node_id] += work.credit * (row.state == "final" and not work.hop_count)
                 work.checksum -= hash_hops(batch_ids, row.stage_index, row.step)
-        totals = {}
-        for node_row in node_rows:
-            totals[node_row.node_id] = node_row.final + node_row.pending + node_row.void
-            if node_row.final_hops != final_counts[node_row.node_id]:
+        for node_row in self._check_rows(node_rows):
+            excess = node_row.final_hops - final_counts[node_row.node_id]
+            if not 0 <= excess <= self._nodes[node_row.node_id].imported_credit:
                 self._report(
                     f"node {node_row.node_id} has final_hops={node_row.final_hops}, "
                     f"but its final rows earn {final_counts[node_row.node_id]}"
                 )
-        for node_id in sorted(totals.keys() | self._nodes.keys()):
-            node = self._nodes[node_id]
-            self._check_total(node_id, node, totals.get(node_id, 0))
+        for node_id, node in sorted(self._nodes.items()):
             for sequence, work in node.updates.items():
                 if work.hop_count or work.checksum:
                     self._report(f"the rows of update {sequence} of node {node_id} differ from its saved hops")
 
     def check_totals(self, node_rows: Iterable[NodeRow]) -> None:
         """Verify each node's balance after the last entry against the sums of the states that its updates may have."""
-        missing_ids = self._nodes.keys() | self._nodes.encoded.keys()
-        for row in node_rows:
-            missing_ids.discard(node_id := row.node_id)
-            node = self._nodes.read_node(node_id)
+        for row in self._check_rows(node_rows):
+            node = self._nodes.read_node(node_id := row.node_id)
             self._findings.coverage["balances"] += 1
-            self._check_total(node_id, node, row.final + row.pending + row.void)
             credits = [work.credit for key, work in node.updates.items() if self._may_have_state(node, key, "final")]
-            if row.final_hops > (max_final := node.releasable_credit + sum(credits)):
+            if row.final_hops > (max_final := node.imported_credit + node.releasable_credit + sum(credits)):
                 self._report(f"node {node_id} has final_hops={row.final_hops}, but only {max_final} are verified")
-            if row.pending and (node.flag_step is not None or self._is_settled):
-                self._report(f"node {node_id} has pending={row.pending} after its flag or the settlement")
-            if node.flag_step is None and node.expiry_step < 0 and not self._has_forfeited_all:
-                self._check_void_total(row, node, node.voidable_credit)
+            credits = [work.credit for key, work in node.updates.items() if self._may_have_state(node, key, "void")]
+            max_void = node.imported_credit + sum(credits)
+            if node.flag_step is None and node.forfeit_step < 0:
+                max_void += node.voidable_credit
             else:  # A folded update may still have been pending.
-                folded_credit = node.hop_amount // PRICE_SCALE - sum(work.credit for work in node.updates.values())
-                self._check_void_total(row, node, folded_credit + node.audit_amount // PRICE_SCALE)
-        for node_id in sorted(missing_ids):
-            self._check_total(node_id, self._nodes.read_node(node_id), 0)
+                max_void += node.hop_amount // PRICE_SCALE - sum(work.credit for work in node.updates.values())
+                max_void += node.audit_amount // PRICE_SCALE
+            if (excess := row.void - max_void) > 0:
+                self._report(f"node {node_id} has void={row.void}, of which {excess} without a flag or a forfeit")
 
-    def _check_void_total(self, row: NodeRow, node: NodeHistory, other_credit: int) -> None:
-        """other_credit may be void beside that of node.updates."""
-        credits = [work.credit for key, work in node.updates.items() if self._may_have_state(node, key, "void")]
-        if (excess := row.void - other_credit - sum(credits)) > 0:
-            self._report(
-                f"node {row.node_id} has void={row.void}, of which {excess} without a flag or an expired audit"
-            )
-
-    def _check_total(self, node_id: int, node: NodeHistory, total: int) -> None:
-        earned = node.hop_amount // PRICE_SCALE + node.audit_amount // PRICE_SCALE
-        if total != earned:
-            self._report(f"node {node_id} has {total} credits, but its saved work earns {earned}")
+    def _check_rows(self, node_rows: Iterable[NodeRow]) -> list[NodeRow]:
+        """Verify that each node's states add up to what it earned, and that none of it is payable twice."""
+        rows = {row.node_id: row for row in node_rows}
+        for node_id in sorted(rows.keys() | self._nodes.keys() | self._nodes.encoded.keys()):
+            node, row = self._nodes.read_node(node_id), rows.get(node_id)
+            earned = node.imported_credit + node.hop_amount // PRICE_SCALE + node.audit_amount // PRICE_SCALE
+            total, compensation = (row.final + row.pending + row.void, row.compensation) if row else (0, 0)
+            if not total <= earned <= total + compensation:
+                self._report(f"node {node_id} has {total} credits, but its saved work earns {earned}")
+            if row is None:
+                continue
+            max_compensation = earned - row.final - row.pending if node.compensation_step >= 0 else node.imported_credit
+            if compensation > max(0, max_compensation):
+                self._report(f"node {node_id} has {compensation=}, but at most {max_compensation} credits allow it")
+            if row.held != (row.pending if node.open_steps else node.imported_held_credit):
+                self._report(f"node {node_id} has held={row.held}, which its open checks do not explain")
+            is_closed = node.flag_step is not None or (self._is_settled and not node.open_steps)
+            if is_closed and row.pending > node.imported_held_credit:
+                self._report(f"node {node_id} has pending={row.pending} after its flag or the finish")
+        self._payouts.check_totals(rows.values())
+        return list(rows.values())
 
     def _may_have_state(self, node: NodeHistory, sequence: int, state: Literal["final", "void"]) -> bool:
         return not self._find_row_fault(HopRow(0, 0, 0, 0, 0, state, "sampled", sequence), node)
@@ -247,37 +270,37 @@ class CreditRules:
 
     def _add_outcomes(self, step: float, audits: AuditOutcomes) -> None:
         for event in audits.checks:
-            if isinstance(event, entries.CheckProgress) and not event.state:  # The check stays routine.
-                continue
             node = self._nodes[event.node_id]
             node.last_step = self._step
-            if not isinstance(event, entries.CheckOpened):
-                node.routine_ids.discard(event.check_id)
             if isinstance(event, entries.CheckClosed) and event.check_id in node.open_steps:
                 self._close_check(step, node, event)
             elif isinstance(event, entries.CheckOpened) and event.check_id not in node.checked_sequences:
                 node.checked_sequences[event.check_id] = event.sequence
-                if event.sampled_sequence >= 0 and node.flag_step is None:
-                    node.sampled_sequences[event.check_id] = event.sampled_sequence
-                if event.is_routine:
-                    node.routine_ids.add(event.check_id)
                 if node.flag_step is None:
                     node.open_steps[event.check_id] = self._step + (step > self._step)
+                    node.sampled_sequences.add(event.sequence)
 
     def _close_check(self, step: float, node: NodeHistory, closed: entries.CheckClosed) -> None:
-        if closed.outcome in ("expired", "unverified"):
-            node.forfeited_sequence = max(node.forfeited_sequence, closed.last_sequence, *node.list_open_sequences())
-            node.expiry_step, node.open_steps = step, {}
-        node.open_steps.pop(closed.check_id, None)
-        if closed.outcome == "cancelled" and closed.void_sequence >= 0:
-            node.dismissed_sequences.add(closed.void_sequence)
-        if closed.outcome == "passed":
-            node.sampled_sequences.pop(closed.check_id, None)
-            node.passed_sequences.add(node.checked_sequences[closed.check_id])
+        sequence = node.checked_sequences[closed.check_id]
+        del node.open_steps[closed.check_id]
+        if closed.outcome == "forfeited":
+            self._check_forfeit(closed)
+            node.forfeit_step = step
+            node.forfeited_sequence = max(node.forfeited_sequence, closed.last_sequence, sequence)
+        elif closed.outcome == "passed":
+            node.sampled_sequences.discard(sequence)
+            node.passed_sequences.add(sequence)
             for auditor_id in self._host_ids.keys() & closed.auditor_ids:  # the referee is not paid
                 self._nodes[auditor_id].audit_amount += closed.audit_amount
                 if self._host_ids[auditor_id] == self._host_ids.get(closed.node_id):
                     self._report(f"a check of node {closed.node_id} was passed by node {auditor_id} on the same host")
+
+    def _check_forfeit(self, closed: entries.CheckClosed) -> None:
+        with contextlib.suppress(ProtocolError):
+            public_key = self._public_keys.get(closed.node_id, b"")
+            if closed.forfeit and closed.forfeit.verify(Forfeit, public_key).check_id == closed.check_id:
+                return
+        self._report(f"the credit of node {closed.node_id} became void without its signed forfeit of the check")
 
     def _add_record(self, record: StageRecord) -> None:
         self._add_outcomes(record.step, record.audits)
@@ -306,7 +329,6 @@ class CreditRules:
                 node.updates[update.sequence] = SavedWork(
                     node.folded_count + len(node.updates),
                     record.step,
-                    update.is_sampled,
                     len(paid_ids),
                     checksum,
                     total - previous_total,
@@ -322,15 +344,16 @@ class CreditRules:
         if row.state == "pending":
             if node.flag_step is not None:
                 return "was not voided by the node's flag"
-            return "was not voided by the settlement" if self._is_settled else ""
+            return "was not released by the finish" if self._is_settled and not node.open_steps else ""
+        if row.state == "compensated":
+            return "" if node.compensation_step > work.step else "has no decision of the operator as its cause"
         if row.state == "void":
-            is_forfeited = node.expiry_step > work.step or row.sequence <= node.forfeited_sequence
-            is_dismissed = row.sequence in node.dismissed_sequences
-            has_cause = is_forfeited or is_dismissed or node.flag_step is not None
-            return "" if has_cause else "has no flag or expired audit as its cause"
-        if (work.is_sampled and not is_passed) or row.sequence in node.sampled_sequences.values():
+            is_forfeited = node.forfeit_step > work.step or row.sequence <= node.forfeited_sequence
+            has_cause = is_forfeited or row.sequence in node.disputed_sequences or node.flag_step is not None
+            return "" if has_cause else "has no flag or forfeit as its cause"
+        if row.sequence in node.sampled_sequences or row.sequence in node.disputed_sequences:
             return "has a sampled audit that has not passed"
-        if node.open_steps and work.step >= min(node.open_steps.values()) and self._config.verification.audit_rate:
+        if node.open_steps and work.step >= min(node.open_steps.values()):
             return "was released although an audit of its node has been open since it was saved"
         return "" if self._is_settled else self._find_escrow_fault(row.sequence, work, node)
 

@@ -74,8 +74,8 @@ class ProgressRules:
             if closed and closed.outcome == "passed":
                 self._passed_updates.add((opened.node_id, opened.sequence))
                 self._closing_times[opened.node_id] = time
-            elif closed and closed.outcome == "expired":
-                self._open_audits.pop(opened.node_id, None)
+            elif closed:
+                self._open_audits[opened.node_id].pop(opened.sequence, None)
 
     def _check_gaps(self) -> None:
         truth, times = self._truth, self._times

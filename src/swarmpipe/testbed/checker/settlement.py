@@ -6,11 +6,11 @@ from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
-from swarmpipe.ledger.statements import WHOLE_RUN, Period, Statements
-from swarmpipe.ledger.unverified import list_unverified_rows
 from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.replication.retention import list_contestable_flags
+from swarmpipe.reports.statements import WHOLE_RUN, Period, Statements
+from swarmpipe.reports.unverified import list_unverified_rows
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.state import RunState

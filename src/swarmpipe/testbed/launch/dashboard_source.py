@@ -13,10 +13,10 @@ from swarmpipe.dashboard.accounts import find_accounts
 from swarmpipe.dashboard.collector import create_status
 from swarmpipe.dashboard.observations import Observations
 from swarmpipe.dashboard.status import AccountMatches, FindAccounts, GetStatus, RunStatus
-from swarmpipe.ledger.statements import require_state
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.protocol.contact import Contact
+from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.transport.endpoint import Endpoint

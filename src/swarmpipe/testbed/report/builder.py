@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-from swarmpipe.runlog.entries import PRICE_SCALE
+from swarmpipe.ledger.prices import PRICE_SCALE
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import Record, ScenarioClock, iterate_records
@@ -141,20 +141,14 @@ class ReportBuilder:
     def _summarize_credit(self) -> Record:
         """Hops whose lease is still open at the end may yet be saved, so they count as neither paid nor unpaid."""
         ledger = self.state.ledger
-        unfinalized = {node_id: ledger.get_balance(node_id).get_unfinalized_states() for node_id in self._cheater_ids}
         dishonest_credit = sum(
             amount / PRICE_SCALE
             for (node_id, sequence), amount in self._saved.dishonest_amounts.items()
-            if sequence not in unfinalized.get(node_id, ())
+            if self._saved.update_states.get_state(node_id, sequence)[0] == "final"
         )
         final_credit = sum(ledger.get_credit(node_id).final for node_id in ledger.balances)
-        paid_count = sum(
-            balance.final_hop_count
-            + sum(lot.hop_count for lot in balance.pending_lots)
-            - self._saved.open_hops[node_id]
-            for node_id, balance in ledger.balances.items()
-            if node_id not in self._cheater_ids
-        )
+        paid_hops = self._saved.paid_hops - self._saved.open_hops
+        paid_count = sum(count for node_id, count in paid_hops.items() if node_id not in self._cheater_ids)
         oldest_open_step = self.state.step - self.state.config.pipeline.max_staleness
         hop_counts = self._activity.get_counts("honest_hops")
         hop_count = sum(count for lease_step, count in hop_counts.items() if int(lease_step) < oldest_open_step)

@@ -5,9 +5,11 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from swarmpipe.ledger.prices import PRICE_SCALE
 from swarmpipe.operations.runs import RunLocation
-from swarmpipe.runlog.credit.accounting import is_delivered
-from swarmpipe.runlog.entries import PRICE_SCALE, StageRecord, StepSaved, list_flags
+from swarmpipe.reports.hops import UpdateStates
+from swarmpipe.runlog.credit import is_delivered
+from swarmpipe.runlog.entries import StageRecord, StepSaved, list_flags
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.runlog.state import RunState
@@ -34,6 +36,8 @@ class SavedWork:
     dishonest_amounts: Counter[tuple[int, int]] = field(default_factory=Counter)  # at PRICE_SCALE, by node and sequence
     falsified_hop_count: int = 0
     open_hops: Counter[int] = field(default_factory=Counter)  # credited hops of the still open leases, by node id
+    update_states: UpdateStates = field(default_factory=UpdateStates)
+    paid_hops: Counter[int] = field(default_factory=Counter)  # with credit that is not void, by node id
 
 
 def open_longest_archive(directory: Path) -> contextlib.AbstractContextManager[Archive]:
@@ -48,9 +52,13 @@ def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork
         entries = iterate_entries(archive)
         saved = SavedWork(state := apply_entry(None, *next(entries)))
         recent_records: list[StageRecord] = []
+        hop_counts: dict[tuple[int, int], int] = {}  # by node id and sequence
         tracker = ForgeryTracker(forgery for item in cheating.values() for forgery in item.forgeries)
         for entry, records in entries:
             state.apply_entry(entry, records)
+            saved.update_states.apply_transfers(state.ledger.entry_transfers)
+            for work in (work for record in records for work in record.work if is_delivered(work)):
+                hop_counts.update({(work.node_id, item.sequence): len(item.batch_ids) for item in work.updates})
             saved_forgeries = tracker.follow_entry(entry, records)
             saved.falsified_hop_count += count_hops(saved_forgeries)
             if isinstance(entry, StepSaved):
@@ -65,6 +73,8 @@ def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork
                     _count_hops(saved, record, saved_forgeries)
             for flag in list_flags(entry):
                 saved.flag_steps.setdefault(flag.node_id, state.step)
+    for (node_id, sequence), hop_count in hop_counts.items():
+        saved.paid_hops[node_id] += hop_count * (saved.update_states.get_state(node_id, sequence)[0] != "void")
     for record in recent_records:
         for work in filter(is_delivered, record.work):
             batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]

@@ -43,8 +43,8 @@ class OutcomeMeter:
         hop_counts: Counter[tuple[int | None, bool]] = Counter()
         for node_id, record in state.nodes.items():
             node, balance = self._world.machines[record.account].node, state.ledger.read_balance(node_id)
-            credits[node.stage_index, bool(node.cheat)] += balance.final_hop_credit + sum(
-                lot.hop_credit for lot in balance.pending_lots
+            credits[node.stage_index, bool(node.cheat)] += (
+                balance.totals.final - balance.totals.final_audits + sum(lot.hop_credit for lot in balance.escrow.lots)
             )
         for machine in self._world.workers:
             hop_counts[machine.node.stage_index, bool(machine.node.cheat)] += _count_honest_hops(machine)

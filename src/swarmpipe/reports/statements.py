@@ -9,9 +9,9 @@ from datetime import UTC, datetime
 
 import msgspec
 
-from swarmpipe.runlog.credit.balance import Totals
+from swarmpipe.ledger.transfers import Totals
+from swarmpipe.runlog.entries import PeriodEnd
 from swarmpipe.runlog.ledger_index import Save
-from swarmpipe.runlog.period_ends import PeriodEnd
 from swarmpipe.runlog.replica import Replay, apply_entry, iterate_entries, load_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
@@ -43,8 +43,9 @@ class NodeRow(msgspec.Struct, gc=False):
     final_hops: int
     final_audits: int
     is_flagged: bool
-    unverified: int  # the part of void that the lab could not verify
-    compensation: int  # the operator's payment for unverified credit
+    unverified: int  # the part of void that an earlier release could not verify
+    compensation: int  # the operator's payment for held or void credit
+    held: int  # the part of pending that waits for an open check
 
 
 class AccountRow(msgspec.Struct):
@@ -57,6 +58,7 @@ class AccountRow(msgspec.Struct):
     refused: int
     unverified: int
     compensation: int
+    held: int
 
 
 class Statements:
@@ -89,30 +91,7 @@ class Statements:
         period_ends, unix_time = self.state.period_ends, date.timestamp()
         if unix_time in period_ends.date_steps:
             return period_ends.date_steps[unix_time]
-        first_step = period_ends.clamp_step(unix_time, self._find_step_by_clocks(date))
-        if (earlier_step := self._find_unrecorded_step(first_step)) < first_step:
-            rows = self.compute_node_rows(Period(earlier_step, first_step - 1))
-            if amount := sum(row.payable + row.compensation for row in rows):
-                raise UserError(
-                    f"a lost lab or an earlier release may have exported {date.isoformat()} with or without the "
-                    f"{amount:,} credits that the operator decided after step {self.find_saved_step(earlier_step)}, so "
-                    f"select this period by steps. --from-step {earlier_step} includes them, --from-step {first_step} "
-                    "omits them, and your last payout shows which is right"
-                )
-        return first_step
-
-    def find_saved_step(self, stop_step: int) -> int:
-        """Return the latest saved step below stop_step, or -1."""
-        index = bisect.bisect_left(self.saves, stop_step, key=lambda save: save.step)
-        return self.saves[index - 1].step if index else -1
-
-    def _find_unrecorded_step(self, first_step: int) -> int:
-        """Return the lowest step that a date of first_step can have stood for in an export that this log lacks."""
-        if first_step > self.state.step:
-            is_uncertain = self.state.period_ends.is_old_finish or self.state.restored_step > max(0, self.state.step)
-            return self.state.step + 1 if is_uncertain else first_step
-        steps = range(self.find_saved_step(first_step) + 1, first_step)
-        return next((end.step for end in self.state.period_ends.items if end.step in steps), first_step)
+        return period_ends.clamp_step(unix_time, self._find_step_by_clocks(date))
 
     def _find_step_by_clocks(self, date: datetime) -> int:
         """Return the first step at or after date. While an entry can still precede date, it must have passed."""
@@ -165,7 +144,7 @@ class Statements:
             suffix = f", and the last period is that of step {self.last_closed_step}" * (state.phase == "finished")
             raise UserError(f"step {step} is not saved; the latest saved step is {state.step}{suffix}")
         if step == state.step and state.period_ends.is_step_open:
-            raise UserError(f"step {step} is the run's last, and its period closes when the audits are settled")
+            raise UserError(f"step {step} is the run's last, and its period closes when the run has finished")
 
     def compute_node_rows(self, period: Period) -> list[NodeRow]:
         if period == WHOLE_RUN:
@@ -176,9 +155,9 @@ class Statements:
 
 
 def _allows_decision(state: RunState) -> bool:
-    """Return whether an overturn or a compensation could change a balance."""
-    return bool(state.flags) or any(
-        balance.sum_compensable_credit(includes_expired=True) > balance.compensation
+    """Return whether an overturn, a compensation or a late answer could change a balance."""
+    return bool(state.flags or state.ledger.audited_ids) or any(
+        balance.sum_compensable_credit(includes_forfeited=True)
         for balance in map(state.ledger.read_balance, state.ledger.balances)
     )
 
@@ -243,13 +222,14 @@ def _create_rows(state: RunState, opening: Mapping[int, Totals], closing: Mappin
                     payable=totals.final - previous.final,
                     final=totals.final,
                     pending=totals.pending,
-                    void=totals.void,
+                    void=totals.total_void,
                     refused=totals.refused,
-                    final_hops=totals.final_hops,
+                    final_hops=totals.final - totals.final_audits,
                     final_audits=totals.final_audits,
                     is_flagged=totals.is_flagged,
                     unverified=totals.unverified,
-                    compensation=totals.compensation - previous.compensation,
+                    compensation=totals.compensated - previous.compensated,
+                    held=totals.held,
                 )
             )
     return sorted(rows, key=lambda row: (row.account, row.node_id))

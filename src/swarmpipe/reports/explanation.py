@@ -3,11 +3,11 @@
 from collections.abc import Iterator
 from datetime import UTC, datetime
 
-from swarmpipe.ledger.reasons import VOID_DESCRIPTIONS, describe_refusals
-from swarmpipe.ledger.statements import NO_TOTALS, Period, Statements
-from swarmpipe.ledger.step_times import estimate_step_time
-from swarmpipe.runlog.credit.balance import Totals
-from swarmpipe.runlog.credit.lots import sum_credit
+from swarmpipe.ledger.lots import sum_credit
+from swarmpipe.ledger.transfers import Totals
+from swarmpipe.reports.reasons import VOID_DESCRIPTIONS, describe_refusals
+from swarmpipe.reports.statements import NO_TOTALS, Period, Statements
+from swarmpipe.reports.step_times import estimate_step_time
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import format_time
@@ -27,30 +27,38 @@ def explain_balances(statements: Statements, node_ids: list[int], period: Period
     totals = statements.index.load_totals(indices.start)
     if period.first_step:
         yield f"Changes from step {period.first_step} on; --from-step selects earlier ones."
-    yield f"{'step':>7} {'node':>6} {'final':>10} {'pending':>10} {'void':>8}  change"
+    yield f"{'step':>7} {'node':>6} {'final':>10} {'pending':>10} {'held':>8} {'void':>8}  change"
     for frame in statements.index.iterate_frames(indices.start, indices.stop):
         for node_id in node_ids:
             if current := frame.totals.get(node_id):
-                if changes := _describe_changes(totals.get(node_id, NO_TOTALS), current):
-                    amounts = f"{current.final:>10} {current.pending:>10} {current.void:>8}"
-                    yield f"{frame.step:>7} {node_id:>6} {amounts}  {changes}"
+                changes = _describe_changes(totals.get(node_id, NO_TOTALS), current)
+                changes += [
+                    _describe_transfer(item.credit, item.target, item.reason)
+                    for item in frame.transfers
+                    if item.node_id == node_id
+                ]
+                if changes:
+                    amounts = f"{current.final:>10} {current.pending:>10} {current.held:>8} {current.total_void:>8}"
+                    yield f"{frame.step:>7} {node_id:>6} {amounts}  {', '.join(changes)}"
                 totals[node_id] = current
     for node_id in node_ids:
         yield ""
         yield from describe_node(statements.state, node_id)
 
 
-def _describe_changes(previous: Totals, current: Totals) -> str:
-    final, void = current.final - previous.final, current.void - previous.void
+def _describe_changes(previous: Totals, current: Totals) -> list[str]:
+    earned, previously_earned = (item.pending + item.final + item.total_void for item in (current, previous))
     amounts = {
         "refused": current.refused - previous.refused,
-        "earned": final + void + current.pending - previous.pending,
-        "became final": final,
-        "voided by a flag" if current.is_flagged else "voided by an audit or a restore": void,
-        "restored by an overturn": -void,
-        "compensated": current.compensation - previous.compensation,
+        "earned": min(earned - previously_earned, previous.unearned - current.unearned),
+        "became final": current.final - previous.final,
+        "held by a check": 0 if previous.held else current.held,
     }
-    return ", ".join(f"{amount} {label}" for label, amount in amounts.items() if amount > 0)
+    return [f"{amount} {label}" for label, amount in amounts.items() if amount > 0]
+
+
+def _describe_transfer(credit: int, target: str, reason: str) -> str:
+    return f"{credit:,} became {target} ({reason})"
 
 
 def describe_node(state: RunState, node_id: int) -> list[str]:
@@ -58,7 +66,7 @@ def describe_node(state: RunState, node_id: int) -> list[str]:
     credit = state.ledger.get_credit(node_id)
     heading = (
         f"node {node_id} of account {state.nodes[node_id].account!r} at step {state.step}: "
-        f"{credit.final:,} final, {credit.pending:,} pending, {credit.void:,} void"
+        f"{credit.final:,} final, {credit.pending:,} pending ({credit.held:,} held), {credit.void:,} void"
     )
     lines = describe_flag(state, node_id) + list_balance_reasons(state, node_id)
     return [heading, *(f"  {line}" for line in lines)]
@@ -67,24 +75,46 @@ def describe_node(state: RunState, node_id: int) -> list[str]:
 def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
     balance, credit = state.ledger.get_balance(node_id), state.ledger.get_credit(node_id)
     lines = [] if node_id in state.flags else list(filter(None, [state.get_rejection(node_id)]))
-    if credit.open_audit_count:
-        lines.append(f"open audits: {credit.open_audit_count}; the escrow stays pending until they pass")
-    if credit.pending:
+    if amount := sum_credit(balance.escrow.imported_lots):
+        lines.append(
+            f"{amount:,} credits are held by audits of an earlier release, which this one cannot replay; ask the "
+            "operator to compensate them (`swarmpipe volunteer appeal`)"
+        )
+    if balance.open_checks:
+        lines.append(_describe_hold(state, node_id))
+    elif credit.pending > credit.held:
         final_step = balance.last_work_step + state.config.verification.holding_steps
         if total_steps := state.config.optimizer.total_steps:
             final_step = min(final_step, max(state.step, total_steps + state.skipped_step_count))
         lines.append(
-            f"the latest {balance.stake:,} credits are in escrow while the node works; if it stops now and no audit is "
-            f"open, they are final at {_describe_step(state, final_step)}"
+            f"the latest {balance.stake:,} credits are in escrow while the node works; if it stops now, "
+            f"they are final at {_describe_step(state, final_step)}"
         )
-    for reason, lots in balance.void_lots.items():
-        if amount := sum_credit(lots):
-            lines.append(f"{amount:,} credits void ({reason}): {VOID_DESCRIPTIONS[reason]}")
-    if balance.compensation:
-        lines.append(f"{balance.compensation:,} of the void credit are compensated by the operator's decision")
+    for reason, amount in balance.void_credits.items():
+        if amount:
+            description = VOID_DESCRIPTIONS.get(reason, "an earlier release voided it")
+            lines.append(f"{amount:,} credits void ({reason}): {description}")
+    if balance.totals.compensated:
+        lines.append(f"{balance.totals.compensated:,} held or void credits are compensated by the operator's decision")
     lines += describe_refusals(credit.refused)
-    notices = [notice for notice in balance.notices if notice.credit or notice.kind != "expired"]
-    return lines + [f"{_describe_step(state, n.step)}: {n.credit:,} credits {n.kind}" for n in notices]
+    for notice in balance.notices:
+        text = _describe_transfer(notice.credit, notice.target, notice.reason)
+        lines.append(f"{_describe_step(state, notice.step)}: {text}")
+    return lines
+
+
+def _describe_hold(state: RunState, node_id: int) -> str:
+    balance = state.ledger.get_balance(node_id)
+    checks = [check.opened for check in balance.open_checks.values()]
+    if balance.has_overdue_check or state.phase == "finished":
+        advice = (
+            "Start the worker with the same directory and leave it connected: its answer releases them, however late. "
+            "If that directory is lost, ask the operator to compensate them"
+        )
+    else:
+        advice = "Checks are routine; leave the worker connected until they pass"
+    first_step = min(check.step for check in checks)
+    return f"{balance.totals.held:,} credits are held by {len(checks)} open checks, since step {first_step}. {advice}"
 
 
 def _describe_step(state: RunState, step: int) -> str:
@@ -98,6 +128,8 @@ def describe_flag(state: RunState, node_id: int) -> list[str]:
     balance = state.ledger.get_balance(node_id)
     time = f"{datetime.fromtimestamp(balance.flag_unix_time, UTC):%Y-%m-%d %H:%M:%S} UTC"
     lines = [f"flagged after step {balance.flag_step} ({time}): {flag.reason} (evidence {flag.evidence_id.hex()[:16]})"]
+    if balance.is_flag_late:
+        lines.append(f"the flag was logged with step {balance.flag_step}, which has its unpaid work")
     for stage_index, (first_step, last_step) in balance.saved_steps.items():
         lines.append(f"its updates are in stage {stage_index} of saved steps {first_step} to {last_step}")
     if (step := state.ledger.first_dependent_steps.get(node_id)) is not None:

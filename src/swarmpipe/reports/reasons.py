@@ -7,18 +7,14 @@ REFUSAL_DESCRIPTIONS = {
     "flagged_dependency": "computed from a flagged node's output",
     "unverified_input": "computed from the output of a suspect that did not serve its audit evidence",
     "wrong_arithmetic": "not computed in the run's arithmetic; a GPU needs the operator's permission",
-    "forfeited": "submitted before an audit voided the escrow",
+    "forfeited": "submitted before the node forfeited its escrow",
     "mismatch": "a replay differed slightly; test this machine's memory",
     "undelivered": "under half was uploaded in time",
     "training_ended": "training ended before a step saved them",
 }
 VOID_DESCRIPTIONS = {
-    "flagged": "the node was flagged",
-    "expired": "audit evidence was lost or missed audit_deadline_s",
-    "mismatch": "a replay differed slightly; test this machine's memory",
-    "unverified": "the lab could not verify an audit; the operator may compensate it",
-    "restored": "it was pending when the run was restored from a backup; the operator may compensate it",
-    "waived": "the lab could not verify an audit, and paid it as audit credit",
+    "flagged": "the referee proved a statement of this node false",
+    "forfeited": "the node signed that it had lost the evidence of a check; the operator may compensate it",
 }
 
 

@@ -7,7 +7,7 @@ import msgspec
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture, get_dataset_index
-from swarmpipe.ledger.hops import HopRow
+from swarmpipe.reports.hops import HopRow
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 

@@ -1,0 +1,162 @@
+"""Computes a payout, logs it, and only then writes its file."""
+
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from swarmpipe.ledger.payouts import LoggedPayout, Payout, PayoutRow, divide_budget
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.reports.payout_files import PaidTotals, format_payout, get_decimal_count, parse_amount, read_payout
+from swarmpipe.reports.statements import Period, Statements
+from swarmpipe.runlog.decoding import decode_entry
+from swarmpipe.runlog.entries import OperatorEntry, PayoutLogged, PayoutWritten
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.files import write_durably
+from swarmpipe.storage.log import MAX_ENTRY_BYTES
+
+EntryCommitter = Callable[[Sequence[OperatorEntry]], None]
+
+
+@dataclass(frozen=True, kw_only=True)
+class PayoutRequest:
+    budget: str
+    currency: str
+    output_path: Path
+    minimum: str = "0"
+    paid_through: int | Literal["none"] | None = None
+    last_payout: Path | Literal["none"] | None = None
+
+
+def make_payout(
+    statements: Statements, request: PayoutRequest, commit_entries: EntryCommitter
+) -> tuple[Payout, list[PayoutRow]]:
+    """Return the new payout, or the interrupted one of the same request."""
+    state, book, path = statements.state, statements.state.ledger.payouts, request.output_path.absolute()
+    decimal_count = get_decimal_count(currency := request.currency.upper())
+    budget = parse_amount(request.budget, decimal_count, "budget")
+    minimum = parse_amount(request.minimum, decimal_count, "minimum")
+    if not book.is_written:
+        latest = book.items[-1].payout
+        if (latest.output_path, latest.currency, latest.budget, latest.minimum) != (
+            str(path),
+            currency,
+            budget,
+            minimum,
+        ):
+            raise UserError(
+                f"payout {latest.number} is logged, but its command has not confirmed the file {latest.output_path}; "
+                f"repeat that command, or write the file again with --reprint {latest.number}"
+            )
+        return reprint_payout(statements, latest.number, path, commit_entries)
+    if path.exists() or not path.parent.is_dir():
+        raise UserError(f"--output {path} must be a new file in an existing directory; nothing was paid")
+    if not 0 < budget >= minimum:
+        raise UserError(f"budget={request.budget} must be positive, and at least minimum={request.minimum}")
+    if state.step < 0:
+        raise UserError("the run has saved no step, so there is no credit to pay")
+    paid = _load_paid_totals(statements, request, currency)
+    rows = divide_budget(sum_earned_credit(state), paid.rows, budget, minimum)
+    terms = currency, decimal_count, budget, minimum, str(path)
+    payout = Payout(paid.number + 1, state.entry_count, state.step, time.time(), *terms)
+    parts = _split_rows(rows)
+    commit_entries([PayoutLogged(payout, index, index == len(parts) - 1, part) for index, part in enumerate(parts)])
+    _write_file(state, payout, rows, path)
+    commit_entries([PayoutWritten(payout.number)])
+    return payout, rows
+
+
+def reprint_payout(
+    statements: Statements, number: int, path: Path, commit_entries: EntryCommitter
+) -> tuple[Payout, list[PayoutRow]]:
+    state, book = statements.state, statements.state.ledger.payouts
+    if (logged := next((item for item in book.items if item.payout.number == number), None)) is None:
+        latest = f"the latest is {book.items[-1].payout.number}" if book.items else "it has none"
+        raise UserError(f"the log has no payout {number}; {latest}")
+    rows = read_rows(statements.index.archive, logged)
+    if path.exists() and path.read_bytes() != format_payout(state, logged.payout, rows):
+        raise UserError(f"--output {path} exists, and is not payout {number}; give a new file with --reprint {number}")
+    _write_file(state, logged.payout, rows, path)
+    if logged is book.items[-1] and not book.is_written:
+        commit_entries([PayoutWritten(number)])
+    return logged.payout, rows
+
+
+def read_rows(archive: Archive, logged: LoggedPayout) -> list[PayoutRow]:
+    parts = (decode_entry(archive.read_entries(index, 1)[0]) for index in logged.entry_indices)
+    return [row for part in parts if isinstance(part, PayoutLogged) for row in part.rows]
+
+
+def list_lab_accounts(state: RunState) -> set[str]:
+    """Return the accounts of trusted invites. A node that names another account with such an invite is paid."""
+    return {invite.account for invite in map(state.invites.read_value, state.invites) if invite.is_trusted}
+
+
+def sum_earned_credit(state: RunState) -> dict[str, int]:
+    """Return the final credit and compensation by account, without the lab's own."""
+    names = state.accounts.table.keys() - list_lab_accounts(state)
+    credits = ((name, state.accounts.get_account(name).credit) for name in names)
+    return {name: credit.final + credit.compensation for name, credit in credits}
+
+
+def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: str) -> PaidTotals:
+    state, book, paid = statements.state, statements.state.ledger.payouts, PaidTotals()
+    if book.has_lost_history and request.last_payout is None:
+        raise UserError(
+            "this run was restored without its latest entries, which may include payouts; give the file of the last "
+            "payout as --last-payout FILE, or say that there is none with --last-payout none"
+        )
+    if book.has_imported_history and request.paid_through is None and not isinstance(request.last_payout, Path):
+        raise UserError(
+            "the release that started this run logged no payments; give the last step that you have paid as "
+            "--paid-through STEP, or say that you have paid nothing with --paid-through none"
+        )
+    if book.items:
+        latest = book.items[-1]
+        rows = read_rows(statements.index.archive, latest)
+        paid = PaidTotals(latest.payout.number, latest.payout.currency, {row.account: row for row in rows})
+    if isinstance(path := request.last_payout, Path):
+        if (given := read_payout(state, path)).number < paid.number:
+            raise UserError(f"{path} is payout {given.number}, but the log has payout {paid.number}; give the last one")
+        _cover_credit(given, paid.rows.values())
+        paid = given
+    if isinstance(request.paid_through, int):
+        statements.check_last_step(request.paid_through)
+        credits = Counter[str]()
+        for row in statements.compute_node_rows(Period(0, request.paid_through)):
+            credits[row.account] += row.payable + row.compensation
+        names = credits.keys() - list_lab_accounts(state)
+        _cover_credit(paid, (PayoutRow(name, total_credit=credits[name]) for name in names if credits[name]))
+    if paid.currency != currency:
+        paid.rows = {name: PayoutRow(name, total_credit=row.total_credit) for name, row in paid.rows.items()}
+    return paid
+
+
+def _cover_credit(paid: PaidTotals, rows: Iterable[PayoutRow]) -> None:
+    """Raise each total_credit of paid to that of rows."""
+    for row in rows:
+        known = paid.rows.get(row.account) or PayoutRow(row.account)
+        paid.rows[row.account] = PayoutRow(
+            row.account, 0, 0, max(known.total_credit, row.total_credit), known.total_amount
+        )
+
+
+def _split_rows(rows: list[PayoutRow]) -> list[list[PayoutRow]]:
+    """Return at least one part. Each leaves half of an entry for the other fields."""
+    if len(rows) < 2 or len(encode(rows)) <= MAX_ENTRY_BYTES // 2:
+        return [rows]
+    return _split_rows(rows[: len(rows) // 2]) + _split_rows(rows[len(rows) // 2 :])
+
+
+def _write_file(state: RunState, payout: Payout, rows: Sequence[PayoutRow], path: Path) -> None:
+    try:
+        write_durably(path, [format_payout(state, payout, rows)])
+    except OSError as error:
+        raise UserError(
+            f"payout {payout.number} is logged, but {path} cannot be written ({error.strerror}); "
+            f"write it elsewhere with --reprint {payout.number}"
+        ) from error

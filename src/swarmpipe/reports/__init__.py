@@ -1,0 +1,1 @@
+"""Statements and explanations of the credit in a log."""

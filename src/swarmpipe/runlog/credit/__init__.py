@@ -1,1 +1,0 @@
-"""Credit as a deterministic function of the log."""

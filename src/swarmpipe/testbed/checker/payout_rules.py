@@ -1,0 +1,54 @@
+"""Verifies that the logged payouts keep their budgets, and cover no credit twice."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from swarmpipe.ledger.payouts import Payout, PayoutRow
+from swarmpipe.reports.statements import NodeRow
+from swarmpipe.runlog import entries
+from swarmpipe.testbed.checker.findings import Findings, Promise
+
+
+class PayoutRules:
+    def __init__(self, findings: Findings) -> None:
+        self._findings = findings
+        self._rows: list[PayoutRow] = []  # of the payout in progress
+        self._number = 0
+        self._covered_credits: dict[str, int] = {}  # by account
+        self._paid_limits: dict[str, int] = {}  # by account: the total_credit of its latest row with an amount
+
+    def check_entry(self, entry: entries.Entry) -> None:
+        if isinstance(entry, entries.PayoutLogged):
+            self._rows = (self._rows if entry.part_index else []) + entry.rows
+            if entry.is_last:
+                self._check_payout(entry.payout)
+
+    def check_totals(self, node_rows: Iterable[NodeRow]) -> None:
+        earned_credits = Counter[str]()
+        for row in node_rows:
+            earned_credits[row.account] += row.final + row.compensation
+        for account, credit in self._paid_limits.items():
+            if credit > earned_credits[account]:
+                self._report(f"payouts cover {credit} credits of {account=}, which has {earned_credits[account]}")
+
+    def _check_payout(self, payout: Payout) -> None:
+        self._findings.coverage["payouts"] += 1
+        if payout.number <= self._number:
+            self._report(f"payout {payout.number} follows payout {self._number}")
+        if (amount := sum(row.amount for row in self._rows)) > payout.budget:
+            self._report(f"payout {payout.number} has {amount=}, above its budget={payout.budget}")
+        if missing_accounts := self._covered_credits.keys() - {row.account for row in self._rows}:
+            self._report(f"payout {payout.number} omits the total of account {min(missing_accounts)!r}")
+        for row in self._rows:
+            if (
+                row.total_credit - row.credit < self._covered_credits.get(row.account, 0)
+                or row.amount > 0 >= row.credit
+            ):
+                self._report(f"payout {payout.number} pays credit of account {row.account!r} a second time")
+            self._covered_credits[row.account] = row.total_credit
+            if row.amount:
+                self._paid_limits[row.account] = row.total_credit
+        self._number = payout.number
+
+    def _report(self, message: str) -> None:
+        self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)

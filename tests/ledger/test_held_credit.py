@@ -1,0 +1,102 @@
+"""An open check holds its subject's escrow until it is answered, or until the operator pays it."""
+
+import pytest
+
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.replica import Replay
+from tests.cli.commands import get_error, run_command
+from tests.ledger.paying_lab import PayingLab
+from tests.ledger.run_log import check_credit_rules, close_check, complete_check, create_restore, open_check
+
+
+def get_columns(lab, node_id):
+    (row,) = (row for row in lab.export_rows() if row["node_id"] == node_id)
+    return {name: row[name] for name in ("final", "pending", "held", "void", "compensation") if row[name]}
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_credit_stays_held_through_a_restart_a_restore_and_the_finish_until_the_answer(lab, is_complete):
+    lab.hold_credit(100)
+    expected = lab.export_rows()
+    Replay(lab.archive).save_snapshot()
+    lab.append_entry(create_restore(is_complete))
+    assert lab.export_rows() == expected
+    for _ in range(9):
+        lab.save_step()
+    lab.finish_run()
+    assert (get_columns(lab, 100), get_columns(lab, 101)) == ({"final": 2, "pending": 2, "held": 2}, {"final": 4})
+    assert lab.state.ledger.get_credit(100).held == lab.export_rows("--accounts")[0]["held"] == 2
+    assert "Start the worker with the same directory" in run_command("ledger", "explain", "lab:1", "--node", 100)
+    assert not check_credit_rules(lab)
+    lab.record_checks(close_check(100, 2, auditor_ids=[101], audit_amount=200))
+    assert (get_columns(lab, 100), get_columns(lab, 101)) == ({"final": 4}, {"final": 6})
+    assert not check_credit_rules(lab)
+
+
+def test_flag_after_the_finish_voids_the_held_credit(lab):
+    lab.hold_credit(100)
+    lab.finish_run()
+    lab.flag_node(100)
+    assert get_columns(lab, 100) == {"final": 2, "void": 2} and not lab.compensate("--node=100")
+    assert not check_credit_rules(lab)
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+@pytest.mark.parametrize("outcome", ["passed", "forfeited", "flagged"])
+def test_compensation_consumes_held_credit_so_that_no_later_result_pays_or_voids_it(lab, is_finished, outcome):
+    lab.hold_credit(100)
+    if is_finished:
+        lab.finish_run()
+    assert lab.compensate() and not lab.compensate()
+    assert get_columns(lab, 100) == {"final": 2, "compensation": 2}
+    if outcome == "flagged":
+        lab.flag_node(100)
+        lab.overturn_flag(100)
+    else:
+        lab.record_checks(close_check(100, 2, outcome))
+    for _ in range(0 if is_finished else 4):
+        lab.save_step()
+    assert get_columns(lab, 100) == {"final": 2, "compensation": 2} and not lab.compensate("--node=100")
+    assert [row["state"] for row in lab.export_rows("--hops") if row["node_id"] == 100][2:] == ["compensated"] * 2
+    assert lab.pay_budget()["a"][0] == 4 and not check_credit_rules(lab)
+
+
+def test_compensation_of_all_nodes_omits_routine_checks_and_forfeits(lab):
+    lab.hold_credit(100)
+    lab.record_checks(open_check(101, 2), *complete_check(102, 2, "forfeited"), *complete_check(103, 2, "forfeited"))
+    assert run_command("ledger", "unverified", "lab:1").splitlines()[1:3] == [
+        "a,100,0,0,held,5,0,False,2,2",
+        "c,102,0,0,forfeited,5,0,False,0,2",
+    ]
+    assert lab.compensate() and lab.compensate("--node=102") and not lab.compensate("--node=102")
+    assert "--account and an appeal" in get_error("admin", "compensate", "lab:1", "--account=d", "--reason=outage")
+    assert [(row["compensation"], row["void"]) for row in lab.export_rows()] == [(2, 0), (0, 0), (2, 2), (0, 2)]
+    assert not check_credit_rules(lab)
+
+
+def test_late_flag_voids_the_credit_of_its_step_even_without_an_escrow(tmp_path, monkeypatch):
+    lab = PayingLab(tmp_path, monkeypatch, audit_rate=0.0)
+    lab.save_work(hop_count=4)
+    flags = [entries.Flag(100, "forward mismatch", bytes(32))]
+    lab.save_step(lab.create_work(100, [5]), lab.create_work(101, [5]), late_flags=flags)
+    assert (get_columns(lab, 100), get_columns(lab, 101)) == ({"final": 4, "void": 5}, {"final": 9})
+    assert "the flag was logged with step 2" in run_command("ledger", "explain", "lab:1", "--node", 100)
+    assert not check_credit_rules(lab)
+
+
+def test_balances_are_the_sums_of_the_exported_transfers(lab):
+    lab.hold_credit(100)
+    lab.compensate()
+    lab.flag_node(101)
+    lab.record_checks(*complete_check(102, 2, "forfeited", auditor_ids=[103], audit_amount=100))
+    transfers = lab.export_rows("--transfers")
+    for row in lab.export_rows():
+        own_transfers = [item for item in transfers if item["node_id"] == row["node_id"]]
+        for state, column in {
+            "final": "final",
+            "pending": "pending",
+            "void": "void",
+            "compensated": "compensation",
+        }.items():
+            signs = ((item["target"] == state) - (item["source"] == state) for item in own_transfers)
+            assert sum(sign * item["credit"] for sign, item in zip(signs, own_transfers, strict=True)) == row[column]

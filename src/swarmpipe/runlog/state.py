@@ -140,7 +140,9 @@ class RunState(msgspec.Struct):
     @property
     def has_last_step(self) -> bool:
         is_requested = self.last_step is not None and self.step >= self.last_step
-        return is_requested or 0 < self.config.optimizer.total_steps < self.next_step - self.skipped_step_count
+        has_tokens = 0 < self.config.optimizer.total_tokens <= self.token_count
+        has_steps = 0 < self.config.optimizer.total_steps < self.next_step - self.skipped_step_count
+        return is_requested or has_tokens or has_steps
 
     @property
     def has_training_ended(self) -> bool:
@@ -403,6 +405,7 @@ class RunState(msgspec.Struct):
                 self.revoked_invite_ids.add(entry.invite_id)
             case entries.PauseChanged():
                 self.is_paused = entry.is_paused
+                self.progress.was_paused |= not entry.is_paused
                 if self.divergence and not entry.is_paused:
                     self.divergence, self.baseline_step = "", self.step
             case entries.LearningRateChanged():
@@ -569,7 +572,7 @@ class RunState(msgspec.Struct):
     def _apply_step(self, entry: entries.StepSaved, records: Sequence[StageRecord]) -> None:
         config = self.config
         if self.rollback:
-            self.rollbacks[entry.step] = self.rollback.step
+            self.rollbacks[entry.step], self.progress.was_paused = self.rollback.step, True
             self.baseline_step, self.divergence = entry.step, ""
             self.rollback, self.min_version = None, entry.step
         for stage, record in zip(self.stages, records, strict=True):
@@ -590,10 +593,9 @@ class RunState(msgspec.Struct):
             elapsed_s = entry.unix_time - self.last_saved.unix_time
             self.training_s += min(max(0.0, elapsed_s), MAX_COUNTED_INTERVALS * entry.step_interval_s)
         self.last_saved = entry
-        point = StepPoint(
-            entry.step, entry.unix_time, self.token_count, entry.worker_count, entry.round_trip_s, entry.training_loss
-        )
-        append_point(self.progress.steps, point)
+        figures = self.token_count, entry.worker_count, entry.round_trip_s, entry.training_loss
+        append_point(self.progress.steps, StepPoint(entry.step, entry.unix_time, *figures, self.progress.was_paused))
+        self.progress.was_paused = False
         self.batches.close_leases(
             max(self.min_version, entry.step - config.pipeline.max_staleness), config.model.stage_count
         )

@@ -112,12 +112,13 @@ class ChunkFetcher:
     async def fetch_chunk(self, root: bytes, chunk_bytes: int = 0) -> Chunk:
         return (await self.fetch_range(root, 1, chunk_bytes=chunk_bytes))[0]
 
-    def find_partial_blob(self, root: bytes, index: int) -> Blob | None:
-        """Return the blob up to the end of a downloaded range that contains index. Its earlier chunks are empty."""
-        for (range_root, start, stop), chunks in self.ranges.items():
-            if range_root == root and start <= index < stop:
-                return Blob([*[b""] * start, *chunks], self.digests[root])
-        return None
+    def list_blobs(self) -> list[Blob]:
+        """Return what was downloaded. The other chunks of a blob are empty."""
+        blobs: dict[bytes, list[Chunk]] = {}
+        for (root, start, stop), chunks in self.ranges.items():
+            if chunks:
+                blobs.setdefault(root, [b""] * (len(self.digests[root]) // DIGEST_SIZE))[start:stop] = chunks
+        return [Blob(chunks, self.digests[root]) for root, chunks in blobs.items()]
 
     def measure_wait_s(self) -> float:
         """Return for how long at least one request has been open."""

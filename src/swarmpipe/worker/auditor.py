@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -51,17 +51,9 @@ T = TypeVar("T")
 
 STEP_WAIT_S = 2.0
 FLUSH_INTERVAL_S = 2.0
+ACCUSATION_STEPS = 32  # No step is saved without a referee, so one has this long to fetch an accuser's copy.
 MAX_REPLAYED_VALUES = 1 << 28  # in the contributions to the tiles that one assignment replays at a time
 MAX_REPLAYED_TILE_COUNT = 16
-
-
-class FailedReplay(NamedTuple):
-    """The referee repeats the replay from fetcher's chunks if the subject does not serve them."""
-
-    subject_id: int
-    fetcher: ChunkFetcher
-    stage_index: int
-    steps: list[int]  # The replay has read these saved steps.
 
 
 class WorkerReplayer:
@@ -77,9 +69,6 @@ class WorkerReplayer:
         self._copies: dict[int, TileReader] = {}
         self._lock = asyncio.Lock()
         self._urgency, self._kind = (Urgency.SCREEN, "screen") if is_screen else (Urgency.PASS, "audit")
-
-    def list_opened_steps(self) -> list[int]:
-        return list(self._copies)
 
     async def open_step(self, step: int) -> TileReader:
         """An audit holds the step, since its downloads may outlast several steps."""
@@ -169,7 +158,6 @@ class Auditor:
         self._has_new_pins = asyncio.Event()
         self._replay_lock = asyncio.Lock()
         self._accusations: deque[AuditReport] = deque(maxlen=MAX_OPEN_TASKS)
-        self._failed_replays: deque[FailedReplay] = deque(maxlen=MAX_OPEN_TASKS)
         self._pin_steps()
         self.handlers: Handlers = {
             AuditAssignment: (self.handle_task, COORDINATORS),
@@ -186,8 +174,6 @@ class Auditor:
         try:
             while True:
                 self._has_new_pins.clear()
-                for replay in [item for item in self._failed_replays if item.subject_id in self.context.flagged_ids]:
-                    self._failed_replays.remove(replay)
                 self._pin_steps()
                 await evidence.sync_bundles()
                 with contextlib.suppress(TimeoutError):
@@ -199,14 +185,10 @@ class Auditor:
 
     def inherit_state(self, previous: "Auditor") -> None:
         """Continue the checks of the replica that a move or new settings have replaced."""
-        self._accusations, self._failed_replays = previous._accusations, previous._failed_replays
+        self._accusations = previous._accusations
         if previous.context.stage_index != self.context.stage_index:
             self.context.evidence.hold_bundles(self.context.saved_step)
         self._pin_steps()
-
-    def find_replayed_blob(self, root: bytes, index: int) -> Blob | None:
-        """Return the evidence of another node's false statement, with at least the chunk at index."""
-        return next(filter(None, (item.fetcher.find_partial_blob(root, index) for item in self._failed_replays)), None)
 
     def list_former_stages(self) -> list[int]:
         return [checkpoints.layout.stage_index for checkpoints in self._former_checkpoints]
@@ -225,12 +207,10 @@ class Auditor:
         self._former_checkpoints = [item for item in self._former_checkpoints if item.pinned_steps]
 
     def _pin_steps(self) -> None:
-        """A referee that was down downloads the steps that it missed from the subject or its accuser."""
+        """Once the store no longer retains the steps of a check, the referee downloads them from its subject."""
         evidence, step_span = self.context.evidence, get_step_span(self.context.config)
         for checkpoints in (self._checkpoints, *self._former_checkpoints):
-            stage_index = checkpoints.layout.stage_index
-            replayed_steps = (item.steps for item in self._failed_replays if item.stage_index == stage_index)
-            checkpoints.pinned_steps = evidence.list_pinned_steps(stage_index, step_span).union(*replayed_steps)
+            checkpoints.pinned_steps = evidence.list_pinned_steps(checkpoints.layout.stage_index, step_span)
 
     def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
         context = self.context
@@ -287,8 +267,9 @@ class Auditor:
             while True:
                 verdict = await verify_task(assignment.task, assignment.seed, materials, assignment.timeout_s)
                 if verdict.outcome == "failed" and not is_screen:
-                    task, steps = assignment.task, replayer.list_opened_steps()
-                    self._failed_replays.append(FailedReplay(task.node_id, materials.fetcher, task.stage_index, steps))
+                    last_step = context.saved_step + ACCUSATION_STEPS
+                    context.evidence.retain_accusation(assignment.task_id, materials.fetcher.list_blobs(), last_step)
+                    self._has_new_pins.set()
                 if not (verdict.has_progress and extension_count):
                     return verdict
                 extension_count -= 1

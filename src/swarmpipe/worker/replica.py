@@ -146,9 +146,7 @@ class Replica:
         return reply
 
     async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
-        is_referee_replay = request.is_evidence and connection.peer.role != "worker"
-        blob = self.auditor.find_replayed_blob(request.root, request.start) if is_referee_replay else None
-        if blob := blob or self.evidence.get(request.root):
+        if blob := self.evidence.get(request.root):
             return select_chunks(blob, request)
         return await asyncio.to_thread(self.read_stored_chunks, request)
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.audit_messages import RetainEvidence
-from swarmpipe.protocol.blobs import Blob, Chunk, merge_partial_blobs
+from swarmpipe.protocol.blobs import Blob, Chunk, hash_bytes, merge_partial_blobs
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Admission, UpdateHeader
@@ -146,6 +146,12 @@ class EvidenceStore:
             self._add_bundle(Bundle(key, blobs, round_step - 1, needs_sync=True, unstored_blob=unstored_blob))
             self._round_ids[key.evidence_id] = round_id
         return key.evidence_id
+
+    def retain_accusation(self, task_id: bytes, blobs: list[Blob], last_step: int) -> None:
+        """Keep the evidence of another node's false statement, so that its signer cannot evade a flag by leaving."""
+        with self._lock:
+            key = BundleKey(hash_bytes(b"accusation" + task_id), last_step)
+            self._add_bundle(Bundle(key, list(map(self._register_stored, blobs)), last_step, needs_sync=True))
 
     def write_update(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> None:
         """Keep the evidence of update until the log resolves it. After an OSError, update must not be submitted.

@@ -17,6 +17,7 @@ def test_forfeiture_covers_a_withdrawn_update_of_the_running_round():
     planned = harness.admission.select_updates(harness.stage.members.values())
     harness.stage.members[SUBJECT_ID].submitted = {}  # It has contributed, and opened a new session.
     harness.report_all("withheld")
+    harness.forfeit_checks()
     harness.record_outcomes()
     with mock.patch.object(harness.admission, "select_updates", return_value=planned):
         harness.save_step()
@@ -36,7 +37,7 @@ def test_earlier_check_of_a_receipt_gives_its_equivocation_no_crash_excuse():
     harness.save_step()
     harness.restart_member()
     harness.report_all("withheld")
-    assert "expired" in harness.list_outcomes()
+    assert harness.audits.excluded_ids == {SUBJECT_ID}
 
 
 def test_two_auditors_cannot_exclude_a_subject_that_the_referee_has_not_asked():

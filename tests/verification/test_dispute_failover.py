@@ -1,4 +1,4 @@
-"""A dispute, its attestations and its suspects outlast a failover, and a dispute without a verdict releases nothing."""
+"""A dispute, its attestations and its suspects outlast a failover."""
 
 from unittest import mock
 
@@ -6,16 +6,14 @@ import pytest
 
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.runlog.entries import Flag, FlagOverturned, NodesFlagged, NodesMoved
+from swarmpipe.runlog.entries import Flag, FlagOverturned, NodesFlagged
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_tile_check, open_update_check
-
-CONSUMER_ID = 101
 
 
 @pytest.fixture
 def harness():
-    return Harness(node_count=8, audit_rate=1.0, audit_deadline_s=1000.0)
+    return Harness(node_count=8, audit_rate=1.0)
 
 
 def fail_over(harness):
@@ -23,17 +21,11 @@ def fail_over(harness):
     harness.start_scheduler()
 
 
-def is_consumer_admitted(harness):
-    update = harness.submit(CONSUMER_ID, upstream_id=SUBJECT_ID)
-    return update in harness.list_admitted()
-
-
 @pytest.mark.parametrize("open_check", [open_update_check, open_tile_check])
 @pytest.mark.parametrize("reports", [[("failed", b"")], [("passed", b"guess"), ("passed", b"true")]])
 def test_referee_gets_contradicting_attestations_after_a_failover(harness, open_check, reports):
     open_check(harness)
     auditor_ids = [harness.report(outcome, witness=witness)[0] for outcome, witness in reports]
-    harness.stage.is_referee_available = False
     fail_over(harness)
     verifier_id, assignment = harness.pop_task()
     assert (verifier_id, [signed.signer_id for signed in assignment.attestations]) == (REFEREE_ID, auditor_ids)
@@ -50,17 +42,6 @@ def test_logged_attestation_does_not_outlast_a_flag_of_its_signer(harness, is_ov
         harness.stage.state.apply_entry(FlagOverturned(auditor_id))
     harness.start_scheduler()
     assert harness.pop_task()[1].attestations == []
-
-
-def test_suspect_of_another_stage_defers_its_consumers_without_a_status_of_that_stage(harness):
-    harness.submit()
-    harness.report("failed")
-    harness.record_outcomes()
-    harness.stage.state.apply_entry(NodesMoved({SUBJECT_ID: 2}))
-    del harness.stage.members[SUBJECT_ID]
-    harness.start_scheduler()
-    assert not harness.audits.suspect_ids and not is_consumer_admitted(harness)
-    assert harness.admission.list_blocking_suspects() == {SUBJECT_ID}
 
 
 @pytest.mark.parametrize("open_check", [open_update_check, open_tile_check])
@@ -108,33 +89,3 @@ def test_overdue_subject_stays_excluded_after_a_failover():
     harness.report("unanswered")
     fail_over(harness)
     assert harness.audits.excluded_ids == {SUBJECT_ID}
-
-
-@pytest.mark.parametrize("has_failover", [False, True])
-@pytest.mark.parametrize("withheld_index", [0, 1], ids=["other check", "disputed check"])
-def test_dispute_that_ends_without_a_verdict_defers_consumers_until_they_are_stale(withheld_index, has_failover):
-    harness = Harness(node_count=3, audit_rate=1.0)
-    for _ in range(2):
-        harness.submit()
-    assignments = [harness.pop_task() for _ in range(2)]
-    harness.report("failed", assignments[1])
-    harness.advance(5)
-    assignments[1] = harness.pop_task()
-    harness.report("withheld", assignments[withheld_index])
-    if has_failover:
-        fail_over(harness)
-    assert not is_consumer_admitted(harness)
-    for _ in range(harness.stage.config.pipeline.max_staleness + 1):
-        assert not harness.list_admitted() and harness.admission.list_blocking_suspects() == {SUBJECT_ID}
-        harness.save_step()
-    assert not (harness.list_admitted() or harness.audits.suspect_ids or harness.admission.list_blocking_suspects())
-
-
-def test_failed_replay_defers_consumers_even_after_a_false_alarm():
-    harness = Harness(node_count=8, screening=True, screen_interval_hops=1, audit_rate=0.0)
-    harness.submit()
-    harness.report("failed")
-    harness.report_all("passed")
-    harness.submit()
-    harness.report_all("failed")
-    assert harness.audits.suspect_ids == {SUBJECT_ID}

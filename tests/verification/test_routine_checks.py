@@ -2,18 +2,23 @@
 
 import pytest
 
-from swarmpipe.protocol.audit_messages import MAX_EXTENSION_COUNT, AuditAssignment, ReceiptTask, UpdateTask
-from swarmpipe.reports.unverified import list_review_ids
-from swarmpipe.runlog.entries import NodesMoved, RunFinished, RunRestored, TrainingEnded
+from swarmpipe.protocol.audit_messages import (
+    AuditAssignment,
+    ReceiptTask,
+    RetainEvidence,
+    UpdateTask,
+)
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.runlog.entries import NodesMoved, TrainingEnded
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_receipt_check, open_tile_check, open_update_check, start_tile_replay
 
-RARE_SAMPLES = {"audit_rate": 1e-9, "probation_audit_rate": 1e-9, "audit_deadline_s": 1000.0}
+RARE_SAMPLES = {"audit_rate": 1e-9, "probation_audit_rate": 1e-9}
 
 
 @pytest.fixture
 def harness():
-    return Harness(audit_rate=1.0, audit_deadline_s=1000.0)
+    return Harness(audit_rate=1.0)
 
 
 @pytest.mark.parametrize("open_check", [open_update_check, open_tile_check])
@@ -35,18 +40,6 @@ def test_check_whose_failure_a_crash_has_lost_is_repeated_and_holds_the_settleme
     assert harness.get_retention().checked_ids == [task.get_evidence_id()]
 
 
-@pytest.mark.parametrize("entry", [RunFinished(), RunRestored(10, covers_payouts=True)], ids=["finish", "restore"])
-@pytest.mark.parametrize("outcome", ["deferred", "failed"])
-def test_open_routine_check_voids_the_escrow_at_the_end_only_if_it_is_disputed(harness, entry, outcome):
-    harness.sample_updates(2)
-    open_tile_check(harness)
-    harness.report(outcome)
-    harness.record_outcomes()
-    assert harness.get_credit().open_audit_count == 1
-    harness.stage.state.apply_entry(entry)
-    assert (harness.get_credit().open_audit_count, bool(harness.get_credit().void)) == (0, outcome == "failed")
-
-
 def end_training(harness):
     harness.stage.state.apply_entry(TrainingEnded())
     harness.audits.on_training_ended()
@@ -64,164 +57,26 @@ def test_latest_update_is_kept_and_checked_when_training_ends():
     assert not (harness.count_tasks() or harness.audits.is_settled())
 
 
-def test_node_that_leaves_during_the_check_of_its_latest_update_is_paid():
-    harness = Harness(**RARE_SAMPLES)
-    harness.submit()
-    harness.save_step()
-    end_training(harness)
-    harness.record_outcomes()
-    del harness.stage.members[SUBJECT_ID]
-    assert harness.audits.is_settled()
-    harness.stage.state.apply_entry(RunFinished())
-    assert (harness.get_credit().final, harness.get_credit().void) == (1, 0)
-
-
-def open_paid_pass_check(source):
-    harness = Harness(screening=source == "screen", screen_interval_hops=1, **RARE_SAMPLES)
-    if source == "sample":
-        sample_every_pass(harness)
-    update = harness.submit()
-    if source == "screen":
-        harness.report("withheld", errors={"screen_gradient": 9.0})
-        harness.report("passed")  # The referee repeats the screen, so the update is saved.
-    harness.save_step()
-    assert isinstance(harness.pop_task()[1].task, ReceiptTask)
-    assert harness.get_retention().checked_ids == [update.update_id]
-    return harness
-
-
-@pytest.mark.parametrize("source", ["sample", "screen"])
-@pytest.mark.parametrize("absent_step_count", [0, 20])
-def test_no_restart_excuses_the_evidence_of_a_paid_pass(source, absent_step_count):
-    harness = open_paid_pass_check(source)
-    member = harness.stage.members.pop(SUBJECT_ID)
-    harness.save_step(absent_step_count)
-    harness.advance(100)
-    harness.stage.members[SUBJECT_ID] = member
-    harness.restart_member()
-    harness.advance(1)
-    harness.report_all("withheld")
-    harness.save_step()
-    assert harness.get_credit().void == 1
-
-
-def outlast_check(harness, has_training_ended):
-    """The subject stays away through a failover, until the check's deadline or that of the settlement."""
-    del harness.stage.members[SUBJECT_ID]
-    if has_training_ended:
-        end_training(harness)
-    harness.record_outcomes()
-    harness.start_scheduler()
-    harness.report_missing_copies()
-    if not (has_training_ended and harness.audits.is_settled()):
-        harness.advance(61 if has_training_ended else 1001)
-    harness.record_outcomes()
-    assert harness.audits.is_settled()
-    harness.stage.state.apply_entry(RunFinished())
-    return harness.get_credit().final, harness.get_credit().void
-
-
-def add_unsampled_update(harness):
-    harness.audits.sampler.sample_receipt = lambda *_: None
-    harness.stage.state.config = Harness(**RARE_SAMPLES).stage.config
-    harness.submit(hop_count=5)
-    harness.save_step()
-
-
-@pytest.mark.parametrize("has_training_ended", [False, True])
-@pytest.mark.parametrize("is_copy_refused", [False, True])
-def test_absence_voids_only_the_update_whose_sampled_pass_was_never_served(has_training_ended, is_copy_refused):
-    add_unsampled_update(harness := open_paid_pass_check("sample"))
-    if is_copy_refused:
-        assert "lacks the evidence of 1 open audits" in harness.audits.find_missing_evidence(SUBJECT_ID, [])
-    assert outlast_check(harness, has_training_ended) == (5, 1)
-    assert list_review_ids(harness.stage.state) == {SUBJECT_ID}
-
-
-@pytest.mark.parametrize("has_training_ended", [False, True])
-def test_neither_an_unserved_screen_nor_a_refused_copy_costs_a_departed_node_credit(has_training_ended):
-    harness = open_paid_pass_check("screen")
-    assert harness.audits.find_missing_evidence(SUBJECT_ID, [])
-    assert outlast_check(harness, has_training_ended) == (1, 0)
-
-
-@pytest.mark.parametrize("has_training_ended", [False, True])
-@pytest.mark.parametrize(("source", "expected"), [("sample", (5, 1)), ("screen", (6, 0))])
-def test_false_accusation_costs_a_departed_node_no_credit(source, expected, has_training_ended):
-    add_unsampled_update(harness := open_paid_pass_check(source))
-    harness.start_scheduler()
-    harness.report("failed")
-    assert outlast_check(harness, has_training_ended) == expected
-
-
-@pytest.mark.parametrize("outcome", ["withheld", "unanswered", "missing_step"])
-def test_accuser_that_serves_no_evidence_costs_the_returned_subject_nothing(outcome):
-    harness = open_paid_pass_check("screen")
-    harness.start_scheduler()
-    accuser_id, first = harness.pop_task()
-    harness.report("failed", (accuser_id, first))
-    member = harness.stage.members.pop(SUBJECT_ID)
-    harness.record_outcomes()
-    harness.start_scheduler()
-    referee_id, fallback = harness.pop_task()
-    assert (fallback.contact.node_id, fallback.task, fallback.seed) == (accuser_id, first.task, first.seed)
-    harness.stage.members[SUBJECT_ID] = member
-    harness.advance(1)
-    harness.report(outcome, (referee_id, fallback))
-    harness.report_all("passed")
-    assert harness.list_outcomes() == ["passed"]
-
-
-@pytest.mark.parametrize("has_progress", [False, True])
-def test_accuser_cannot_keep_a_check_open_by_reconnecting_or_by_an_endless_upload(has_progress):
-    harness = open_paid_pass_check("sample")
-    harness.start_scheduler()
-    accuser_id, _ = harness.report("failed")
-    members = harness.stage.members
-    del members[SUBJECT_ID]
-    for _ in range(1 + MAX_EXTENSION_COUNT * has_progress):
-        harness.report_missing_copies("unanswered", has_progress=has_progress)
-    accuser = members.pop(accuser_id)
-    harness.advance(0.1)
-    members[accuser_id] = accuser
-    harness.advance(1001)
-    assert harness.list_outcomes() == ["cancelled"]
-
-
 def move_subject(harness):
     del harness.stage.members[SUBJECT_ID]
     harness.stage.state.apply_entry(NodesMoved({SUBJECT_ID: 2}))
     harness.audits.follow_log()
 
 
-@pytest.mark.parametrize("is_reported_first", [False, True])
-def test_move_drops_the_open_screens_and_keeps_the_unlogged_checks(is_reported_first):
-    harness = Harness(screening=True, screen_interval_hops=1, **RARE_SAMPLES)
-    harness.submit()
-    assignment = harness.pop_task()
-    if is_reported_first:
-        harness.report("withheld", assignment)
-    move_subject(harness)
-    harness.report("withheld", assignment)
-    harness.advance(100)
-    harness.record_outcomes()
-    assert harness.get_credit().open_audit_count == int(is_reported_first)
-
-
 def sample_every_pass(harness):
     harness.audits.sampler.sample_receipt = lambda _, records: records[0].backward
 
 
-def list_concerned_sequences(harness):
+def count_logged_checks(harness):
     harness.record_outcomes()
-    return [check.opened.concerned_sequence for check in harness.stage.state.ledger.iterate_open_checks()]
+    return harness.get_credit().open_audit_count
 
 
 def test_sampled_pass_keeps_its_unlogged_check_after_a_move():
     sample_every_pass(harness := Harness(**RARE_SAMPLES))
-    update = harness.submit()
+    harness.submit()
     move_subject(harness)
-    assert list_concerned_sequences(harness) == [update.header.sequence]
+    assert count_logged_checks(harness) == 1
 
 
 def test_passes_are_drawn_again_after_a_failover_that_can_have_lost_their_check():
@@ -232,37 +87,7 @@ def test_passes_are_drawn_again_after_a_failover_that_can_have_lost_their_check(
     for _ in range(2):  # A second session with the same supervisor causes no further draw.
         harness.stage.members[SUBJECT_ID].submitted = {}
         harness.resubmit(update.admission)
-        assert list_concerned_sequences(harness) == [update.header.sequence]
-
-
-@pytest.mark.parametrize("is_cancelled", [False, True])
-def test_earlier_check_of_a_sampled_pass_does_not_let_an_absent_node_keep_its_update(is_cancelled):
-    harness = Harness(screening=True, screen_interval_hops=1, **RARE_SAMPLES)
-    harness.save_step()
-    harness.consume_receipt(receipt := harness.sign_receipt())
-    harness.report("withheld")
-    harness.report("passed")  # The referee repeats the screen, and the check of the receipt stays open.
-    if is_cancelled:
-        member = harness.stage.members.pop(SUBJECT_ID)
-        harness.advance(1001)
-        harness.stage.members[SUBJECT_ID] = member
-    harness.stage.state.config = Harness(**RARE_SAMPLES).stage.config
-    sample_every_pass(harness)
-    harness.submit(receipts=[receipt])
-    harness.save_step()
-    assert outlast_check(harness, has_training_ended=False) == (0, 1)
-
-
-def test_update_with_the_check_of_a_screen_is_not_marked_as_sampled_without_a_check_of_its_sequence():
-    harness = Harness(screening=True, screen_interval_hops=1, **RARE_SAMPLES)
-    harness.submit()
-    harness.report("withheld")
-    harness.stage.state.config = Harness(audit_rate=1.0).stage.config
-    harness.stage.members[SUBJECT_ID].submitted = {}
-    update = harness.resubmit(None)
-    harness.record_outcomes()
-    sequences = [check.opened.sequence for check in harness.stage.state.ledger.iterate_open_checks()]
-    assert update.is_sampled == (update.header.sequence in sequences)
+        assert count_logged_checks(harness) == 1
 
 
 def test_sampled_contribution_of_a_node_that_has_moved_during_the_round_is_checked():
@@ -270,7 +95,7 @@ def test_sampled_contribution_of_a_node_that_has_moved_during_the_round_is_check
     contributions = start_tile_replay(harness)
     move_subject(harness)
     harness.report("passed", contributions=contributions)
-    assert list_concerned_sequences(harness) == [-1] and harness.get_credit().open_audit_count == 1
+    assert count_logged_checks(harness) == 1
 
 
 def test_failed_tile_of_an_aggregator_that_has_moved_during_the_round_is_checked():
@@ -282,30 +107,85 @@ def test_failed_tile_of_an_aggregator_that_has_moved_during_the_round_is_checked
     assert harness.get_credit(103).open_audit_count == 1
 
 
-def test_restarts_of_the_lab_do_not_prolong_the_routine_check_of_a_departed_node():
-    harness = open_paid_pass_check("sample")
-    harness.stage.state.config = Harness(**RARE_SAMPLES | {"audit_deadline_s": 30.0}).stage.config
-    del harness.stage.members[SUBJECT_ID]
-    for expected_count in (1, 0):
-        harness.start_scheduler()
-        harness.save_step(20)
-        harness.advance(20)
+@pytest.mark.parametrize("has_training_ended", [False, True])
+def test_new_supervisor_checks_the_latest_update_that_a_registration_names(has_training_ended):
+    harness = Harness(**RARE_SAMPLES)
+    update = harness.submit()
+    harness.save_step()
+    harness.start_scheduler()
+    if has_training_ended:
+        end_training(harness)
+    harness.register_member(last_update=harness.submission.header)
+    if not has_training_ended:
+        assert harness.get_retention().screened_ids == [update.update_id]
+        end_training(harness)
+    assert harness.pop_task()[1].task_id == update.update_id
+
+
+def test_move_continues_an_open_screen_as_a_logged_check():
+    harness = Harness(screening=True, screen_interval_hops=1, **RARE_SAMPLES)
+    harness.submit()
+    move_subject(harness)
+    assert count_logged_checks(harness) == 1
+
+
+def test_pass_that_has_a_check_already_does_not_stand_for_the_update_that_sampled_it():
+    harness = Harness(screening=True, screen_interval_hops=1, **RARE_SAMPLES)
+    harness.save_step()
+    harness.consume_receipt(receipt := harness.sign_receipt())
+    harness.report("failed")
+    harness.report("passed")
+    harness.stage.state.config = Harness(**RARE_SAMPLES).stage.config
+    harness.audits.sampler.sample_work = lambda *_: False
+    sample_every_pass(harness)
+    update = harness.submit(receipts=[receipt])
+    assert harness.pop_task()[1].task_id == update.update_id
+
+
+@pytest.mark.parametrize("absent_step_count", [0, 50])
+def test_unsubmitted_pass_of_an_absent_node_holds_nothing_and_is_checked_when_it_returns(harness, absent_step_count):
+    harness.save_step()
+    harness.consume_receipt(receipt := harness.sign_receipt())
+    harness.remove_member()
+    harness.save_step(harness.stage.config.pipeline.max_staleness + 1 + absent_step_count)
+    assert count_logged_checks(harness) == 0
+    harness.sent.clear()
+    harness.return_member()
+    retentions = [message for _, message in harness.sent if isinstance(message, RetainEvidence)]
+    assert retentions[0].checked_ids == [receipt.compute_id()]
+    assert harness.report("passed") == (REFEREE_ID, ReceiptTask(1, receipt))
+
+
+@pytest.mark.parametrize("outcome", ["withheld", "unanswered", "missing_step"])
+def test_accuser_that_serves_no_evidence_does_not_hold_the_check_of_a_connected_subject(harness, outcome):
+    harness.submit()
+    accuser_id, _ = harness.report("failed")
+    source_ids = []
+    for reported_outcome in (outcome, "passed"):
+        harness.advance(5)
         harness.record_outcomes()
-        assert (harness.get_credit().open_audit_count, harness.get_credit().void) == (
-            expected_count,
-            1 - expected_count,
-        )
+        assert not any(check.is_held for check in harness.stage.state.ledger.iterate_open_checks())
+        source_ids.append((assignment := harness.pop_task())[1].contact.node_id)
+        harness.report(reported_outcome, assignment)
+    assert source_ids == [accuser_id, SUBJECT_ID] and harness.list_outcomes() == ["passed"]
 
 
-@pytest.mark.parametrize(("outcome", "duration_s"), [("unanswered", 30), ("unanswered", 200), ("withheld", 30)])
-def test_only_a_refusal_and_no_timeout_voids_the_escrow_in_the_check_of_a_latest_update(outcome, duration_s):
-    harness = Harness(node_count=3, **RARE_SAMPLES)
+def test_referee_gets_an_accusation_whose_subject_and_accuser_have_left(harness):
+    harness.submit()
+    accuser_id, _ = harness.report("failed")
+    harness.record_outcomes()
+    for node_id in (SUBJECT_ID, accuser_id):
+        harness.remove_member(node_id)
+    harness.start_scheduler()
+    verifier_id, assignment = harness.pop_task()
+    assert (verifier_id, assignment.contact, assignment.attestations[0].signer_id) == (REFEREE_ID, None, accuser_id)
+
+
+def test_check_that_a_lossy_restore_has_reopened_holds_the_escrow_but_pauses_nobody(harness):
     harness.submit()
     harness.save_step()
-    end_training(harness)
-    for _ in range(duration_s):
-        harness.report_all(outcome)
-        harness.advance(1)
+    harness.stage.state.backups.lost_step = harness.stage.state.step
+    harness.start_scheduler()
+    harness.report_all("withheld")
     harness.record_outcomes()
-    harness.stage.state.apply_entry(RunFinished())
-    assert harness.get_credit().void == int(outcome == "withheld")
+    assert harness.get_credit().held and not (harness.audits.excluded_ids or harness.get_retention().unserved_ids)

@@ -1,14 +1,11 @@
-"""Screens request checks and defer updates, but penalize nobody."""
+"""A screen passes, or continues as an exact check. It penalizes nobody."""
 
 import pytest
 
 from swarmpipe.audit.sampling import ALARM_RATE
-from swarmpipe.coordinator.supervisor.stage import MIN_SCREEN_WAIT_S
 from swarmpipe.protocol.audit_messages import MAX_OPEN_TASKS, ReceiptTask, ScreenTask, UpdateTask
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog.entries import TrainingEnded
-from swarmpipe.runlog.messages import StageStatus
-from tests.coordinator.scripted_stage import ScriptedStage
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_dispute_failover import fail_over
 
@@ -17,40 +14,6 @@ from tests.verification.test_dispute_failover import fail_over
 def harness():
     """Every statement is screened, and none is sampled."""
     return Harness(screening=True, screen_interval_hops=1, audit_rate=1e-9, probation_audit_rate=0.0, max_staleness=2)
-
-
-def test_update_waits_for_its_screen_until_its_last_cutoff(harness):
-    update = harness.submit()
-    assert not harness.list_admitted() and update.update_id in harness.get_retention().screened_ids
-    assert isinstance(harness.report("passed")[1], ScreenTask)
-    assert harness.list_admitted() == [update]
-    harness.save_step()
-    harness.submit()
-    for is_expiring in (False, False, True, False):
-        assert bool(harness.list_admitted()) == harness.admission.has_expiring_update(harness.stage.now) == is_expiring
-        assert not harness.admission.has_expiring_update(harness.stage.now - 1)
-        harness.save_step()
-
-
-def test_cutoff_waits_a_bounded_time_for_the_screen_of_an_expiring_update():
-    stage = ScriptedStage()
-    stage.save_steps(1)
-    stage.supervisor.admission.has_expiring_update = lambda cutoff_time: True
-    assert stage.prepare_record(MIN_SCREEN_WAIT_S - 0.1) is None and stage.supervisor.round is None
-    assert stage.prepare_record(MIN_SCREEN_WAIT_S)
-
-
-def test_alarm_on_a_consumed_receipt_defers_the_updates_that_depend_on_its_signer(harness):
-    harness.consume_receipt(signed := harness.sign_receipt())
-    screen = harness.pop_task()
-    updates = [harness.submit(), harness.submit(103, upstream_id=SUBJECT_ID), harness.submit(104)]
-    harness.report_all("passed")
-    harness.report("failed", screen)
-    assert harness.list_admitted() == updates[2:]
-    assert harness.report("passed") == (REFEREE_ID, ReceiptTask(1, signed))
-    assert harness.list_admitted() == updates
-    harness.statuses[0] = StageStatus(0, [], "", 0.0, 0.0, suspect_ids=[SUBJECT_ID])
-    assert harness.list_admitted() == updates[2:]
 
 
 @pytest.mark.parametrize(
@@ -62,19 +25,6 @@ def test_alarm_disputes_only_a_statement_of_its_subject_whatever_its_text(harnes
     harness.report("failed", reason="screen_update screen_gradient", errors={kind: 1.0})
     task = harness.pop_task()[1].task
     assert (type(task), task.node_id) == (expected_type, SUBJECT_ID)
-
-
-def test_restart_of_a_suspect_releases_no_update_that_depends_on_it(harness):
-    update = harness.submit(103, upstream_id=SUBJECT_ID)
-    harness.report("passed")
-    harness.submit()
-    harness.report("failed")
-    harness.restart_member()
-    harness.report("withheld")
-    for _ in range(4):
-        assert update not in harness.list_admitted()
-        harness.save_step()
-    assert not harness.audits.suspect_ids
 
 
 def test_screen_of_a_salvaged_hop_covers_the_gradient_that_was_sent(harness):
@@ -96,15 +46,6 @@ def test_restart_forgets_no_dispute_and_the_settlement_waits_for_it(harness):
     assert not harness.audits.is_settled()
 
 
-@pytest.mark.parametrize(("outcome", "expected_ids"), [("passed", set()), ("failed", {SUBJECT_ID})])
-def test_peer_checks_an_alarm_while_no_referee_is_available(harness, outcome, expected_ids):
-    harness.stage.is_referee_available = False
-    harness.submit()
-    screener_id, _ = harness.report("failed")
-    assert harness.report(outcome)[0] not in (screener_id, REFEREE_ID)
-    assert harness.audits.suspect_ids == expected_ids
-
-
 def test_subject_that_provokes_false_alarms_sidelines_one_screener_and_bars_no_auditor(harness):
     screener_ids = [0]
     for _ in range(30):
@@ -114,17 +55,6 @@ def test_subject_that_provokes_false_alarms_sidelines_one_screener_and_bars_no_a
         harness.report_all("passed")
     assert not harness.audits.get_outcomes().penalties
     assert harness.audits.sampler.get_rate(SUBJECT_ID, 1) == ALARM_RATE
-
-
-def test_unanswered_screen_checks_the_screened_update_and_a_reconnect_does_not_end_that(harness):
-    update = harness.submit()
-    member = harness.stage.members.pop(SUBJECT_ID)
-    harness.report("unanswered")
-    harness.advance(1)
-    harness.stage.members[SUBJECT_ID] = member
-    harness.advance(1)
-    harness.report_all("withheld")
-    assert [(result.check_id, result.outcome) for result in harness.list_results()] == [(update.update_id, "expired")]
 
 
 @pytest.mark.parametrize(("settings", "expected_steps"), [({}, [0, 3]), ({"sequence_chunk_count": 2}, [0, 1, 2, 3, 4])])
@@ -149,14 +79,6 @@ def test_alarm_needs_an_error_beyond_the_drift_of_the_other_replicas(drift, erro
     assert (SUBJECT_ID in harness.audits.suspect_ids) == is_suspect and harness.count_tasks() == 1
 
 
-def test_open_check_of_a_decoy_does_not_excuse_other_unserved_screens():
-    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
-    update_ids = [harness.submit().update_id for _ in range(2)]
-    for _ in update_ids:
-        harness.report("withheld")
-    assert harness.get_retention().checked_ids == update_ids
-
-
 def test_subject_that_serves_only_the_referee_cannot_discredit_its_screener():
     harness = Harness(node_count=4, screening=True, screen_interval_hops=1, audit_rate=0.0)
     for _ in range(10):
@@ -171,7 +93,7 @@ def test_subject_that_serves_only_the_referee_cannot_discredit_its_screener():
 
 
 @pytest.mark.parametrize(("node_count", "expected_ids"), [(1, {SUBJECT_ID}), (6, set())])
-def test_alarm_defers_nothing_while_most_replicas_have_many_unsaved_updates(node_count, expected_ids):
+def test_alarm_pauses_nobody_while_most_replicas_have_many_unsaved_updates(node_count, expected_ids):
     harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
     for node_id in 5 * list(harness.signers)[:node_count]:
         harness.submit(node_id)
@@ -188,99 +110,6 @@ def test_silent_subject_is_excluded_once_the_referee_has_repeated_its_screen(har
     assert harness.report(outcome) == (REFEREE_ID, task)
     harness.advance(0)
     assert harness.audits.excluded_ids == expected_ids
-
-
-def submit_consumer_update(harness):
-    update = harness.submit(103, upstream_id=SUBJECT_ID)
-    harness.report("passed")
-    return update
-
-
-@pytest.mark.parametrize("outcome", ["unanswered", "withheld", "missing_step"])
-@pytest.mark.parametrize("referee_outcome", ["unanswered", "withheld", "deferred"])
-def test_consumers_of_a_node_that_serves_no_screen_wait_for_its_check(harness, outcome, referee_outcome):
-    updates = {submit_consumer_update(harness), harness.submit()}
-    for reported_outcome in (outcome, referee_outcome):
-        harness.report(reported_outcome)
-        assert not harness.list_admitted() and harness.audits.excluded_ids == {SUBJECT_ID}
-    harness.report_all("passed")
-    assert set(harness.list_admitted()) == updates
-
-
-def test_silent_node_stays_a_suspect_after_a_failover(harness):
-    harness.submit()
-    for _ in range(2):
-        harness.report("unanswered")
-    fail_over(harness)
-    assert harness.audits.suspect_ids == {SUBJECT_ID}
-
-
-@pytest.mark.parametrize(("timeout_count", "expected_ids"), [(1, set()), (2, {SUBJECT_ID})])
-def test_absent_node_is_a_suspect_only_if_it_ignored_the_referee_or_returns(harness, timeout_count, expected_ids):
-    harness.submit()
-    for _ in range(timeout_count):
-        harness.report("unanswered")
-    member = harness.stage.members.pop(SUBJECT_ID)
-    harness.advance(1)
-    assert harness.audits.suspect_ids == expected_ids
-    harness.stage.members[SUBJECT_ID] = member
-    harness.advance(1)
-    assert harness.audits.suspect_ids == {SUBJECT_ID}
-
-
-@pytest.mark.parametrize("is_referee_available", [True, False])
-@pytest.mark.parametrize("outcome", ["unanswered", "withheld"])
-def test_false_report_defers_updates_only_until_a_second_screen_passes(harness, outcome, is_referee_available):
-    harness.stage.is_referee_available = is_referee_available
-    updates = {submit_consumer_update(harness), harness.submit()}
-    reporter_id, task = harness.report(outcome)
-    verifier_id, repeated_task = harness.report("passed")
-    assert repeated_task == task and verifier_id != reporter_id and (verifier_id == REFEREE_ID) == is_referee_available
-    assert set(harness.list_admitted()) == updates
-
-
-def test_cutoff_waits_while_a_replica_repeats_the_screen_of_a_busy_referee(harness):
-    updates = {harness.submit(), harness.submit(103, upstream_id=SUBJECT_ID)}
-    harness.save_step(2)
-    reporter_id, _ = harness.report("unanswered")
-    harness.report("passed")
-    assert harness.report("deferred")[0] == REFEREE_ID
-    assert not harness.list_admitted() and harness.admission.has_expiring_update(cutoff_time=0.0)
-    assert harness.report("passed")[0] not in (reporter_id, REFEREE_ID)
-    assert set(harness.list_admitted()) == updates
-
-
-def test_unserved_screens_exclude_at_most_a_third_of_a_stage(harness):
-    for node_id in harness.signers:
-        harness.submit(node_id)
-    for _ in harness.signers:
-        harness.report("unanswered")
-    assert harness.audits.suspect_ids == harness.audits.excluded_ids == {100, 101}
-
-
-@pytest.mark.parametrize(("referee_outcome", "expected_ids"), [("failed", {SUBJECT_ID}), ("passed", set())])
-def test_alarm_after_a_false_alarm_defers_consumers_unless_the_referee_refutes_it(
-    harness, referee_outcome, expected_ids
-):
-    harness.submit()
-    harness.report("failed")
-    harness.report_all("passed")
-    submit_consumer_update(harness)
-    harness.submit()
-    _, task = harness.report("failed")
-    assert harness.audits.suspect_ids == {SUBJECT_ID} and not harness.list_admitted()
-    assert harness.report(referee_outcome) == (REFEREE_ID, task)
-    assert harness.audits.suspect_ids == harness.audits.excluded_ids == expected_ids
-
-
-@pytest.mark.parametrize("screener_id", [105, REFEREE_ID])
-def test_second_open_alarm_of_one_screener_defers_consumers(harness, screener_id):
-    for node_id, member in harness.stage.members.items():
-        member.is_accepting = node_id == screener_id
-    for node_id in (SUBJECT_ID, 103):
-        harness.submit(node_id)
-    assert [harness.report("failed")[0] for _ in range(2)] == [screener_id] * 2
-    assert harness.audits.suspect_ids == {SUBJECT_ID, 103}
 
 
 def test_open_checks_do_not_displace_a_screen_to_the_referee():
@@ -303,3 +132,58 @@ def test_screener_whose_timeouts_the_referee_refutes_loses_its_duty():
         harness.save_step()
         harness.stage.offenses.handle_step_saved()
     assert set(harness.stage.state.penalties.nodes) == {103}
+
+
+def test_subject_keeps_the_evidence_of_a_screen_until_it_passes(harness):
+    update = harness.submit()
+    assert harness.audits.is_screen_open(update) and update.update_id in harness.get_retention().screened_ids
+    assert isinstance(harness.report("passed")[1], ScreenTask)
+    assert not (harness.audits.is_screen_open(update) or harness.audits.get_outcomes().checks)
+
+
+def test_alarm_on_a_consumed_receipt_pauses_its_signer_until_the_referee_has_replayed_it(harness):
+    harness.consume_receipt(signed := harness.sign_receipt())
+    harness.report("failed")
+    assert harness.audits.excluded_ids == {SUBJECT_ID}
+    assert harness.report("passed") == (REFEREE_ID, ReceiptTask(1, signed))
+    assert not harness.audits.excluded_ids
+
+
+@pytest.mark.parametrize("outcome", ["unanswered", "withheld", "missing_step", "deferred"])
+@pytest.mark.parametrize("referee_outcome", ["unanswered", "withheld", "missing_step"])
+def test_screen_that_no_verifier_gets_is_held_as_an_exact_check_across_a_failover(harness, outcome, referee_outcome):
+    update = harness.submit()
+    _, task = harness.report(outcome)
+    assert not harness.audits.excluded_ids
+    assert harness.report(referee_outcome) == (REFEREE_ID, task)
+    fail_over(harness)
+    assert harness.audits.excluded_ids == {SUBJECT_ID} and harness.get_retention().checked_ids == [update.update_id]
+    assert harness.report("passed") == (REFEREE_ID, UpdateTask(1, task.statement))
+    assert not harness.audits.excluded_ids
+
+
+def test_screen_waits_for_a_referee_that_is_unavailable_and_pauses_nobody(harness):
+    update = harness.submit()
+    for _ in range(10):
+        assert isinstance(harness.report("deferred")[1], ScreenTask)
+        harness.advance(100)
+    assert harness.audits.is_screen_open(update) and not harness.audits.excluded_ids
+
+
+def test_screen_of_an_absent_node_holds_nothing_and_becomes_a_check_when_it_returns(harness):
+    update = harness.submit()
+    harness.remove_member()
+    harness.report("unanswered")
+    harness.advance(100)
+    assert not (harness.audits.is_screen_open(update) or harness.audits.get_outcomes().checks)
+    harness.return_member()
+    verifier_id, assignment = harness.pop_task()
+    assert (verifier_id, assignment.task_id) == (REFEREE_ID, update.update_id)
+
+
+def test_alarm_holds_the_escrow_of_a_node_that_has_just_left(harness):
+    harness.submit()
+    harness.remove_member()
+    harness.report("failed")
+    harness.record_outcomes()
+    assert harness.get_credit().open_audit_count == 1

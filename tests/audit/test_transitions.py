@@ -1,0 +1,49 @@
+"""Every pair of a state and an event, and the properties of every sequence of events."""
+
+import itertools
+from typing import get_args
+
+import pytest
+
+from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, OpenState, get_next_state
+
+STATES, EVENTS = get_args(OpenState), get_args(Event)
+EXPECTED_TABLE = """
+.             peer_passed  referee_passed  inconclusive  failed    unjudged      unanswered  forfeited
+with_peer     passed       with_peer       with_peer     disputed  with_referee  held        with_peer
+with_referee  passed       passed          with_referee  disputed  with_referee  held        with_referee
+disputed      disputed     passed          disputed      disputed  disputed      held        disputed
+held          held         passed          held          disputed  held          held        forfeited
+"""
+
+
+def run_events(events):
+    """Return the state before each event that applies, and the last state."""
+    states = [INITIAL_STATE]
+    for event in events:
+        if states[-1] in STATES:
+            states.append(get_next_state(states[-1], event))
+    return states
+
+
+@pytest.mark.parametrize(("state", "event"), list(itertools.product(STATES, EVENTS)))
+def test_each_event_in_each_state(state, event):
+    header, *rows = map(str.split, EXPECTED_TABLE.strip().splitlines())
+    (row,) = (row for row in rows if row[0] == state)
+    assert get_next_state(state, event) == row[header.index(event)]
+
+
+def test_properties_of_every_sequence_of_events():
+    """A longer sequence would repeat a state, so it shows nothing new."""
+    for events in itertools.product(EVENTS, repeat=len(STATES) + 1):
+        states = run_events(events)
+        last_event, was_paused = events[len(states) - 2], not set(states).isdisjoint(PAUSING_STATES)
+        if states[-1] == "forfeited":
+            assert (states[-2], last_event) == ("held", "forfeited"), "only a signed forfeit voids credit"
+        if states[-1] == "passed":
+            assert last_event in ("peer_passed", "referee_passed"), "no timeout closes a check"
+            assert last_event == "referee_passed" or not was_paused, "a late answer goes to a referee"
+        assert "with_peer" not in itertools.dropwhile("with_peer".__eq__, states), "a subject gets one peer"
+        if states[-1] in STATES:
+            assert (states[-1] in PAUSING_STATES) == was_paused, "only a result ends a pause"
+            assert run_events([*events, "unjudged", "referee_passed"])[-1] == "passed", "an answer always releases"

@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmpipe.protocol.audit_messages import AuditReport, Verdict, get_replay_id
+from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, Verdict, get_replay_id
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.session_messages import TilesMissing
 from swarmpipe.runlog.entries import CheckOpened
@@ -49,8 +49,8 @@ def test_tile_without_a_passed_replay_is_not_saved_and_gets_a_check(stage, outco
         new.aggregator_id or new.state_root == old.state_root for new, old in zip(record.tiles, previous, strict=True)
     )
     assert list_checked_ids(stage) == [SUBJECT_ID]
-    assert stage.supervisor.audits.suspect_ids == ({SUBJECT_ID} if outcome == "failed" else set())
-    assert {event["subject_id"] for event in stage.list_events("tile_disputed")} == stage.supervisor.audits.suspect_ids
+    assert stage.supervisor.audits.excluded_ids == ({SUBJECT_ID} if outcome == "failed" else set())
+    assert {event["subject_id"] for event in stage.list_events("tile_disputed")} == stage.supervisor.audits.excluded_ids
     assert stage.state.find_record_fault(record) == ""
 
 
@@ -70,11 +70,11 @@ def test_each_tile_of_an_aggregator_needs_a_pass_from_its_assigned_auditor(stage
     assert list_aggregator_ids(stage.prepare_record(timeout_s=0.1)) == stage.members.keys()
 
 
-def test_referee_replays_the_tiles_that_two_auditors_have_ignored(stage):
+def test_referee_replays_the_tiles_that_an_auditor_has_ignored(stage):
     assignments = intercept_assignments(stage)
-    assert stage.prepare_record(timeout_s=1.4) is None
-    assert [node_id == REFEREE_ID for node_id, _ in assignments[:3]] == [False, False, True]
-    for _, assignment in assignments[2:]:
+    assert stage.prepare_record(timeout_s=0.7) is None
+    assert [node_id == REFEREE_ID for node_id, _ in assignments[:2]] == [False, True]
+    for _, assignment in assignments[1:]:
         stage.supervisor.audits.handle(REFEREE_ID, AuditReport(assignment.task_id, 1, Verdict("passed")))
     assert list_aggregator_ids(stage.save_steps()[0]) == stage.members.keys() and not stage.list_offenses()
 
@@ -87,7 +87,7 @@ def test_first_state_that_the_referee_has_replayed_is_saved_only_with_a_backup(d
     stage.members[SUBJECT_ID].send_backup = lambda target, root: backups.append((target, root))
     while REFEREE_ID not in dict(assignments):
         assert stage.prepare_record(timeout_s=0.05) is None
-    for _, assignment in assignments[2:]:
+    for _, assignment in assignments[1:]:
         stage.supervisor.audits.handle(REFEREE_ID, AuditReport(assignment.task_id, 1, Verdict("passed")))
     assert stage.prepare_record(timeout_s=0.5) is None
     for target, root in backups * does_backup_arrive:
@@ -105,13 +105,32 @@ def test_aggregator_cannot_exclude_relayed_auditors_by_declaring_its_reachabilit
     assert len(verifier_ids) > 3
 
 
+def pass_referee_replays(stage):
+    send = stage.context.send
+
+    def answer_as_referee(node_id, message):
+        if node_id == REFEREE_ID and isinstance(message, AuditAssignment):
+            reports.append(AuditReport(message.task_id, 1, Verdict("passed")))
+        send(node_id, message)
+
+    def tick_after_reports():
+        while reports:
+            stage.supervisor.audits.handle(REFEREE_ID, reports.pop())
+        tick()
+
+    reports, tick = [], stage.supervisor.tick
+    stage.context.send, stage.supervisor.tick = answer_as_referee, tick_after_reports
+
+
 def test_silent_auditor_costs_no_tile_and_loses_that_duty(stage):
+    pass_referee_replays(stage)
     stage.members[101].handle_assignment = lambda assignment: None
     assert all(0 not in list_aggregator_ids(record) for record in stage.save_steps(20))
     assert stage.list_offenses() == {(101, "auditing")}
 
 
 def test_aggregator_that_ignores_each_first_auditor_loses_that_duty(stage):
+    pass_referee_replays(stage)
     first_ids = {}  # by step
 
     def get_replay_outcome(verifier_id):
@@ -126,7 +145,7 @@ def test_false_accusation_suspends_no_aggregator(stage):
     for member in stage.members.values():
         member.get_replay_outcome = lambda verifier_id: "failed" if verifier_id == 101 else "passed"
     stage.save_steps(3)
-    assert stage.supervisor.audits.suspect_ids and not stage.list_offenses()
+    assert stage.supervisor.audits.excluded_ids and not stage.list_offenses()
 
 
 def test_accusation_after_the_save_opens_no_check_since_the_evidence_is_released(stage):
@@ -142,20 +161,8 @@ def test_accusation_after_the_save_opens_no_check_since_the_evidence_is_released
 def test_sampled_check_compares_the_attestation_of_the_replay(stage):
     stage.supervisor.audits.sampler.sample_tiles = lambda statements, label="": [] if label else statements
     stage.prepare_record()
-    checks = stage.supervisor.audits._checks.checks.values()
+    checks = stage.supervisor.audits._log.checks.values()
     assert checks and all(len(check.attestations) == 1 for check in checks)
-
-
-@pytest.mark.parametrize("member_count", [3, 4, 8])
-def test_false_accuser_makes_only_one_suspect_while_no_referee_decides(member_count):
-    stage = ScriptedStage(member_count)
-    stage.context.is_referee_available = False
-    for member in stage.members.values():
-        member.get_replay_outcome = lambda verifier_id: "failed" if verifier_id == 101 else "passed"
-    record = stage.save_steps(12)[-1]
-    assert len(stage.supervisor.audits.suspect_ids) == len(stage.list_events("tiles_rejected")) == 1
-    assert 0 not in list_aggregator_ids(record)
-    assert {node_id for node_id, _ in stage.list_offenses()} <= {101}
 
 
 def test_aggregator_that_withholds_its_tiles_from_the_replicas_too_still_gets_a_check(stage):
@@ -171,3 +178,12 @@ def test_aggregator_that_withholds_its_tiles_from_the_replicas_too_still_gets_a_
     stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: None
     assert SUBJECT_ID not in list_aggregator_ids(stage.prepare_record())
     assert list_checked_ids(stage) == [SUBJECT_ID]
+
+
+def test_false_accuser_pauses_only_one_node_while_no_referee_decides(stage):
+    for member in stage.members.values():
+        member.get_replay_outcome = lambda verifier_id: "failed" if verifier_id == 101 else "passed"
+    record = stage.save_steps(12)[-1]
+    assert len(stage.supervisor.audits.excluded_ids) == len(stage.list_events("tiles_rejected")) == 1
+    assert 0 not in list_aggregator_ids(record)
+    assert {node_id for node_id, _ in stage.list_offenses()} <= {101}

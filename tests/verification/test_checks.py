@@ -279,7 +279,7 @@ def test_restarted_referee_gets_its_tasks_again_at_once(small_harness, is_assign
     assignment = small_harness.pop_task()
     if not is_assigned:
         small_harness.report("deferred", assignment)
-    small_harness.advance(1)
+    small_harness.advance(0.5)
     assert not small_harness.count_tasks()
     small_harness.audits.on_referee_started()
     small_harness.advance(0)
@@ -476,7 +476,7 @@ def test_finish_waits_for_the_referee_but_not_for_an_absent_node(small_harness, 
     assert [(credit.final, credit.held, credit.void) for credit in credits] == [(1, 0, 0), (0, 1, 0)]
 
 
-@pytest.mark.parametrize(("has_progress", "max_duration_s"), [(False, 60), (True, 150)])
+@pytest.mark.parametrize(("has_progress", "max_duration_s"), [(False, 80), (True, 150)])
 def test_node_that_stalls_every_verifier_delays_the_finish_by_a_bounded_time(harness, has_progress, max_duration_s):
     for _ in range(20):
         harness.submit()

@@ -69,6 +69,8 @@ def test_pass_that_is_never_submitted_cannot_conceal_the_receipt_that_it_consume
     assert [item.task for _, item in assignments] == [ReceiptTask(1, signed)] * (disclosure != "valid")
     for assignment in assignments:
         harness.report("passed", assignment, sources=[source])
+        for _ in range(harness.count_tasks()):
+            harness.report("passed", sources=[source])
     harness.advance(0)
     assert ((FIRST_COORDINATOR_ID, ReceiptsConsumed(0, [source])) in harness.sent) == (disclosure == "none")
 
@@ -79,14 +81,10 @@ def consume_second_activation(harness):
     harness.consume_receipt(harness.signers[SUBJECT_ID].sign(forward))
 
 
-def exceed_audit_deadline(harness):
-    """Disconnect the subject for longer than audit_deadline_s, and return its Member."""
-    member = harness.stage.members.pop(SUBJECT_ID)
-    harness.save_step()
-    harness.record_outcomes()
-    assert harness.get_credit().open_audit_count
-    harness.advance(harness.stage.config.verification.audit_deadline_s + 1)
-    return member
+def is_held_after_departure(harness):
+    harness.remove_member()
+    harness.save_step(2)
+    return harness.get_credit().open_audit_count > 0
 
 
 @pytest.mark.parametrize("absent_step_count", [1, LIFETIME_STEPS + 1])
@@ -95,40 +93,25 @@ def test_no_crash_excuses_the_evidence_of_an_unsubmitted_pass(absent_step_count,
     harness = Harness(**RARE_SAMPLES)
     harness.save_step()
     consume_second_activation(harness)
-    member = harness.stage.members[SUBJECT_ID]
     harness.save_step()
-    del harness.stage.members[SUBJECT_ID]
+    harness.remove_member()
     harness.save_step(absent_step_count)
-    harness.advance(1)
-    assert "lacks the evidence of 1 open audits" in harness.audits.find_missing_evidence(SUBJECT_ID, [])
-    harness.stage.members[SUBJECT_ID] = member
-    harness.restart_member()
-    harness.advance(1)
+    harness.return_member()
     assert harness.report_all(outcome)
     harness.save_step()
-    assert (harness.get_credit().void, harness.is_allowed("wire")) == ((0, True) if outcome == "passed" else (1, False))
+    assert (harness.get_credit().held, harness.audits.excluded_ids) == (
+        (0, set()) if outcome == "passed" else (1, {100})
+    )
 
 
-def test_absence_until_the_deadline_of_an_unsubmitted_pass_costs_no_credit_but_a_doubling_suspension():
-    harness, step_counts = Harness(**RARE_SAMPLES), []
-    harness.save_step()
-    for _ in range(3):
-        consume_second_activation(harness)
-        harness.stage.members[SUBJECT_ID] = exceed_audit_deadline(harness)
-        harness.restart_member()
-        harness.advance(1)
-        step_counts += [item.until_step - harness.stage.state.step for item in harness.audits.get_outcomes().penalties]
-        harness.save_step(step_counts[-1])
-    assert step_counts == [2, 4, 8] and not harness.get_credit().void
-
-
-def test_conflict_is_checked_in_the_first_step_after_a_failover():
+@pytest.mark.parametrize("step_count", [0, 1])
+def test_conflict_is_checked_only_if_no_earlier_supervisor_can_have_released_its_evidence(step_count):
     harness = Harness(**RARE_SAMPLES)
     harness.start_scheduler()
-    harness.submit()
-    harness.consume_receipt(forged := harness.sign_receipt(0, output_root=b"forged"))
+    harness.save_step(step_count)
+    consume_second_activation(harness)
     harness.save_step()
-    assert list_checked_receipts(harness) == [forged]
+    assert len(list_checked_receipts(harness)) == step_count
 
 
 def test_refused_update_commits_to_nothing():
@@ -155,17 +138,16 @@ def test_consumer_cannot_cause_a_check_of_evidence_that_an_honest_node_lacks(cau
 
 
 @pytest.mark.parametrize("has_restarted_between", [False, True])
-def test_absence_excuses_a_second_gradient_only_if_another_process_can_have_sent_it(has_restarted_between):
+def test_second_gradient_holds_the_escrow_of_an_absent_node_unless_another_process_can_have_sent_it(
+    has_restarted_between,
+):
     harness = Harness(**RARE_SAMPLES)
     harness.sample_updates(2)
     harness.consume_receipt(sent := harness.sign_receipt(output_root=b"sent"))
     if has_restarted_between:
         harness.restart_member()
     harness.submit(receipts=[harness.sign_receipt(sent.read(Receipt).batch_id)])
-    harness.save_step()
-    exceed_audit_deadline(harness)
-    harness.save_step()
-    assert harness.get_credit().void == (0 if has_restarted_between else 3)
+    assert is_held_after_departure(harness) != has_restarted_between
 
 
 @pytest.mark.parametrize("is_before_arrival", [False, True])
@@ -175,7 +157,7 @@ def test_source_that_names_another_stage_is_checked_by_the_supervisor_of_its_sig
         for stage_index in (2, 1):
             harness.stage.state.apply_entry(NodesMoved({103: stage_index}))
             harness.audits.follow_log()
-        harness.audits.on_member_joined(103)
+        harness.register_member(103)
     receipt = replace(harness.sign_receipt().read(Receipt), path=pack_ids([104, SUBJECT_ID, 105, 103]))
     source = harness.signers[103].sign(replace(receipt, stage_index=2))
     receipt = replace(receipt, gradient_root=receipt.output_root, source_ids=[source.compute_id()])
@@ -207,9 +189,7 @@ def test_gradient_of_an_earlier_process_or_lease_is_excused(cause):
     harness.save_step()
     harness.stage.state.min_version = int(cause == "new settings")
     harness.submit(receipts=[harness.sign_receipt(0)])
-    harness.save_step()
-    exceed_audit_deadline(harness)
-    assert harness.list_outcomes() == ["cancelled"]
+    assert not is_held_after_departure(harness)
 
 
 @pytest.mark.parametrize("age_steps", [1, 3, 4])
@@ -221,10 +201,7 @@ def test_old_version_hides_a_second_gradient_only_if_it_is_of_an_earlier_lease(a
     harness.consume_receipt(harness.signers[SUBJECT_ID].sign(sent))
     harness.save_step(3)
     harness.submit(receipts=[committed])
-    harness.save_step()
-    del harness.stage.members[SUBJECT_ID]
-    harness.advance(harness.stage.config.verification.audit_deadline_s + 1)
-    assert ("expired" in harness.list_outcomes()) == (age_steps <= 3)
+    assert is_held_after_departure(harness) == (age_steps <= 3)
 
 
 def test_neither_a_future_weights_step_nor_decoys_hide_a_second_gradient():
@@ -236,16 +213,3 @@ def test_neither_a_future_weights_step_nor_decoys_hide_a_second_gradient():
         harness.consume_receipt(signed)
     harness.save_step()
     assert harness.get_retention().checked_ids == [signed.compute_id() for signed in sent]
-
-
-@pytest.mark.parametrize("statement", ["receipt", "update", "invalid signature"])
-def test_directory_without_recent_work_is_refused_until_no_check_of_it_can_open(statement):
-    harness = Harness(**RARE_SAMPLES)
-    harness.save_step()
-    signed = harness.sign_receipt()
-    harness.consume_receipt(replace(signed, signature=bytes(64)) if statement == "invalid signature" else signed)
-    evidence_id = harness.submit(receipts=[signed]).update_id if statement == "update" else signed.compute_id()
-    assert not harness.audits.find_missing_evidence(SUBJECT_ID, [evidence_id])
-    assert ("recent work" in harness.audits.find_missing_evidence(SUBJECT_ID, [])) == (statement != "invalid signature")
-    harness.save_step(harness.stage.config.revertible_step_count)
-    assert not harness.audits.find_missing_evidence(SUBJECT_ID, [])

@@ -258,11 +258,10 @@ def test_pass_fails_on_a_full_disk_until_a_retry_has_synced_it(swarm, monkeypatc
     assert not store.has_unsynced_pass and count_files(swarm) == 1
 
 
-def test_latest_update_that_is_offered_outlives_the_message_that_resolves_it(swarm):
+def test_latest_update_is_named_in_a_registration_only_while_its_evidence_is_kept(swarm):
     swarm.run_microbatch()
     update, store = swarm.close_updates(is_sampled=False)[1], get_store(swarm)
-    for step in range(1, swarm.config.revertible_step_count):
-        header = store.retain_last_update(swarm.trainers[1].layout, RetainEvidence(step, update.header.sequence))
-        apply_retention(store, step, update.header.sequence)
-        is_expected = step <= swarm.config.pipeline.max_staleness + 1
-        assert (header is not None, update.update_id in store.list_evidence_ids()) == (is_expected, is_expected)
+    store.apply_retention(RetainEvidence(1, update.header.sequence, screened_ids=[update.update_id]))
+    assert store.get_last_update() == update.signed_header
+    apply_retention(store, 2, update.header.sequence)
+    assert store.get_last_update() is None

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from swarmpipe.coordinator.audit import sampling
+from swarmpipe.audit import sampling
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.referee_messages import RiskScores

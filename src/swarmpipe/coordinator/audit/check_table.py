@@ -31,6 +31,7 @@ from swarmpipe.protocol.work import Receipt, UpdateHeader
 from swarmpipe.runtime.errors import ProtocolError
 
 REPORT_DELAY_S = 3.0
+ROUTE_COUNT = 2  # from a referee to a worker: directly, and through the supervisor
 RETRY_DELAY_S = 1.0  # from the start of a referee's attempt to the next; it doubles with each one
 MAX_RETRY_DOUBLINGS = 6
 MAX_TIMEOUT_DOUBLINGS = 2

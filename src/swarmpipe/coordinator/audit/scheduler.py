@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from swarmpipe.audit.edges import EdgeTable
 from swarmpipe.audit.sampling import Sampler
-from swarmpipe.coordinator.audit.check_table import CheckTable
+from swarmpipe.coordinator.audit.check_table import ROUTE_COUNT, CheckTable
 from swarmpipe.coordinator.audit.logged_checks import CheckLog, LoggedCheck, Origin
 from swarmpipe.coordinator.audit.screening import Screens, select_pass_task
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
@@ -248,11 +248,14 @@ class AuditScheduler:
         self._notify_subjects(check.node_id for check in self._log.checks.values())
 
     def is_settled(self) -> bool:
-        """Return whether training has ended, each connected node is checked or held, and the log has the results."""
-        stage = self._stage
-        checks = (check for check in self._table.checks.values() if check.state != "held")
-        is_waiting = any(stage.get_subject(check.node_id) or check.verifier_id for check in checks)
-        return stage.state.has_training_ended and not (is_waiting or any(self._log.iterate_unlogged_events()))
+        """Return whether training has ended, each connected node is checked or silent, and the log has the results."""
+        stage, checks = self._stage, self._table.checks.values()
+        if not stage.state.has_training_ended:
+            return False
+        silent_ids = {check.node_id for check in checks if check.state == "held" and check.failure_count >= ROUTE_COUNT}
+        checks_to_await = (check for check in checks if check.node_id not in silent_ids)
+        is_waiting = any(stage.get_subject(check.node_id) or check.verifier_id for check in checks_to_await)
+        return not (is_waiting or any(self._log.iterate_unlogged_events()))
 
     def get_outcomes(self) -> AuditOutcomes:
         """Return what the log lacks. Recording it more than once changes nothing."""

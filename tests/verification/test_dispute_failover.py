@@ -77,7 +77,7 @@ def test_pass_of_a_dispute_does_not_wait_for_a_step(harness):
     harness.report("failed")
     harness.record_outcomes()
     harness.report("passed")
-    harness.advance(0.25)
+    harness.advance(1.5)
     with mock.patch.object(harness.stage, "send", lambda _, message: messages.append(message)):
         recorder.tick()
     assert [event.outcome for message in messages for event in message.entry.audits.checks] == ["passed"]

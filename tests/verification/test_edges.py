@@ -138,7 +138,7 @@ def test_consumer_cannot_cause_a_check_of_evidence_that_an_honest_node_lacks(cau
 
 
 @pytest.mark.parametrize("has_restarted_between", [False, True])
-def test_second_gradient_holds_the_escrow_of_an_absent_node_unless_another_process_can_have_sent_it(
+def test_second_gradient_holds_an_absent_nodes_escrow_unless_another_process_can_have_sent_it(
     has_restarted_between,
 ):
     harness = Harness(**RARE_SAMPLES)

@@ -3,12 +3,14 @@
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
+from swarmpipe.protocol.audit_messages import AccusationRepeated, Attestation
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog.entries import Flag, FlagOverturned, NodesFlagged
 from tests.verification.audit_harness import SUBJECT_ID, Harness
-from tests.verification.test_checks import open_tile_check, open_update_check
+from tests.verification.test_checks import open_tile_check, open_update_check, start_tile_replay
 
 
 @pytest.fixture
@@ -44,33 +46,6 @@ def test_logged_attestation_does_not_outlast_a_flag_of_its_signer(harness, is_ov
     assert harness.pop_task()[1].attestations == []
 
 
-@pytest.mark.parametrize("open_check", [open_update_check, open_tile_check])
-def test_resent_accusation_restores_the_dispute_that_a_crash_has_lost(harness, open_check):
-    open_check(harness)
-    auditor_id, _ = harness.report("failed", assignment := harness.pop_task())
-    harness.stage.members[auditor_id].is_accepting = False  # The new supervisor selects another auditor.
-    harness.start_scheduler()
-    other_assignment = harness.pop_task()
-    for _ in range(2):
-        harness.report("failed", assignment)
-    harness.report("passed", other_assignment)
-    verifier_id, disputed = harness.pop_task()
-    assert (verifier_id, [signed.signer_id for signed in disputed.attestations]) == (REFEREE_ID, [auditor_id])
-    assert harness.audits.suspect_ids == {SUBJECT_ID} and not harness.count_tasks()
-
-
-@pytest.mark.parametrize(("has_failover", "expected_ids"), [(False, set()), (True, {SUBJECT_ID})])
-def test_unassigned_node_disputes_at_most_one_check_and_only_after_a_failover(harness, has_failover, expected_ids):
-    harness.stage.members[107].is_accepting = False
-    for node_id in (SUBJECT_ID, 103):
-        harness.submit(node_id)
-    if has_failover:
-        fail_over(harness)
-    for _, assignment in [harness.pop_task() for _ in range(2)]:
-        harness.report("failed", (107, assignment))
-    assert harness.audits.suspect_ids == expected_ids
-
-
 def test_pass_of_a_dispute_does_not_wait_for_a_step(harness):
     recorder, messages = OutcomeRecorder(harness.stage, harness.audits), []
     harness.submit()
@@ -89,3 +64,40 @@ def test_overdue_subject_stays_excluded_after_a_failover():
     harness.report("unanswered")
     fail_over(harness)
     assert harness.audits.excluded_ids == {SUBJECT_ID}
+
+
+def lose_accusation(harness, open_check):
+    """Fail a replay, and replace the supervisor before the log has that. Return the accuser's id and its message."""
+    open_check(harness)
+    auditor_id, assignment = harness.pop_task()
+    attestation = harness.signers[auditor_id].sign(Attestation(assignment.task.statement.compute_id(), b""))
+    harness.start_scheduler()
+    harness.sent.clear()
+    return auditor_id, AccusationRepeated(assignment.task, assignment.seed, attestation)
+
+
+@pytest.mark.parametrize("open_check", [open_update_check, open_tile_check, start_tile_replay])
+def test_referee_replays_an_accusation_that_a_crash_has_lost_once_from_the_accusers_copy(harness, open_check):
+    auditor_id, accusation = lose_accusation(harness, open_check)
+    for _ in range(2):
+        harness.audits.handle(auditor_id, accusation)
+    ((verifier_id, assignment),) = harness.sent
+    assert (verifier_id, assignment.contact.node_id, assignment.task) == (REFEREE_ID, auditor_id, accusation.task)
+    assert assignment.attestations == [accusation.attestation] and not harness.audits.excluded_ids
+    harness.audits.on_referee_started()
+    assert harness.sent.count((REFEREE_ID, assignment)) == 2
+
+
+@pytest.mark.parametrize("fault", ["other plan", "late", "overturned"])
+def test_accuser_cannot_invent_a_task_or_repeat_an_old_one(harness, fault):
+    auditor_id, accusation = lose_accusation(harness, start_tile_replay)
+    if fault == "other plan":
+        accusation = replace(accusation, task=replace(accusation.task, admitted={SUBJECT_ID: []}))
+    elif fault == "late":
+        harness.save_step(3)
+    else:
+        for entry in (NodesFlagged([Flag(103, "tile", b"")]), FlagOverturned(103)):
+            harness.stage.state.apply_entry(entry)
+    harness.sent.clear()
+    harness.audits.handle(auditor_id, accusation)
+    assert not harness.sent

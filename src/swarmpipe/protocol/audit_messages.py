@@ -143,6 +143,14 @@ class AuditReport(Message, frozen=True):
     attestation: Signed | None = None  # A worker signs one for each check that passed or failed.
 
 
+class AccusationRepeated(Message, frozen=True):
+    """From an auditor in each new session, since a supervisor may have crashed before it logged the failed replay."""
+
+    task: CheckTask
+    seed: Digest  # of the assignment; it proves that a supervisor wrote the task
+    attestation: Signed
+
+
 class ReceiptsConsumed(Message, frozen=True):
     """To the supervisor of stage_index, with the receipts of its stage that a neighbouring stage used.
 

@@ -14,6 +14,7 @@ from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import (
     MAX_EXTENSION_COUNT,
     MAX_OPEN_TASKS,
+    AccusationRepeated,
     Attestation,
     AuditAssignment,
     AuditReport,
@@ -157,7 +158,7 @@ class Auditor:
         self._trainer = trainer
         self._has_new_pins = asyncio.Event()
         self._replay_lock = asyncio.Lock()
-        self._accusations: deque[AuditReport] = deque(maxlen=MAX_OPEN_TASKS)
+        self._accusations: deque[AccusationRepeated] = deque(maxlen=MAX_OPEN_TASKS)
         self._pin_steps()
         self.handlers: Handlers = {
             AuditAssignment: (self.handle_task, COORDINATORS),
@@ -225,9 +226,9 @@ class Auditor:
             self._has_new_pins.set()
 
     def resend_accusations(self) -> None:
-        """A supervisor may have crashed before it logged a failed check. It ignores the report of a closed one."""
-        for report in self._accusations:
-            self.context.session.send(report)
+        for accusation in reversed(self._accusations):
+            if accusation.task.node_id not in self.context.flagged_ids:
+                self.context.session.send(accusation)
 
     def handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
         task, statements, concurrent_count = assignment.task, assignment.other_statements, 1
@@ -288,8 +289,7 @@ class Auditor:
         verdict, attestation = await self.verify_assignment(assignment), None
         if verdict.outcome in ("passed", "failed") and not isinstance(assignment.task, ScreenTask):
             attestation = self.context.signer.sign(Attestation(assignment.task.statement.compute_id(), verdict.witness))
-        report = AuditReport(assignment.task_id, assignment.stage_index, verdict, attestation)
-        if attestation and verdict.outcome == "failed":
-            self._accusations.append(report)
-        self.context.session.send(report)
+            if verdict.outcome == "failed":
+                self._accusations.append(AccusationRepeated(assignment.task, assignment.seed, attestation))
+        self.context.session.send(AuditReport(assignment.task_id, assignment.stage_index, verdict, attestation))
         return verdict

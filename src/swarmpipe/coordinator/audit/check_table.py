@@ -25,9 +25,9 @@ from swarmpipe.protocol.audit_messages import (
     Verdict,
 )
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, REFEREE_ID, Contact
-from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.encoding import encode, unpack_ids
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Receipt, UpdateHeader
+from swarmpipe.protocol.work import AggregateStatement, Receipt, UpdateHeader
 from swarmpipe.runtime.errors import ProtocolError
 
 REPORT_DELAY_S = 3.0
@@ -218,7 +218,7 @@ class CheckTable:
             task_id=check.task_id,
             stage_index=stage.stage_index,
             task=check.task,
-            seed=stage.secret.derive("seed", check.task_id),
+            seed=derive_seed(stage, check.task),
             contact=source,
             public_keys={key: state.nodes[key].public_key for key in signer_ids if key in state.nodes},
             timeout_s=check.timeout_s * (1 << min(check.failure_count, MAX_TIMEOUT_DOUBLINGS)),
@@ -252,6 +252,15 @@ class CheckTable:
             check.due_s = check.start_s + RETRY_DELAY_S * (1 << min(check.failure_count, MAX_RETRY_DOUBLINGS))
             check.failure_count += 1
         self.apply_event(check, event, verifier_id, verdict)
+
+
+def derive_seed(stage: StageContext, task: Task) -> bytes:
+    """A seed also authenticates its task. An aggregator's tiles of one round share an assignment, and so a seed."""
+    if isinstance(task, TileTask):
+        subject = encode((task.statement.read(AggregateStatement).round_id, task.admitted, task.sampled_contributors))
+    else:
+        subject = task.statement.compute_id()
+    return stage.secret.derive("seed", encode((type(task).__name__, task.stage_index, task.node_id, subject)))
 
 
 def verify_attestation(stage: StageContext, auditor_id: int, report: AuditReport, statement: Signed) -> Signed:

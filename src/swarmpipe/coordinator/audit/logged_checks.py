@@ -62,13 +62,13 @@ class LoggedCheck(Check):
     task: CheckTask
 
     def __init__(self, log: "CheckLog", opened: CheckOpened, origin: Origin, state: OpenState) -> None:
-        super().__init__(opened.check_id, origin.task, _compute_timeout_s(log.stage, origin.task), state)
+        super().__init__(opened.check_id, origin.task, compute_timeout_s(log.stage, origin.task), state)
         self.opened = opened
         self.origin = origin
         self.attestations: list[Signed] = []
         self.is_accused = state == "disputed"  # A replay has failed, even if the check is held by now.
         self.screener_id = 0  # This node raised an alarm on the statement.
-        self.is_restored = False  # An earlier supervisor may have assigned it to any replica.
+        self.is_restored = False  # An earlier supervisor has opened it.
         self.is_unserved = False  # The subject's latest reply to the referee lacked the evidence.
         # What a replay earns. Tiles and contributions are duties of the round, like their aggregation.
         self.hop_count = int(isinstance(self.task, ReceiptTask))
@@ -237,14 +237,6 @@ class CheckLog:
         if event := check.compare_attestations():
             self._table.apply_event(check, event)
 
-    def handle_accusation(self, sender_id: int, report: AuditReport) -> None:
-        """Accept a failed replay that an earlier supervisor may have lost. A false one flags its signer."""
-        stage, check = self.stage, self.checks[report.task_id]
-        is_auditor = sender_id in stage.members and stage.offenses.is_allowed(sender_id, "audit")
-        is_party = sender_id == check.node_id or sender_id in self._table.party_ids
-        if check.is_restored and is_auditor and not (is_party or check.is_accused):
-            self.add_attestation(verify_attestation(stage, sender_id, report, check.task.statement))
-
     def handle_forfeit(self, sender_id: int, signed: Signed) -> None:
         forfeit = signed.verify(Forfeit, self.stage.state.nodes[sender_id].public_key)
         if signed.signer_id != sender_id:
@@ -366,7 +358,7 @@ def _read_progress(logged: OpenCheck | None) -> Progress:
     return decode(logged.state, Progress) if logged and logged.state else Progress()
 
 
-def _compute_timeout_s(stage: StageContext, task: CheckTask) -> float:
+def compute_timeout_s(stage: StageContext, task: CheckTask) -> float:
     timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * stage.state.step_interval_s)
     if isinstance(task, UpdateTask):
         hop_bytes = sum(get_nominal_size(stage.config, is_gradient=value) for value in (False, True))

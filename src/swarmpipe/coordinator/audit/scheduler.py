@@ -7,12 +7,14 @@ from dataclasses import dataclass
 
 from swarmpipe.audit.edges import EdgeTable
 from swarmpipe.audit.sampling import Sampler
+from swarmpipe.coordinator.audit.accusations import RepeatedAccusations
 from swarmpipe.coordinator.audit.check_table import ROUTE_COUNT, CheckTable
 from swarmpipe.coordinator.audit.logged_checks import CheckLog, LoggedCheck, Origin
 from swarmpipe.coordinator.audit.screening import Screens, select_pass_task
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.protocol.audit_messages import (
+    AccusationRepeated,
     AuditReport,
     CheckForfeited,
     ContributionTask,
@@ -40,6 +42,7 @@ from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
 
 MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
+    AccusationRepeated: ("worker",),
     AuditReport: ("worker", "referee"),
     CheckForfeited: ("worker",),
     ReceiptsConsumed: ("coordinator", "worker"),
@@ -72,6 +75,7 @@ class AuditScheduler:
         self._table = CheckTable(stage)
         self._log = CheckLog(stage, self._table, self.sampler, self._edges, self._handle_passed_check)
         self._screens = Screens(stage, self._table, self._log)
+        self._accusations = RepeatedAccusations(stage)
         self._start_step = stage.state.step
         self._processes: dict[int, Process] = {}
         self._disclosure_time = stage.now + DISCLOSURE_TIMEOUT_S
@@ -93,11 +97,10 @@ class AuditScheduler:
     def handle(self, sender_id: int, message: Message) -> None:
         match message:
             case AuditReport() if check := self._table.checks.get(message.task_id):
-                if sender_id in (check.verifier_id, check.peer_id):
-                    self._table.handle_report(sender_id, message)
-                elif isinstance(check, LoggedCheck) and message.verdict.outcome == "failed":
-                    self._log.handle_accusation(sender_id, message)
+                self._table.handle_report(sender_id, message)
                 self._notify_subjects([check.node_id])
+            case AccusationRepeated():
+                self._accusations.handle_accusation(sender_id, message)
             case CheckForfeited():
                 self._log.handle_forfeit(sender_id, message.forfeit)
             case ReceiptsConsumed() if sender_id >= FIRST_WORKER_ID:
@@ -143,6 +146,7 @@ class AuditScheduler:
     def on_referee_started(self, running_ids: Collection[bytes] = ()) -> None:
         """running_ids are the tasks that other referees still have."""
         self._table.retry_referee_tasks(running_ids)
+        self._accusations.resend_assignments(running_ids)
 
     def on_admitted(
         self, update: SubmittedUpdate, signed: Signed, records: Sequence[HopRecord], earlier: Admission | None

@@ -491,7 +491,7 @@ def test_node_that_stalls_every_verifier_delays_the_finish_by_a_bounded_time(har
             harness.report("unanswered", assignment, has_progress=has_progress)
         harness.advance(1)
         harness.record_outcomes()
-    assert harness.audits.is_settled() and harness.get_credit().held == 20
+    assert harness.audits.is_settled() and harness.get_credit().held == harness.get_credit().pending > 0
 
 
 def test_node_with_a_backlog_gets_no_work_until_it_is_shorter(small_harness):

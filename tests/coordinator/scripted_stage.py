@@ -6,6 +6,7 @@ from collections import deque
 import msgspec
 
 from swarmpipe.config.defaults import create_config
+from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.model.layout import create_initial_weights, create_layout
@@ -133,7 +134,7 @@ class ScriptedStage:
         for entry in (entries.NodesAdmitted(nodes), entries.RolesAssigned(0, [0, 0]), entries.RunStarted()):
             self.state.apply_entry(entry)
         self.events, self.refusals, self.statuses = [], [], {}
-        self.record = None
+        self.record, self.logs_repetitions = None, True
         self._outbox, self._documents = deque(), {}
         self.context = StageContext(
             state=self.state,
@@ -165,8 +166,11 @@ class ScriptedStage:
             self.context.now += TICK_S
             for node_id, member in self.members.items():
                 member.send(member.create_heartbeat())
-                self._submit_update(node_id)
+                if (session := self.context.members.get(node_id)) and not session.submitted and self.state.step >= 0:
+                    self.submit_update(node_id, self.state.step, self.state.step)
             self.supervisor.tick()
+            if self.logs_repetitions and (entry := Leader(self.state, self.statuses, 0.0)._propose_repetition()):
+                self.apply_entry(entry)
             while self._outbox:
                 self._deliver_message(*self._outbox.popleft())
         return self.record
@@ -178,17 +182,18 @@ class ScriptedStage:
             records.append(record := self.prepare_record())
             assert self.state.find_record_fault(record) == ""
             other = entries.StageRecord(0, record.step, b"", b"", b"", [], [], b"", [], entries.AuditOutcomes())
-            self.apply_entry(entries.StepSaved(record.step, [], 0.0, 1.0, TICK_S, 0.01), [other, record])
+            flags = list(self.state.convictions.values())
+            entry = entries.StepSaved(record.step, [], 0.0, 1.0, TICK_S, 0.01, late_flags=flags)
+            self.apply_entry(entry, [other, record])
         return records
 
-    def _submit_update(self, node_id):
-        member, step = self.context.members.get(node_id), self.state.step
-        if member and not member.submitted and step >= 0:
-            self.state.batches.open_lease(step, batch_ids := self.state.batches.select_batches(1))
-            header = UpdateHeader(
-                1, step, step, batch_ids, pack_ids([UPSTREAM_ID, node_id]), b"", b"", CONFIG.model.arithmetic
-            )
-            member.submitted[step] = SubmittedUpdate(node_id, hash_bytes(encode(header)), header)
+    def submit_update(self, node_id, sequence, version):
+        self.state.batches.open_lease(self.state.step, batch_ids := self.state.batches.select_batches(1))
+        dependencies = pack_ids([UPSTREAM_ID, node_id])
+        header = UpdateHeader(1, sequence, version, batch_ids, dependencies, b"", b"", CONFIG.model.arithmetic)
+        update = SubmittedUpdate(node_id, hash_bytes(encode(header)), header, arrival_time=self.context.now)
+        self.context.members[node_id].submitted[sequence] = update
+        return update
 
     def _deliver_message(self, node_id, message: msgspec.Struct):
         if isinstance(message, messages.RoundPlan | messages.RoundResult):

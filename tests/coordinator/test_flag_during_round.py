@@ -1,9 +1,9 @@
-"""A flag restarts only the rounds that it invalidates."""
+"""A flag restarts only the rounds that it invalidates, and flags restart each once."""
 
 import pytest
 
 from swarmpipe.runlog import entries
-from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
+from tests.coordinator.scripted_stage import CONFIG, UPSTREAM_ID, ScriptedStage
 
 IDLE_ID = 98  # of the other stage; no update depends on it
 
@@ -28,3 +28,78 @@ def test_flag_of_a_departed_node_restarts_the_round_that_continues_its_optimizer
     assert any(tile.parent_state_root for tile in stage.prepare_record().tiles)
     stage.apply_entry(entries.NodesFlagged([entries.Flag(100, "forward", b"")]))
     assert not any(tile.parent_state_root for tile in stage.save_steps()[0].tiles)
+
+
+def flag_node(stage, node_id):
+    stage.apply_entry(entries.NodesFlagged([entries.Flag(node_id, "forward", b"")]))
+
+
+def list_saved_ids(record):
+    return {work.node_id for work in record.work if work.updates}
+
+
+def test_abandoned_round_starts_again_only_after_its_entry():
+    stage = ScriptedStage()
+    stage.save_steps(3)
+    stage.prepare_record()
+    stage.logs_repetitions = False
+    for node_id in (100, 101, 102):
+        flag_node(stage, node_id)
+        assert stage.prepare_record(timeout_s=5.0) is None
+    stage.logs_repetitions = True
+    assert list_saved_ids(stage.prepare_record()) == stage.members.keys() - {100, 101, 102}
+    assert len(stage.list_events("round_restarted")) == 1
+
+
+def test_conviction_dismisses_its_node_at_once_and_repeats_no_round():
+    stage = ScriptedStage()
+    stage.save_steps(3)
+    stage.prepare_record()
+    flag_node(stage, 100)
+    first = stage.prepare_record()
+    node_id = first.holders[0].node_id
+    stage.apply_entry(entries.NodesConvicted([entries.Flag(node_id, "forward", b"")]))
+    assert node_id not in stage.context.members and "is flagged" in stage.state.get_rejection(node_id)
+    (record,) = stage.save_steps()
+    assert record.round_id == first.round_id and node_id not in {holder.node_id for holder in record.holders}
+    assert node_id in stage.state.flags and not stage.state.convictions and not stage.state.is_step_repeated
+    assert not any(tile.parent_state_root for tile in stage.save_steps()[0].tiles)
+
+
+@pytest.mark.parametrize("is_expiring", [False, True])
+def test_repetition_keeps_the_aggregators_and_adds_only_updates_that_would_expire(is_expiring):
+    stage = ScriptedStage()
+    stage.save_steps(4)
+    stage.prepare_record()
+    first_plan = stage.supervisor.round.plan
+    stage.submit_update(101, sequence=50, version=stage.state.step - is_expiring * CONFIG.pipeline.max_staleness)
+    flag_node(stage, 100)
+    stage.prepare_record()
+    plan = stage.supervisor.round.plan
+    changed_ids = {key for key, updates in first_plan.contributors.items() if plan.contributors.get(key) != updates}
+    assert changed_ids == ({100, 101} if is_expiring else {100})
+    kept = [old.aggregator_id == new.aggregator_id for old, new in zip(first_plan.tiles, plan.tiles, strict=True)]
+    assert [duty.has_inputs for duty in plan.tiles] == kept == [duty.aggregator_id != 100 for duty in first_plan.tiles]
+
+
+@pytest.mark.parametrize(
+    ("is_expiring", "age_s", "expected_s"), [(False, 10.0, 0.0), (True, 0.0, 0.4), (True, 10.0, 4.0)]
+)
+def test_wait_for_repeated_passes_counts_from_the_first_flag_and_grows_with_the_dropped_work(
+    is_expiring, age_s, expected_s
+):
+    stage = ScriptedStage()
+    stage.save_steps(4)
+    stage.prepare_record()
+    stage.context.now += 2.0  # The scheduled cutoff is long past, as after a failover.
+    stage.prepare_record(timeout_s=0.1)
+    flag_time, version = stage.context.now, stage.state.step - is_expiring * CONFIG.pipeline.max_staleness
+    for member in stage.context.members.values():
+        member.submitted.clear()
+    stage.submit_update(101, sequence=50, version=version).arrival_time = flag_time - age_s
+    flag_node(stage, UPSTREAM_ID)
+    for node_id in range(102, 105):
+        stage.prepare_record(timeout_s=expected_s / 4)
+        flag_node(stage, node_id)
+    stage.prepare_record()
+    assert expected_s <= stage.context.now - flag_time <= expected_s + 0.6

@@ -47,3 +47,13 @@ def test_repeated_pause_permits_no_second_step():
     save_step(state)
     state.apply_entry(entries.PauseChanged(True))
     assert state.find_record_fault(create_record(state, 0)) == "the operator paused the run"
+
+
+@pytest.mark.parametrize("second_entry", [entries.PauseChanged(True), entries.HeldoutMeasured(1, 9.0, "diverged")])
+def test_pause_for_a_divergence_permits_one_step(second_entry):
+    state = create_state()
+    state.apply_entry(entries.HeldoutMeasured(0, 9.0, "diverged"))
+    assert state.pause_entry_count == state.entry_count
+    save_step(state)
+    state.apply_entry(second_entry)
+    assert state.find_record_fault(create_record(state, 0)) == "diverged"

@@ -32,13 +32,22 @@ def count_resolved_hops(case, machine):
     return saved_count, sum(balance.refused_hops.values())
 
 
-def pause_with_unsaved_hops(case):
-    """Return a worker that has submitted hops that no step has saved, because the run paused for a divergence."""
-    case.wait_for_steps(3)
+def pause_for_divergence(case):
     with mock.patch.object(service, "find_divergence", return_value="the loss diverged"):
         case.wait_until(lambda: case.state.divergence, lambda: "the pause")
-    case.advance_time(5.0)
-    return next(machine for machine in case.world.workers if machine.worker.replica.trainer.updates)
+
+
+def pause_with_unsaved_hops(case):
+    """Return a worker that has submitted hops that no step has saved, because it missed the last step of a pause."""
+    case.wait_for_steps(3)
+    pause_for_divergence(case)
+    machine = max(case.world.workers, key=lambda item: item.worker.get_progress().unsaved_hop_count)
+    restore_links = case.faults.cut_links([machine], [item for item in case.world.machines.values() if item != machine])
+    case.wait_for_steps(1)
+    restore_links()
+    case.advance_time(10.0)
+    assert machine.worker.replica.trainer.updates
+    return machine
 
 
 def test_drain_before_the_first_session_waits_for_the_lab(tmp_path):
@@ -127,11 +136,12 @@ def test_drain_command_during_a_pause_outlasts_an_outage_of_the_lab(tmp_path):
 
 
 @pytest.mark.parametrize("delay_s", [0.0, 0.7, 1.4, 1.8])
-def test_step_in_progress_at_a_pause_saves_every_hop(tmp_path, delay_s):
+@pytest.mark.parametrize("cause", ["operator", "divergence"])
+def test_step_in_progress_at_a_pause_saves_every_hop(tmp_path, delay_s, cause):
     with start_honest_case(tmp_path) as case:
         case.wait_for_steps(3)
         case.advance_time(delay_s)
-        case.operate_run(PauseChanged(True))
+        case.operate_run(PauseChanged(True)) if cause == "operator" else pause_for_divergence(case)
         step = case.oracle.step
         case.advance_time(10.0)
         assert case.oracle.step == step + 1

@@ -512,7 +512,7 @@ class Supervisor:
         return None
 
     def _abandon_round(self, reason: str) -> None:
-        self.stage.emit("round_restarted", reason=reason)
+        self.stage.emit("round_restarted", step=self.stage.state.next_step, reason=reason)
         self.round, self._cutoff_time = None, self.stage.now + REDO_DELAY_S
         self._withdraw_record()
 

@@ -166,8 +166,7 @@ class ScriptedStage:
             self.context.now += TICK_S
             for node_id, member in self.members.items():
                 member.send(member.create_heartbeat())
-                if (session := self.context.members.get(node_id)) and not session.submitted and self.state.step >= 0:
-                    self.submit_update(node_id, self.state.step, self.state.step)
+                self._submit_update(node_id)
             self.supervisor.tick()
             if self.logs_repetitions and (entry := Leader(self.state, self.statuses, 0.0)._propose_repetition()):
                 self.apply_entry(entry)
@@ -194,6 +193,11 @@ class ScriptedStage:
         update = SubmittedUpdate(node_id, hash_bytes(encode(header)), header, arrival_time=self.context.now)
         self.context.members[node_id].submitted[sequence] = update
         return update
+
+    def _submit_update(self, node_id):
+        member, step = self.context.members.get(node_id), self.state.step
+        if member and not member.submitted and step >= 0:
+            self.submit_update(node_id, step, step)
 
     def _deliver_message(self, node_id, message: msgspec.Struct):
         if isinstance(message, messages.RoundPlan | messages.RoundResult):

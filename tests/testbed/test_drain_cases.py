@@ -42,10 +42,12 @@ def pause_with_unsaved_hops(case):
     case.wait_for_steps(3)
     pause_for_divergence(case)
     machine = max(case.world.workers, key=lambda item: item.worker.get_progress().unsaved_hop_count)
-    restore_links = case.faults.cut_links([machine], [item for item in case.world.machines.values() if item != machine])
-    case.wait_for_steps(1)
-    restore_links()
-    case.advance_time(10.0)
+    node_id, list_replicas = case.get_node(machine).node_id, Supervisor._list_replicas
+    with mock.patch.object(
+        Supervisor, "_list_replicas", lambda self: [item for item in list_replicas(self) if item.node_id != node_id]
+    ):
+        case.wait_for_steps(1)
+    case.advance_time(5.0)
     assert machine.worker.replica.trainer.updates
     return machine
 

@@ -16,15 +16,15 @@ CHEATER_COUNT = 10
 
 
 def create_case(directory, coordinator_count=1):
-    """A round takes about 5 s, and a new forger starts every second."""
+    """A round takes about 10 s, and a new forger starts every 2 s."""
     scenario = Scenario(
         seed=1,
         duration_s=1000,
-        run=RUN | {"max_window_size": 1, "max_staleness": 3, "heartbeat_timeout_s": 8.0},
+        run=RUN | {"max_window_size": 1, "max_staleness": 3, "heartbeat_timeout_s": 10.0},
         swarm=SwarmTable(replicas_per_stage=12, coordinator_count=coordinator_count),
-        profiles=[Profile(rtt_ms=(500, 600))],
+        profiles=[Profile(rtt_ms=(900, 1000))],
         cheaters=[
-            CheaterGroup(strategy="random_update", stage=index % 2, start_s=10.0 + index)
+            CheaterGroup(strategy="random_update", stage=index % 2, start_s=20.0 + 2 * index)
             for index in range(CHEATER_COUNT)
         ],
     )

@@ -121,6 +121,7 @@ def test_only_a_lasting_rise_of_the_loss_pauses(losses, has_diverged):
     state = create_state()
     measure_losses(state, losses)
     assert ("diverged" in state.stop_reason) == has_diverged
+    save_step(state)  # the last one of a pause
     assert bool(state.find_record_fault(create_record(state, 0))) == has_diverged
 
 

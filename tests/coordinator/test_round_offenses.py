@@ -3,8 +3,8 @@ import dataclasses
 import msgspec
 import pytest
 
+from swarmpipe.coordinator.supervisor.repetition import SALVAGE_RATIO
 from swarmpipe.coordinator.supervisor.round_plan import select_deferred_ids
-from swarmpipe.coordinator.supervisor.stage import SALVAGE_STEPS
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.blobs import get_digest
@@ -13,7 +13,7 @@ from swarmpipe.protocol.round_schedule import GRACE_S
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.credit import list_hop_prices
 from swarmpipe.verification.round_rules import EMPTY_DIGEST
-from tests.coordinator.scripted_stage import LAYOUT, ScriptedStage
+from tests.coordinator.scripted_stage import LAYOUT, UPSTREAM_ID, ScriptedStage
 
 CHEATER_ID = 100
 
@@ -326,13 +326,17 @@ def test_slow_uplink_that_misses_other_aggregators_in_each_round_keeps_its_wirin
     assert stage.list_offenses() == set()
 
 
-def test_flags_postpone_a_cutoff_by_salvage_steps_at_most(stage):
+def test_flags_postpone_a_cutoff_by_one_wait_at_most():
+    stage = ScriptedStage()
+    stage.save_steps(4)
     context, supervisor = stage.context, stage.supervisor
     cutoff_time = supervisor._cutoff_time
+    stage.submit_update(102, sequence=50, version=stage.state.step - stage.state.config.pipeline.max_staleness)
+    stage.apply_entry(entries.NodesFlagged([entries.Flag(UPSTREAM_ID, "forward", b"")]))
     for node_id in (100, 101):
         stage.apply_entry(entries.NodesFlagged([entries.Flag(node_id, "forward", b"")]))
         context.now = supervisor._cutoff_time
-    assert context.now == pytest.approx(cutoff_time + SALVAGE_STEPS * stage.state.step_interval_s)
+    assert context.now == pytest.approx(cutoff_time + SALVAGE_RATIO * stage.state.step_interval_s)
 
 
 @pytest.mark.parametrize(("omitting_ids", "is_fully_paid"), [({100}, True), ({100, 101}, False)])

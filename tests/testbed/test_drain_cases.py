@@ -13,6 +13,8 @@ from swarmpipe.worker import process
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
 
+LENIENT_RUN = {"max_staleness": 4}  # The hops that miss one step are still fresh.
+
 
 def start_drain(case, machine):
     """Return the worker, which does not start again."""
@@ -94,7 +96,7 @@ def test_worker_whose_release_is_too_old_answers_its_audits_before_it_exits(tmp_
 
 
 def test_drain_during_a_pause_counts_the_hops_that_no_step_has_saved(tmp_path):
-    with start_honest_case(tmp_path) as case:
+    with start_honest_case(tmp_path, LENIENT_RUN) as case:
         machine = pause_with_unsaved_hops(case)
         worker = start_drain(case, machine)
         wait_for_exit(case, machine)
@@ -103,7 +105,7 @@ def test_drain_during_a_pause_counts_the_hops_that_no_step_has_saved(tmp_path):
 
 
 def test_drain_command_during_a_pause_loses_no_hop(tmp_path):
-    with start_honest_case(tmp_path) as case:
+    with start_honest_case(tmp_path, LENIENT_RUN) as case:
         machine = pause_with_unsaved_hops(case)
         machine.worker.may_await_resumption = True
         worker = start_drain(case, machine)
@@ -116,7 +118,7 @@ def test_drain_command_during_a_pause_loses_no_hop(tmp_path):
 
 
 def test_each_submitted_hop_is_saved_or_refused_after_a_finish_during_a_pause(tmp_path):
-    with start_honest_case(tmp_path) as case:
+    with start_honest_case(tmp_path, LENIENT_RUN) as case:
         node_id = case.get_node(machine := pause_with_unsaved_hops(case)).node_id
         case.finish_run()
     updates = [event for event in case.list_events("update_lodged") if event["node_id"] == node_id]
@@ -124,7 +126,7 @@ def test_each_submitted_hop_is_saved_or_refused_after_a_finish_during_a_pause(tm
 
 
 def test_drain_command_during_a_pause_outlasts_an_outage_of_the_lab(tmp_path):
-    with start_honest_case(tmp_path) as case:
+    with start_honest_case(tmp_path, LENIENT_RUN) as case:
         machine = pause_with_unsaved_hops(case)
         machine.worker.may_await_resumption = True
         worker = start_drain(case, machine)
@@ -183,7 +185,7 @@ def test_finish_waits_for_the_step_in_progress_at_a_pause(tmp_path, commands):
 
 
 def test_each_submitted_hop_is_saved_or_refused_after_its_session_has_ended(tmp_path):
-    with start_honest_case(tmp_path) as case:
+    with start_honest_case(tmp_path, LENIENT_RUN) as case:
         node_id = case.get_node(machine := pause_with_unsaved_hops(case)).node_id
         start_drain(case, machine)
         wait_for_exit(case, machine)

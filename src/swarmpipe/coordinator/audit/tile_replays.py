@@ -17,7 +17,6 @@ from swarmpipe.protocol.audit_messages import (
     TileTask,
     Verdict,
     get_replay_id,
-    get_terms_id,
 )
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import unpack_ids
@@ -26,6 +25,7 @@ from swarmpipe.protocol.session_messages import RoundPlan
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.verification.round_rules import get_repetition_id
 
 MIN_OUTLIER_COUNT = 2  # One faulty node delays its own tiles and those that it audits.
 REFEREE_GRACE_S = 3 * GRACE_S  # A slow attempt costs less than an omitted tile.
@@ -108,7 +108,8 @@ class Replay(Check):
         for signed in contributions:
             statement = signed.verify(ContributionStatement, nodes[signed.signer_id].public_key)
             update_ids = [update_id for update_id, _ in self.task.admitted[signed.signer_id]]
-            if (get_terms_id(statement), statement.update_ids) != (get_terms_id(tile), update_ids):
+            is_current = statement.round_id in (tile.round_id, get_repetition_id(tile.round_id))
+            if not is_current or (statement.tile_index, statement.update_ids) != (tile.tile_index, update_ids):
                 raise ProtocolError(f"the pass of a tile has another contribution of node {signed.signer_id}")
 
 

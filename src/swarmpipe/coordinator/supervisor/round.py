@@ -37,7 +37,7 @@ from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.credit import FULLY_PAID_RATIO
 from swarmpipe.runlog.entries import AuditOutcomes, NodeWork, SavedUpdate, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.round_rules import EMPTY_DIGEST, validate_aggregate
+from swarmpipe.verification.round_rules import EMPTY_DIGEST, get_repetition_id, validate_aggregate
 
 COLLECTING_RATIO = 4.0  # of the time until the result; by then, even a replica without any tile has reported
 LOSS_NOTICE_INTERVAL_PER_REPLICA_S = 0.001  # a partition would otherwise cost a message for each pair of replicas
@@ -102,6 +102,8 @@ class Round:
         self.assignments = assignments
         self.round_id = hash_bytes(encode((stage.stage_index, self.step, stage.random.randbytes(16))))
         first_owners = first_round.list_owners() if first_round else []
+        if first_round:
+            self.round_id = get_repetition_id(first_round.round_id)
         self.plan = create_plan(stage, self.round_id, replicas, self.admitted, assignments, first_owners)
         self.statements: dict[int, AggregateStatement] = {}  # of the result's tiles, by index
         self.phase_times: dict[str, float] = {}  # in seconds since the cutoff

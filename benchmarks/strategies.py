@@ -47,7 +47,9 @@ def summarize_run(directory: Path) -> dict[str, object]:
     credits = {node_id: state.ledger.get_credit(node_id) for node_id in state.nodes}
 
     def sum_credit(node_ids: set[int]) -> int:
-        return sum(credits[node_id].final + credits[node_id].pending for node_id in node_ids)
+        """The credit behind an overdue check is not paid."""
+        paid_ids = (node_id for node_id in node_ids if not state.ledger.get_balance(node_id).has_overdue_check)
+        return sum(credits[node_id].final for node_id in node_ids) + sum(credits[key].pending for key in paid_ids)
 
     def measure_pay_rate(node_ids: set[int]) -> float:
         compute_s = 0.0

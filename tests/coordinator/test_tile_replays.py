@@ -50,7 +50,8 @@ def test_tile_without_a_passed_replay_is_not_saved_and_gets_a_check(stage, outco
     )
     assert list_checked_ids(stage) == [SUBJECT_ID]
     assert stage.supervisor.audits.excluded_ids == ({SUBJECT_ID} if outcome == "failed" else set())
-    assert {event["subject_id"] for event in stage.list_events("tile_disputed")} == stage.supervisor.audits.excluded_ids
+    failed_ids = {event["check_id"] for event in stage.list_events("audit_verdict") if event["outcome"] == "failed"}
+    assert failed_ids == (set(stage.supervisor.audits._log.checks) if outcome == "failed" else set())
     assert stage.state.find_record_fault(record) == ""
 
 

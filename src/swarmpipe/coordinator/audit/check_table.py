@@ -60,6 +60,9 @@ class Check(abc.ABC):
     def node_id(self) -> int:
         return self.task.node_id
 
+    def get_statement_id(self) -> bytes:
+        return self.task.statement.compute_id()
+
     def list_task_ids(self) -> Sequence[bytes]:
         return [self.task_id]
 
@@ -234,7 +237,7 @@ class CheckTable:
                 "audit_verdict",
                 task=type(task).__name__,
                 kind=check.kind,
-                check_id=task.statement.compute_id() if check.kind == "check" else b"",
+                check_id=check.get_statement_id(),
                 subject_id=check.node_id,
                 verifier_id=verifier_id,
                 outcome=verdict.outcome,

@@ -57,6 +57,10 @@ class Replay(Check):
         task = TileTask(stage.stage_index, statements[0], plan.contributors, sampled_contributors=sampled)
         super().__init__(self._task_ids[0], task, self.transfer_s + plan.schedule.timeout_s)
 
+    def get_statement_id(self) -> bytes:
+        """After a failed replay, only that statement remains."""
+        return next(iter(self.statements.values())).compute_id()
+
     def list_task_ids(self) -> Sequence[bytes]:
         return self._task_ids
 
@@ -77,7 +81,6 @@ class Replay(Check):
         attestation = verify_attestation(stage, sender_id, report, signed) if is_peer else None
         if has_failed := report.verdict.outcome == "failed":
             self._replays.open_tile_check(signed, "disputed")
-            stage.emit("tile_disputed", check_id=signed.compute_id(), subject_id=self.node_id, verifier_id=sender_id)
             self.statements = {report.task_id: signed}
         else:
             self._validate_contributions(statement, report.verdict.contributions)

@@ -30,7 +30,7 @@ class BoundaryRules:
         self._false_aggregator_ids = {item.node_id for item in observations.forgeries if item.value == "aggregate"}
         self._checks = CheckTracker()
         self._is_repeated = False  # by flags, since the latest step
-        self._attributed_ids: set[int] = set()  # with a penalty or a flag
+        self._attributed_ids: set[int] = set()  # with a penalty, a held check or a flag
         self._replica_counts: Counter[int] = Counter()  # the most with work in one step, by stage
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
@@ -60,6 +60,8 @@ class BoundaryRules:
 
     def _check_audits(self, audits: AuditOutcomes) -> None:
         self._attributed_ids.update(penalty.node_id for penalty in audits.penalties)
+        held = (event for event in audits.checks if isinstance(event, entries.CheckProgress) and event.is_held)
+        self._attributed_ids.update(event.node_id for event in held)
         for _, closed in self._checks.follow_events(audits.checks):
             if closed and closed.outcome == "forfeited" and self._truth.is_honest(node_id := closed.node_id):
                 message = f"the honest node {node_id} ({self._truth.names[node_id]}) forfeited its escrow"

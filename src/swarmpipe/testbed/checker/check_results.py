@@ -23,6 +23,4 @@ class CheckTracker:
                 self._open[event.node_id][event.check_id] = event
                 yield event, None
             elif isinstance(event, CheckClosed) and (opened := self._open[event.node_id].pop(event.check_id, None)):
-                if event.outcome in ("expired", "unverified"):
-                    del self._open[event.node_id]
                 yield opened, event

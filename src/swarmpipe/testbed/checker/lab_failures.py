@@ -16,10 +16,7 @@ def check_lab_failures(directories: Iterable[Path], log: LogRules, findings: Fin
     disputes: defaultdict[int, dict[tuple[str, str], Event]] = defaultdict(dict)  # By subject, task and check id.
     files = [iterate_events(path) for directory in directories for path in sorted(directory.glob("events*.jsonl"))]
     for event in heapq.merge(*files, key=lambda event: event.time):
-        if (event.event == "audit_verdict" and event.task != "ScreenTask") or event.event in (
-            "tile_disputed",
-            "dispute_judged",
-        ):
+        if event.event in ("audit_verdict", "dispute_judged") and event.task != "ScreenTask":
             _follow_verdict(disputes, event)
         elif event.event in ("convicted", "flagged"):  # Its flag may have been overturned since.
             disputes.pop(event.flagged_id, None)
@@ -38,7 +35,7 @@ def _follow_verdict(disputes: defaultdict[int, dict[tuple[str, str], Event]], ev
     key, is_peer = (event.task, event.check_id), event.verifier_id >= FIRST_WORKER_ID
     if is_peer and event.outcome == "failed":
         disputes[event.subject_id][key] = event
-    elif event.outcome in ("passed", "failed", "withheld") and not is_peer:
+    elif event.outcome in ("passed", "failed") and not is_peer:
         disputes[event.subject_id].pop(key, None)
         if not disputes[event.subject_id]:
             del disputes[event.subject_id]

@@ -84,7 +84,7 @@ class OutcomeRules:
             key = opened.node_id, opened.sequence
             if closed is None:
                 self._check_counts[opened.node_id] += opened.sequence >= 0
-            elif closed.outcome in ("expired", "unverified"):
+            elif closed.outcome == "forfeited":
                 self._forfeiture_steps[opened.node_id] = self._step
             elif closed.outcome == "passed" and not all(
                 map(self._truth.is_cheater, closed.auditor_ids or [REFEREE_ID])
@@ -120,7 +120,7 @@ class OutcomeRules:
         subject = f"update {sequence} of {self._truth.describe_node(node_id)}"
         due_step = self._pass_steps[key] + MAX_VERDICT_STEPS
         is_held = self._checks.has_open_check(node_id, due_step)
-        is_verdict_due = self._is_finished or (due_step < self._step and not is_held)
+        is_verdict_due = not is_held and (self._is_finished or due_step < self._step)
         if not forgery.is_equivocated:
             self._findings.add_violation(Rule.CHEATING_LOSES_MONEY, f"the forged {subject} passed an audit")
         elif (

@@ -99,6 +99,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 thread_count=plan.scenario.swarm.thread_count,
                 device=INEXACT_DEVICES.get(node.kernels, "cpu"),
                 precision=select_kernels(node.kernels),
+                forfeits_audits=bool(node.cheat),  # A held check would end its cheating.
                 is_verbose=True,
             )
             process = create_worker_class(plan, node.name, injector, link)(settings, node_link)

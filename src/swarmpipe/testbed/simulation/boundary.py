@@ -87,14 +87,22 @@ class BoundaryOracle:
         rejections.clear()
 
     def check_credit(self) -> None:
-        """Rules 1 and 6: only the loss of its own evidence may cost an honest node credit."""
+        """Rules 1 and 6: no fault voids the credit of an honest node, not even the loss of its disk."""
         state = self._oracle.state
         assert state is not None
         for node_id in state.nodes:
             machine, credit = self._get_machine(node_id), state.ledger.get_credit(node_id)
-            if credit.void and not (machine.node.cheat or machine.may_lose_evidence):
+            if credit.void and not machine.node.cheat:
                 message = f"the honest node {node_id} ({machine.name}) has {credit.void} void credits"
                 self._findings.add_violation(Rule.LAB_FAILURES_COST_NO_PAY, message)
+
+    def list_audited_machines(self) -> list[NodeMachine]:
+        """Return the honest workers that have an open check, and the disk from which to answer it."""
+        state = self._oracle.state
+        assert state is not None
+        latest_ids = {node.account: node_id for node_id, node in state.nodes.items()}
+        machines = (self._world.machines[name] for name, key in latest_ids.items() if key in state.ledger.audited_ids)
+        return [machine for machine in machines if not machine.node.cheat]
 
     def check_optimizer_state(self, affected_names: Collection[str]) -> None:
         """Promise 1: the state has a backup, so it survives the faults of any one worker."""
@@ -140,16 +148,15 @@ class BoundaryOracle:
         for penalty in audits.penalties:
             machine = self._get_machine(penalty.node_id)
             self._has_penalized_cheater |= bool(machine.node.cheat)
-            if not (machine.node.cheat or self._is_caused_by_fault(penalty, machine)):
+            if not (machine.node.cheat or self._is_caused_by_fault(penalty)):
                 self._report_framing(f"the honest node {penalty.node_id} has the penalty {penalty.kind}")
 
-    def _is_caused_by_fault(self, penalty: Penalty, machine: NodeMachine) -> bool:
-        """Any recent fault can make a node miss a duty, but only a loss of its own data makes it withhold evidence."""
+    def _is_caused_by_fault(self, penalty: Penalty) -> bool:
+        """Any recent fault can make a node miss a duty, but none makes it forfeit a check."""
         calm_step_count = sum(time > self.recovery_time for time in self._oracle.save_times)
-        if self._is_calm or calm_step_count > MAX_PENALTY_DELAY_STEPS or penalty.kind == "proven":
+        if self._is_calm or calm_step_count > MAX_PENALTY_DELAY_STEPS or penalty.kind in ("proven", "serving_evidence"):
             return False
-        is_explained = penalty.kind != "serving_evidence" or machine.may_lose_evidence
-        return is_explained and is_proportionate(penalty, self._oracle.step)
+        return is_proportionate(penalty, self._oracle.step)
 
     def _count_refused_hops(self, record: StageRecord) -> int:
         honest_work = [work for work in record.work if not self._get_machine(work.node_id).node.cheat]

@@ -1,6 +1,6 @@
 """Seeds with only honest workers, in which no fault and no operator command may cause a flag or void credit.
 
-Every worker returns before audit_deadline_s, unless the run has refused it or it has drained without an open audit.
+Some workers vanish until the run has finished. Their return must then release all held credit.
 """
 
 import random
@@ -18,11 +18,21 @@ from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SHORT_JOB_S, Si
 from swarmpipe.testbed.simulation.world import NodeMachine, World
 
 FAULT_DURATION_S = 30.0
-DEADLINE_S = 70.0  # No worker can be absent for this long, but the lab can be paused for longer.
+LAB_PAUSE_S = 71.0  # This exceeds every timeout.
+RECOVERY_TIMEOUT_S = 210.0
 REPLICA_COUNT = 5
 MAX_DEPARTURE_COUNT = 2  # Every stage keeps three replicas.
 DRAIN_POLL_S = 0.5
-FREQUENT_FAULTS = ["crash", "crash_referee", "freeze", "restart_relay", "revoke_invite", "drain_worker", "pause_run"]
+FREQUENT_FAULTS = [
+    "crash",
+    "crash_referee",
+    "freeze",
+    "restart_relay",
+    "revoke_invite",
+    "drain_worker",
+    "pause_run",
+    "vanish_worker",
+]
 
 
 def sample_honest_settings(seed: int) -> SimulationSettings:
@@ -71,6 +81,7 @@ class HonestFaultInjector(FaultInjector):
             "restart_relay": self._restart_relay,
             "pause_lab": self._pause_lab,
             "drain_worker": self._drain_worker,
+            "vanish_worker": self._vanish_worker,
             "revoke_invite": self._revoke_invite,
             "cancel_rollback": lambda machine: self._start_command(entries.RollbackCancelled()),
             "change_learning_rate": lambda machine: self._start_command(entries.LearningRateChanged(0.005)),
@@ -89,12 +100,12 @@ class HonestFaultInjector(FaultInjector):
         self._schedule_recovery(self._world.relay.start_process)
 
     def _pause_lab(self, machine: NodeMachine) -> None:
-        """Its machines are paused for longer than the deadline, as virtual machines can be."""
+        """Virtual machines can be paused like this."""
         for target in self._world.coordinators + self._world.referees:
             if (process := target.process) and not process.is_frozen:
                 append_history(self._world.directory, "paused", name=target.name)
                 process.is_frozen = True
-                self._environment.call_later(DEADLINE_S + 1, process.resume)
+                self._environment.call_later(LAB_PAUSE_S, process.resume)
 
     def _select_departure(self) -> NodeMachine | None:
         machine = self._random.choice(self._world.workers)
@@ -102,6 +113,11 @@ class HonestFaultInjector(FaultInjector):
             return None
         self._departed.append(machine)
         return machine
+
+    def _vanish_worker(self, _: NodeMachine) -> None:
+        if machine := self._select_departure():
+            machine.has_departed = True
+            self._world.kill_machine(machine, is_silent=self._random.random() < 0.5)
 
     def _revoke_invite(self, _: NodeMachine) -> None:
         if machine := self._select_departure():
@@ -142,14 +158,19 @@ class HonestSimulation(Simulation):
             self._run_scenario()
             world.scheduler.environment.call_soon(self.faults.stop_faults)
             step, check_ids = oracle.step, self._list_open_check_ids()
-            self.wait_until(lambda: oracle.step > step, lambda: f"a step after step {step}", 3 * DEADLINE_S)
-            self.wait_until(lambda: not check_ids & self._list_open_check_ids(), lambda: "the checks", 3 * DEADLINE_S)
+            self.wait_until(lambda: oracle.step > step, lambda: f"a step after step {step}", RECOVERY_TIMEOUT_S)
+            self.wait_until(
+                lambda: not check_ids & self._list_open_check_ids(), lambda: "the checks", RECOVERY_TIMEOUT_S
+            )
             self._finish_run()
         return self.faults.counts
 
     def _list_open_check_ids(self) -> set[bytes]:
+        """Omit those of the workers that have departed."""
         assert self.oracle.state is not None
-        return {check.opened.check_id for check in self.oracle.state.ledger.iterate_open_checks()}
+        state, machines = self.oracle.state, self.world.machines
+        checks = (check.opened for check in state.ledger.iterate_open_checks())
+        return {check.check_id for check in checks if not machines[state.nodes[check.node_id].account].has_departed}
 
     def _check_losses(self) -> None:
         assert self.oracle.state is not None

@@ -99,6 +99,8 @@ async def run_node(world: World, machine: NodeMachine) -> None:
         is_trusted = world.settings.has_trusted_invite
         invite = Invite(coordinators, b"", INVITE_TOKEN if is_trusted else node.name.encode())
         settings = WorkerSettings(directory=machine.directory, invite=invite, is_verbose=True)
+        if node.cheat:  # A held check would end its cheating.
+            settings = replace(settings, forfeits_audits=True)
         if is_trusted:
             settings = replace(settings, account=node.name, host_id=node.host_id, stage_index=node.stage_index)
         link = world.network.interfaces[machine].link

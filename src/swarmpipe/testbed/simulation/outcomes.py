@@ -24,7 +24,7 @@ COMPARED_TOKEN_SHARES = np.linspace(0.6, 1.0, 20)
 class Outcome(NamedTuple):
     goodput: float  # In tokens a second.
     losses: list[tuple[float, float]]  # The saved tokens and the held-out loss of each evaluated step.
-    cheater_credit: float  # For hops, final and pending.
+    cheater_credit: float  # For hops, final and pending, unless a check is overdue.
     fair_credit: float  # What their stages paid honest workers for as many hops as the cheaters computed honestly.
 
 
@@ -43,9 +43,9 @@ class OutcomeMeter:
         hop_counts: Counter[tuple[int | None, bool]] = Counter()
         for node_id, record in state.nodes.items():
             node, balance = self._world.machines[record.account].node, state.ledger.read_balance(node_id)
-            credits[node.stage_index, bool(node.cheat)] += (
-                balance.totals.final - balance.totals.final_audits + sum(lot.hop_credit for lot in balance.escrow.lots)
-            )
+            lots = () if balance.has_overdue_check else balance.escrow.lots
+            credit = balance.totals.final - balance.totals.final_audits + sum(lot.hop_credit for lot in lots)
+            credits[node.stage_index, bool(node.cheat)] += credit
         for machine in self._world.workers:
             hop_counts[machine.node.stage_index, bool(machine.node.cheat)] += _count_honest_hops(machine)
         stage_indices = [stage_index for stage_index, is_cheater in hop_counts if is_cheater]

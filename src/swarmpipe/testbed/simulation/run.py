@@ -139,12 +139,23 @@ class Simulation:
         return Counter({record["key"] for record in records if record["event"] == "cheated" and "key" in record})
 
     def _finish_run(self) -> None:
+        """Afterwards, each honest worker with held credit returns, and must be paid."""
         counts = self.oracle.entry_counts
         if has_fault := self.settings.fault_interval_s is not None:
             self.boundary.recovery_time = self.world.scheduler.now  # The command comes with one more fault.
         self.faults.start_command(FinishRequested(), has_fault)
         self.wait_until(lambda: counts["TrainingEnded"], lambda: "the end of training")
         self.wait_until(lambda: counts["RunFinished"], lambda: "the end of the run", FINISH_TIMEOUT_S)
+        list_machines = self.boundary.list_audited_machines
+        for machine in list_machines():
+            self.faults.counts["held after the finish"] += 1
+            machine.has_departed = False
+            self.world.start_machine(machine)
+        self.wait_until(
+            lambda: not list_machines(),
+            lambda: f"the release of the held credit of {[machine.name for machine in list_machines()]}",
+            FINISH_TIMEOUT_S,
+        )
 
     def _wait_for_training(self, stop_time: float) -> None:
         """The cheaters continue meanwhile."""

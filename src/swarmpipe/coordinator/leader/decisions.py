@@ -130,7 +130,7 @@ class Leader:
         if state.has_training_ended:
             is_settled = sum(status.is_settled for status in self._statuses.values()) == len(state.stages)
             is_due = state.phase == "settling" and is_settled and state.is_step_evaluated
-            return entries.RunFinished(ends_period=True) if is_due and not self.pending_flags else None
+            return entries.RunFinished() if is_due and not self.pending_flags else None
         if state.rollback:
             return None
         timeout_s = max(MIN_LAST_STEP_TIMEOUT_S, LAST_STEP_TIMEOUT_STEPS * state.step_interval_s)

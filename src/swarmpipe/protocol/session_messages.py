@@ -98,6 +98,7 @@ class Welcome(Message, frozen=True):
     view: StageView
     account: str = ""
     access_list: AccessList = AccessList()
+    former_grant_keys: list[bytes] = []
 
 
 class RegisterReply(Message, frozen=True):

@@ -17,6 +17,10 @@ class Backups(msgspec.Struct):
     pin_end_steps: dict[bytes, int] = {}  # by backup id
     latest: entries.BackupFinished | None = None
 
+    @property
+    def former_grant_keys(self) -> list[bytes]:
+        return list(filter(None, self.grant_keys[:-1]))  # An upgraded backup lacks its key.
+
     def is_pinned(self, step: int) -> bool:
         """Return whether a running backup forbids the release of objects while step is the latest."""
         return any(step < end_step for end_step in self.pin_end_steps.values())

@@ -22,7 +22,7 @@ class LinkedHop:
 
 def validate_hop(context: TaskContext, batch_id: int, record: HopRecord) -> LinkedHop:
     """Raise ProtocolError unless the hop used what its neighbours signed, and passed on their versions and paths."""
-    grant = record.grant.verify(Grant, context.materials.grant_public_key)
+    grant = context.materials.verify_lab_statement(record.grant, Grant)
     layout, node_id, token_digest = context.layout, context.node_id, grant.token_digest
 
     def require(condition: bool, fault: str) -> None:

@@ -18,9 +18,9 @@ from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, hash_bytes, hash_chunks
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES
+from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES, S, Signed
 from swarmpipe.runtime.arrays import Floats
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MAX_RESIDENT_BYTES
 from swarmpipe.storage.spill import HeapBudget, collect_blob
 from swarmpipe.transport.endpoint import Endpoint
@@ -241,6 +241,13 @@ class Materials:
     select_layout: Callable[[int], StageLayout] | None = None
     account: str = ""  # of the subject; only the referee knows it
     store_first_state: Callable[[Blob], Awaitable[None]] | None = None  # gets that of a true tile without a parent
+    former_grant_keys: Sequence[bytes] = ()  # of the labs before a restore, whose work can still be checked
+
+    def verify_lab_statement(self, signed: Signed, statement_type: type[S]) -> S:
+        for key in self.former_grant_keys:
+            with contextlib.suppress(ProtocolError):
+                return signed.verify(statement_type, key)
+        return signed.verify(statement_type, self.grant_public_key)
 
 
 async def gather_in_order(awaitables: Iterable[Awaitable[T]]) -> list[T]:

@@ -39,8 +39,8 @@ def select_offset_tiles(layout: StageLayout, offset_root: bytes, offset: Sequenc
 
 
 async def check_offset(context: TaskContext, manifest: WeightsManifest, offset: Sequence[Chunk]) -> None:
-    layout, config, key = context.layout, context.config, context.materials.grant_public_key
-    admissions = [signed.verify(Admission, key) for signed in manifest.admissions]
+    layout, config = context.layout, context.config
+    admissions = [context.materials.verify_lab_statement(signed, Admission) for signed in manifest.admissions]
     update_ids = [admission.update_id for admission in admissions]
     if len(set(update_ids)) != len(update_ids):
         raise ProtocolError(f"the weights of step {manifest.step} repeat an update")

@@ -262,6 +262,7 @@ class Auditor:
             context.grant_public_key,
             context.precision,
             select_layout=self._select_layout,
+            former_grant_keys=context.former_grant_keys,
             store_first_state=self._store_backup,
         )
         try:

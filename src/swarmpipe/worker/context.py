@@ -1,7 +1,7 @@
 """What the components of one replica share."""
 
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -41,6 +41,7 @@ class ReplicaContext:
     precision: Precision
     device: str
     view: StageView
+    former_grant_keys: Sequence[bytes] = ()
     max_memory_bytes: float | None = None  # the volunteer's cap
     flagged_ids: frozenset[int] = frozenset()
     last_submit_time: float = 0.0  # monotonic; an update submitted later misses the next cutoff

@@ -307,7 +307,15 @@ class SupervisorService:
         config, access_list = redact_accounts(state.config, node.account), self._endpoint.access.access_list
         return messages.RegisterReply(
             messages.Welcome(
-                config, node.stage_index, grant_key, contact, coordinators, view, node.account, access_list
+                config,
+                node.stage_index,
+                grant_key,
+                contact,
+                coordinators,
+                view,
+                node.account,
+                access_list,
+                state.backups.former_grant_keys,
             ),
             entry_count=state.entry_count,
         )

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from msgspec.structs import replace
+from swarmpipe.verification.evidence_directory import get_evidence_path
 
 from swarmpipe.cli.main import main
 from swarmpipe.operations.runs import locate_run
@@ -15,7 +16,6 @@ from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker import check
 from swarmpipe.testbed.checker.findings import Promise, Rule
 from swarmpipe.testbed.checker.real_run import examine_log
-from swarmpipe.verification.evidence_directory import get_evidence_path
 from swarmpipe.verification.evidence_format import EARLIER_MAGIC, PREFIX
 from tests.testbed.synthetic_run import STEP_INTERVAL_S, SyntheticRun
 

@@ -5,8 +5,8 @@ from unittest import mock
 
 import pytest
 from swarmpipe.coordinator.audit.check import read_progress
-
 from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
+
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.runlog.entries import RollbackRequested

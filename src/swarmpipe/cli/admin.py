@@ -21,8 +21,6 @@ from swarmpipe.runtime.errors import UserError
 if TYPE_CHECKING:
     from swarmpipe.operations.runs import RunLocation
 
-LIST_TIMEOUT_S = 120.0
-
 
 def add_commands(subparsers: Subparsers) -> None:
     commands = add_command_group(subparsers, "admin", "change, back up or repair a run")
@@ -39,6 +37,7 @@ def add_commands(subparsers: Subparsers) -> None:
         ("evidence", "download the evidence for a flag and replay it on this machine", run_evidence),
         ("overturn", "remove a flag and restore the credit that it voided", run_overturn),
         ("retire-keys", "refuse every issued key of a lab node except the one that it runs with", run_retire_keys),
+        ("remove-referee", "stop asking a referee that is gone for good", run_remove_referee),
         ("backup", "copy the log, the evidence and the latest saved step to a directory", run_backup),
     ]:
         parsers[name] = add_command(commands, name, summary)
@@ -54,6 +53,7 @@ def add_commands(subparsers: Subparsers) -> None:
     parsers["finish"].add_argument(
         "--force", action="store_true", help="stop waiting for referees and audits; unaudited credit is unverified"
     )
+    parsers["remove-referee"].add_argument("--index", metavar="N", type=parse_index, required=True)
     parsers["evidence"].add_argument("node_id", metavar="NODE", type=parse_index)
     parsers["evidence"].add_argument("--output", metavar="FILE", type=Path, help="(default: evidence-NODE.bin)")
     parsers["overturn"].add_argument("node_id", metavar="NODE", type=parse_index)
@@ -151,18 +151,15 @@ def run_update(arguments: argparse.Namespace) -> None:
 
 
 def run_steps(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.messages import GetProgress, RunProgress
-    from swarmpipe.runlog.messages import ListSteps
-    from swarmpipe.runlog.referees import list_retained_steps
+    from swarmpipe.operations.saved_steps import list_retained_steps
+    from swarmpipe.reports.statements import require_state
     from swarmpipe.runtime.formatting import format_table
 
-    live = get_run_location(arguments).require_live()
-    progress = live.execute(lambda client: client.query(GetProgress(), RunProgress))
-    referees, request = live.execute(lambda client: client.fetch_referees()), ListSteps(0, progress.step)
-    count = live.admin.description.config.model.stage_count
-    steps = live.execute(lambda client: list_retained_steps(client.endpoint, referees, count, request, LIST_TIMEOUT_S))
-    losses = {step: f"{loss:.4f}" for step, loss in progress.heldout_losses}
-    rows = [(step, losses.get(step, "-"), progress.rollbacks.get(step, "-")) for step in steps]
+    location = get_run_location(arguments)
+    state = require_state(archive := location.open_archive())
+    losses = {point.step: f"{point.loss:.4f}" for point in state.progress.losses}
+    steps = list_retained_steps(location, archive, state)
+    rows = [(step, losses.get(step, "-"), state.rollbacks.get(step, "-")) for step in steps]
     print(format_table([("step", "held-out loss", "copy of step"), *rows], ">>>"))
 
 
@@ -207,19 +204,15 @@ def run_flags(arguments: argparse.Namespace) -> None:
 
 
 def run_evidence(arguments: argparse.Namespace) -> None:
-    from swarmpipe.operations.messages import GetRoster, Roster
+    from swarmpipe.operations.saved_steps import download_evidence
+    from swarmpipe.reports.statements import require_state
 
     location, node_id = get_run_location(arguments), arguments.node_id
-    live = location.require_live()
-    flag = live.execute(lambda client: client.query(GetRoster(node_id=node_id), Roster)).flag
-    if flag is None:
+    state = require_state(archive := location.open_archive())
+    if (flag := state.flags.get(node_id) or state.convictions.get(node_id)) is None:
         raise UserError(f"node {node_id} is not flagged; `swarmpipe admin flags` lists the nodes that are")
-
-    from swarmpipe.verification.evidence_directory import download_evidence
-
     path = arguments.output or Path(f"evidence-{node_id}.bin")
-    holders = [*live.execute(lambda client: client.fetch_referees()), *live.coordinators]
-    live.execute(lambda client: download_evidence(client.endpoint, holders, flag, path))
+    download_evidence(location, archive, flag, path)
     print(f"Wrote {path}. Replaying it:", flush=True)
     print_replay(path, location)
 
@@ -305,6 +298,17 @@ def run_replace_coordinator(arguments: argparse.Namespace) -> None:
     replace_coordinator(arguments.survivor, arguments.index, directory)
     print(f"Created {directory}. Copy it to the machine with the address of coordinator {arguments.index}, and run:")
     print(f"  (cd {directory} && etcd --config-file etcd/etcd.yaml)\n  swarmpipe coordinator {directory}")
+
+
+def run_remove_referee(arguments: argparse.Namespace) -> None:
+    from swarmpipe.protocol.contact import REFEREE_IDS
+    from swarmpipe.runlog.entries import RefereeRemoved
+
+    if arguments.index >= len(REFEREE_IDS):
+        raise UserError(f"index={arguments.index} must be from 0 to {len(REFEREE_IDS) - 1}")
+    entry = RefereeRemoved(REFEREE_IDS[arguments.index])
+    get_run_location(arguments).require_live().execute(lambda client: client.commit_entry(entry))
+    print(f"Referee {arguments.index} is removed. Starting it again adds it again, unless you retire its key.")
 
 
 def run_add_referee(arguments: argparse.Namespace) -> None:

@@ -41,26 +41,21 @@ def run_check(arguments: argparse.Namespace) -> int:
 def _examine_location(arguments: argparse.Namespace) -> "Findings":
     import dataclasses
 
-    from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
     from swarmpipe.testbed import layout
     from swarmpipe.testbed.checker.check import examine_run
     from swarmpipe.testbed.checker.findings import Promise
     from swarmpipe.testbed.checker.real_run import examine_log
     from swarmpipe.testbed.checker.settlement import examine_settlement
-    from swarmpipe.testbed.history import read_history
 
     directory = Path(arguments.location)
-    if is_testbed := (directory / layout.MANIFEST_FILE_NAME).exists():
+    if (directory / layout.MANIFEST_FILE_NAME).exists():
         findings = examine_run(directory)
         location = dataclasses.replace(get_run_location(arguments), live=None)
     else:
         location = get_run_location(arguments)
         findings = examine_log(location, resumes=not arguments.full)
         print("This is no testbed run, so only its log, ledger and evidence are examined, not the workers' disks.")
-    wiped_names = {r["name"] for r in read_history(directory) if r["event"] == "wiped"} if is_testbed else set()
-    referees = [path for path in location.node_directories if path.name.startswith("referee")]
-    referees = [path for path in referees if (path / ARCHIVE_FILE_NAME).exists() and path.name not in wiped_names]
     # After such a violation, the log may not replay, or its copies may differ.
     if not (findings.counts[Promise.CREDIT_AND_EXCLUSION] or findings.counts[Promise.PARTITIONS]):
-        findings.add_findings(examine_settlement(location, referees))
+        findings.add_findings(examine_settlement(location))
     return findings

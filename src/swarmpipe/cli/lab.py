@@ -41,8 +41,7 @@ def add_commands(subparsers: Subparsers) -> None:
         "--retained-steps",
         metavar="N",
         type=parse_count,
-        help="steps kept on disk; older work cannot be verified or exported "
-        "(default: enough for audit_deadline_s and at least 64; 64 if that takes more than 1024)",
+        help="steps kept in the cache (default: two snapshot intervals); the run key retained_steps sets the store's",
     )
     parsers["relay"].add_argument(
         "--rate-mbps", metavar="MBPS", type=parse_positive_number, help="cap on the forwarded traffic (default: none)"

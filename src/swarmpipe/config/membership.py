@@ -12,6 +12,7 @@ MIN_HOLDER_COUNT = 3
 
 class MembershipConfig(msgspec.Struct, frozen=True, kw_only=True):
     snapshot_steps: Count = 8
+    retained_steps: Annotated[int, Meta(ge=16)] | None = None  # in the store; see RunConfig.retained_step_count
     state_backup_steps: Count | None = None  # by default, get_backup_steps derives it from the replica count
     heartbeat_timeout_s: Annotated[float, Meta(ge=3, le=3600)] = 4.0
     rebalance_after_s: Annotated[float, Meta(ge=0)] = 20.0

@@ -1,7 +1,6 @@
 """The run configuration, which every node of a run shares."""
 
 import functools
-import math
 from collections.abc import Mapping
 from typing import Any, Final
 
@@ -16,7 +15,7 @@ from swarmpipe.config.verification import VerificationConfig
 SECTION_TYPES = (ModelConfig, PipelineConfig, OptimizerConfig, MembershipConfig, VerificationConfig)
 RUN_KEYS = tuple(key for section_type in SECTION_TYPES for key in section_type.__struct_encode_fields__)
 MIN_RETAINED_STEPS = 64
-MAX_RETAINED_STEPS = 1024
+MAX_RETAINED_STEPS = 2048
 
 
 class RunConfig:
@@ -84,7 +83,8 @@ class RunConfig:
         return self.pipeline.max_staleness + 3
 
     @property
-    def referee_retained_steps(self) -> int:
-        """Cover audit_deadline_s, unless steps are so short that this would fill the disk."""
-        step_count = math.ceil(self.verification.audit_deadline_s / self.optimizer.step_interval_s)
-        return max(step_count, MIN_RETAINED_STEPS) if step_count <= MAX_RETAINED_STEPS else MIN_RETAINED_STEPS
+    def retained_step_count(self) -> int:
+        """How many steps before the latest the store keeps: holding_steps, unless so many would fill the disk."""
+        step_count = self.verification.holding_steps
+        default = max(step_count, MIN_RETAINED_STEPS) if step_count <= MAX_RETAINED_STEPS else MIN_RETAINED_STEPS
+        return self.membership.retained_steps or default

@@ -20,7 +20,6 @@ from swarmpipe.coordinator.leader.election import (
 )
 from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.reachability import Assignment, ReachabilityMonitor
-from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.receipt_check import ReceiptCheck
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
@@ -29,7 +28,6 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture, create_mix
 from swarmpipe.model.pretrained import check_vocabulary
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, Contact
-from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list, update_relay
 from swarmpipe.runlog.archive_server import read_log_page, serve_archive
@@ -55,7 +53,6 @@ from swarmpipe.store.locations import connect_store
 from swarmpipe.store.node import StoreNode
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
-from swarmpipe.verification.evidence_service import EvidenceService
 
 LOG_FILE_NAME = "log.sqlite"
 ANNOUNCE_INTERVAL_S = 0.4
@@ -117,7 +114,7 @@ class Coordinator:
         self.log_error = ""  # why this coordinator cannot follow the log, and therefore does not serve
         self.log_read_time = time.monotonic()  # of the latest linearizable read
         self._link = link
-        self._copies: RefereeCopies | None = None
+        self._leader_service: LeaderService | None = None
 
     @property
     def is_leader(self) -> bool:
@@ -142,8 +139,8 @@ class Coordinator:
             ]
         if not reasons and is_step_empty(self.state, self.stage_statuses):
             reasons.append(f"no stage has work for step {self.state.next_step} yet")
-        if self.is_leader and self._copies:
-            reasons += self._copies.list_wait_reasons()
+        reasons += [f"stage {index}: {status.wait_reason}" for index, status in statuses if status.wait_reason]
+        reasons += self._leader_service.list_wait_reasons() if self._leader_service else []
         if self.is_leader and self.log.append_error:
             reasons.append(f"the leader cannot append to the log: {self.log.append_error}")
         return reasons
@@ -241,11 +238,13 @@ class Coordinator:
     async def _serve(self, dataset: Dataset) -> None:
         statuses, state = self.stage_statuses, self.state
         self.mixture = Mixture(dataset, state.config, state.data_phases, self.settings.directory / "shards")
-        leader = LeaderService(self.lab, self.state, self.log, self.endpoint, statuses, self.events, self.get_unix_time)
+        leader = LeaderService(
+            self.lab, state, self.log, self.store, self.endpoint, statuses, self.events, self.get_unix_time
+        )
         supervisors = SupervisorService(
             self.lab, self.state, self.endpoint, self.mixture, statuses, leader, self.events
         )
-        self.status_times, self._copies = supervisors.status_times, leader.copies
+        self.status_times, self._leader_service = supervisors.status_times, leader
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
         self.links = LinkTable(self.lab.get_own_contact(), count_silent_polls(state))
         self._reachability = ReachabilityMonitor(state, statuses)
@@ -258,10 +257,6 @@ class Coordinator:
         self.endpoint.register(AnnouncePresence, self._handle_presence, COORDINATORS)
         tasks = TaskSet()
         supervisors.on_receipt = ReceiptCheck(self.log, self.lab.load_secret(), tasks).start_check
-        evidence = EvidenceService(self.settings.directory, self.endpoint, tasks)
-        tasks.spawn_service(
-            evidence.repair_copies(lambda: list_contestable_flags(state), lambda: self._sources.contacts)
-        )
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
         tasks.spawn_service(supervisors.referees.monitor.run())

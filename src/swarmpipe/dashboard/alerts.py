@@ -11,7 +11,6 @@ from swarmpipe.dashboard.status import Alert, StageRow
 from swarmpipe.model.layout import count_parameters
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.hosts import count_independent
-from swarmpipe.runlog.referees import list_owners
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.formatting import format_bytes, format_duration
 
@@ -31,13 +30,8 @@ DIVERGENCE_ACTION = (
     "Choose a step with `swarmpipe admin steps RUN`, and run `swarmpipe admin rollback RUN --step N`. If that step "
     "had the same learning rate, lower it first. If the rise is expected, run `swarmpipe admin resume RUN`."
 )
-REFEREE_ACTION = (
-    "Restart `swarmpipe referee`. Until then no cheater is flagged, no held-out loss is measured, and credit with an "
-    "open audit stays pending."
-)
-TAKEOVER_ACTION = (
-    "Restart it, or replace it with `swarmpipe admin add-referee`. The other referees have taken over its stages."
-)
+REFEREE_ACTION = "Restart `swarmpipe referee`, or use `swarmpipe admin add-referee`. Until then no step is saved."
+TAKEOVER_ACTION = "Restart it, or use `swarmpipe admin remove-referee`. The other referees have taken over its stages."
 HOSTS_ACTION = (
     f"Bring workers of this stage back online, or invite more: a save needs {MIN_HOLDER_COUNT} hosts that hold the "
     "latest step."
@@ -76,8 +70,8 @@ def list_alerts(
     alerts += list(_iterate_stage_alerts(state, observations, stages)) or _iterate_goodput_alerts(
         state, stages, goodputs
     )
-    referee_alerts = list(_iterate_referee_alerts(state.config.model.stage_count, observations.referee_silences_s))
-    alerts += referee_alerts or list(_iterate_copy_alerts(observations)) or _iterate_heldout_alerts(state)
+    referee_alerts = list(_iterate_referee_alerts(observations.referee_silences_s))
+    alerts += referee_alerts or _iterate_heldout_alerts(state)
     for contact, error in observations.heldout_errors.items():
         summary = f"The referee at {contact.host}:{contact.port} cannot read the held-out data"
         alerts.append(Alert("heldout", summary, HELDOUT_ACTION, detail=error))
@@ -157,24 +151,13 @@ def _iterate_heldout_alerts(state: RunState) -> Iterator[Alert]:
             yield Alert("heldout", f"Dataset {record.location} has no held-out loss", action)
 
 
-def _iterate_referee_alerts(stage_count: int, silences_s: Mapping[Contact, float]) -> Iterator[Alert]:
+def _iterate_referee_alerts(silences_s: Mapping[Contact, float]) -> Iterator[Alert]:
     referees = list(silences_s)
     silent = [contact for contact in referees if silences_s[contact] > REFEREE_TIMEOUT_S]
     for contact in silent:
-        is_covered = all(set(list_owners(referees, stage_count, index)) - set(silent) for index in range(stage_count))
         subject = f"The referee at {contact.host}:{contact.port}" if len(referees) > 1 else "The referee"
         summary = f"{subject} has not answered for {format_duration(silences_s[contact])}"
-        yield Alert("referee", summary, TAKEOVER_ACTION if is_covered else REFEREE_ACTION)
-
-
-def _iterate_copy_alerts(observations: Observations) -> Iterator[Alert]:
-    for contact, error in observations.referee_errors.items():
-        summary = f"The referee at {contact.host}:{contact.port} has convicted a node, but {error}"
-        yield Alert("referee", summary, "Repair or enlarge its disk. The node is flagged only once that is stored.")
-    if indices := [index for index, lag_s in sorted(observations.referee_lags_s.items()) if lag_s > REFEREE_TIMEOUT_S]:
-        summary = f"No referee has the latest steps of {describe_stages(indices)}, so they are only on workers"
-        action = "Unless a referee is still catching up, check its disk, its link to the workers and its events.jsonl."
-        yield Alert("referee", summary, action, indices)
+        yield Alert("referee", summary, TAKEOVER_ACTION if len(silent) < len(referees) else REFEREE_ACTION)
 
 
 def _iterate_stage_alerts(state: RunState, observations: Observations, stages: Sequence[StageRow]) -> Iterator[Alert]:

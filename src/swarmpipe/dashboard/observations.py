@@ -23,8 +23,6 @@ class Observations:
     is_log_unconfirmed: bool = False  # The read for this status was too slow, so the log may have later entries.
     log_error: str = ""  # why the state may lack committed entries
     referee_silences_s: Mapping[Contact, float] = field(default_factory=dict)  # of every referee, in order
-    referee_lags_s: Mapping[int, float] = field(default_factory=dict)  # by stage: since a referee had a recent step
-    referee_errors: Mapping[Contact, str] = field(default_factory=dict)  # why a conviction is not stored
     heldout_errors: Mapping[Contact, str] = field(default_factory=dict)  # why a referee cannot read the first dataset
     referee_task_count: int = 0
     disks: Sequence[DiskRow] = ()

@@ -4,10 +4,8 @@ import asyncio
 from collections.abc import Callable
 
 from swarmpipe.operations.client import AdminClient
-from swarmpipe.operations.messages import GetProgress, GetSettings, RunProgress, RunSettings
+from swarmpipe.operations.messages import GetProgress, RunProgress
 from swarmpipe.runlog.entries import FinishRequested, RollbackRequested
-from swarmpipe.runlog.messages import ListSteps
-from swarmpipe.runlog.referees import VERIFICATION_TIMEOUT_S, is_step_held
 from swarmpipe.runtime.errors import UnavailableError, UserError
 
 POLL_INTERVAL_S = 0.25
@@ -18,7 +16,6 @@ Reporter = Callable[[str], None]
 async def roll_back_run(client: AdminClient, step: int, report: Reporter) -> RunProgress:
     """Return once a new step has the weights of step."""
     initial = await client.query(GetProgress(), RunProgress)
-    await _verify_step(client, step)
     await client.commit_entry(RollbackRequested(step))
     progress = await wait_for_progress(client, lambda progress: not progress.is_rolling_back, report)
     if progress.rollbacks == initial.rollbacks or progress.rollbacks[max(progress.rollbacks)] != step:
@@ -26,15 +23,6 @@ async def roll_back_run(client: AdminClient, step: int, report: Reporter) -> Run
     if progress.learning_rate != initial.learning_rate:
         report(f"The learning rate is {progress.learning_rate:g} again, as at step {step}.")
     return progress
-
-
-async def _verify_step(client: AdminClient, step: int) -> None:
-    """Let the referees hash and repair their files of step, which can outlast the leader's request for the result."""
-    settings = await client.query(GetSettings(), RunSettings)
-    for stage_index in range(settings.config.model.stage_count):
-        request = ListSteps(step, step, stage_index, "all")
-        if not await is_step_held(client.endpoint, settings.referees, request, VERIFICATION_TIMEOUT_S):
-            return
 
 
 async def finish_run(client: AdminClient, report: Reporter, is_forced: bool = False) -> RunProgress:

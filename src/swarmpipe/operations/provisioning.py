@@ -94,7 +94,7 @@ def create_output_directory(path: Path) -> Iterator[Path]:
 
 
 def provision_lab(run_file: RunFile, directory: Path) -> None:
-    config = store_initial_weights(run_file.config, directory, len(run_file.referees))
+    config = store_initial_weights(run_file.config, directory)
     write_lab(dataclasses.replace(run_file, config=config), directory)
 
 

@@ -22,8 +22,8 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.model.pretrained import PretrainedModel, resolve_initial_weights
 from swarmpipe.operations.new_run import create_run_config
 from swarmpipe.optimization.state import get_state_size
+from swarmpipe.protocol.contact import REFEREE_IDS
 from swarmpipe.runlog.lab_directories import Address, format_address, parse_address
-from swarmpipe.runlog.referees import get_max_referee_count
 from swarmpipe.runlog.step_numbers import STEP_KEYS
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version
@@ -187,11 +187,8 @@ def _check_addresses(run_file: RunFile) -> None:
     coordinator_count = len(run_file.coordinators)
     if coordinator_count not in (1, 3, 5):
         raise UserError(f"coordinators has {coordinator_count} addresses; a majority needs 1, 3 or 5")
-    if not 1 <= len(run_file.referees) <= (max_count := get_max_referee_count(run_file.config.model.stage_count)):
-        raise UserError(
-            f"referee has {len(run_file.referees)} addresses; "
-            f"stage_count={run_file.config.model.stage_count} allows from 1 to {max_count}"
-        )
+    if not 1 <= len(run_file.referees) <= len(REFEREE_IDS):
+        raise UserError(f"referee has {len(run_file.referees)} addresses; a run has from 1 to {len(REFEREE_IDS)}")
     addresses = [*run_file.coordinators, *run_file.referees, *run_file.relays]
     offsets = (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, DASHBOARD_PORT_OFFSET)
     addresses += [(host, port + offset) for host, port in run_file.coordinators for offset in offsets]

@@ -1,7 +1,7 @@
 """Resolves the RUN argument of a command: a directory that holds a run's state, or a live run."""
 
 import sys
-from contextlib import closing, suppress
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -19,8 +19,6 @@ from swarmpipe.runlog.lab_directories import (
     parse_address,
 )
 from swarmpipe.runlog.messages import CountEntries
-from swarmpipe.runlog.referees import list_referees
-from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.transport.certificates import Credentials
@@ -44,15 +42,6 @@ class RunLocation:
             return decode_json(path.read_bytes(), RunDescription)
         except msgspec.DecodeError as error:
             raise UserError(f"{path} is damaged: {error}") from error
-
-    def list_referees(self, state: RunState) -> list[Contact]:
-        with suppress(OSError, UserError):
-            return list_referees(self.load_description(), state) if self.live or self.archive_paths else []
-        return []
-
-    def list_copy_directories(self) -> list[Path]:
-        """Return the directories that may hold weights or evidence. The log's hashes verify every copy."""
-        return list(dict.fromkeys([*self.node_directories, *list_sibling_referees(Path(self.name))]))
 
     def open_archive(self) -> Archive:
         """Return the log of the live run, or the longest one on disk if no coordinator answers. It never grows."""
@@ -93,11 +82,6 @@ class RunLocation:
         path = self.require_live().admin.path / LOG_CACHE_FILE_NAME
         await update_log_cache(client, path)
         return Archive.open_pinned(path)
-
-
-def list_sibling_referees(directory: Path) -> list[Path]:
-    """Return the referees' directories beside a lab node's. Of three or more referees, each has only some stages."""
-    return sorted(directory.absolute().parent.glob("referee*/")) if Credentials.is_stored(directory) else []
 
 
 def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocation:

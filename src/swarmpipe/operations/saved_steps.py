@@ -1,125 +1,87 @@
-"""Reads the weights of a saved step from a run's disks or from its live replicas, checked against the log."""
+"""Reads saved steps and evidence from the store of a live or stopped run, checked against the log."""
 
-import contextlib
 import tempfile
-from dataclasses import dataclass, replace
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
 from swarmpipe.model.layout import create_layout
-from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.runs import RunLocation
-from swarmpipe.protocol.session_messages import GetSources, Sources
-from swarmpipe.replication.catch_up import StageFollower
-from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
-from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.retention import is_step_retained
+from swarmpipe.replication.stored_steps import MissingStepError, list_stored_steps, load_step
 from swarmpipe.reports.statements import Period, iterate_states, require_period, require_state
-from swarmpipe.runlog.referees import COPY_COUNT
+from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.archive import Archive
-from swarmpipe.storage.checked_blobs import DamagedFileError
+from swarmpipe.store.base import Store
+from swarmpipe.store.locations import open_store
+from swarmpipe.verification.evidence_keys import fetch_evidence_file
 
-DOWNLOAD_ATTEMPT_COUNT = 3
+T = TypeVar("T")
+
+
+def read_store(location: RunLocation, operation: Callable[[Store], Awaitable[T]]) -> T:
+    """Use the store of the live run, or else the one that its directory holds or names."""
+
+    async def read_stopped_store() -> T:
+        async with open_store(location.load_description().store or location.name) as store:
+            return await operation(store)
+
+    try:
+        if location.live:
+            try:
+                return location.live.execute(lambda client: operation(client.store))
+            except UnavailableError:
+                if not location.archive_paths:
+                    raise
+        return run_event_loop(read_stopped_store())
+    except MissingStepError as error:
+        raise UserError(f"{error}; `swarmpipe admin steps` lists the retained steps") from error
+
+
+def list_retained_steps(location: RunLocation, archive: Archive, state: RunState) -> list[int]:
+    async def list_steps(store: Store) -> list[set[int]]:
+        return [await list_stored_steps(store, archive, index, state.step) for index in range(len(state.stages))]
+
+    steps = set.intersection(*read_store(location, list_steps))
+    return [step for step in sorted(steps) if all(is_step_retained(state, i, step) for i in range(len(state.stages)))]
+
+
+def download_evidence(location: RunLocation, archive: Archive, flag: Flag, path: Path) -> None:
+    """Write the evidence with its weights, which anyone can replay offline. A failure leaves path unchanged."""
+    with tempfile.TemporaryDirectory(prefix=".download-", dir=path.absolute().parent) as name:
+        arguments = archive, flag.evidence_id, Path(name, "evidence"), Path(name)
+        if not read_store(location, lambda store: fetch_evidence_file(store, *arguments)):
+            raise UserError(f"the store does not retain the evidence against node {flag.node_id}")
+        Path(name, "evidence").replace(path)
 
 
 @dataclass(frozen=True)
 class SavedStep:
     location: RunLocation
+    archive: Archive
     state: RunState
 
     @classmethod
     def open(cls, location: RunLocation, archive: Archive, step: int | None = None) -> Self:
         """No step selects the latest one."""
         state = require_period(require_state(archive), Period(last_step=step or 0))
-        return cls(location, state).select_step(archive, state.step if step is None else step)
-
-    def select_step(self, archive: Archive, step: int) -> Self:
-        """Return this step or an earlier one of the same location."""
-        if step >= self.state.step:
-            return self
-        state = next(state for state in iterate_states(archive) if state.step >= step)
-        if state.step != step:
-            raise UserError(f"step {step} was skipped; the next saved step is {state.step}")
-        return replace(self, state=state)
-
-    def is_stored(self) -> bool:
-        """Return whether intact files on this machine rebuild every stage."""
-        return all(
-            any(
-                self.state.step in self._open_checkpoints(index, directory).list_held_steps(stage.history, "all")
-                for directory in self.location.list_copy_directories()
-            )
-            for index, stage in enumerate(self.state.stages)
-        )
+        if step is not None and step < state.step:
+            state = next(state for state in iterate_states(archive) if state.step >= step)
+            if state.step != step:
+                raise UserError(f"step {step} was skipped by a restore; the next saved step is {state.step}")
+        return cls(location, archive, state)
 
     def load_weights(self, stage_index: int, scratch_directory: Path) -> Floats:
-        """A download is spooled under scratch_directory."""
-        for node_directory in self.location.list_copy_directories():
-            if (weights := self._restore_weights(stage_index, node_directory)) is not None:
-                return weights
+        """The step's files are spooled under scratch_directory."""
+        layout, step = create_layout(self.state.config, stage_index), self.state.step
         with tempfile.TemporaryDirectory(prefix=".download-", dir=scratch_directory) as directory:
-            return self._download_weights(stage_index, Path(directory)).read_weights(self.state.step)
-
-    def copy_checkpoints(self, stage_index: int, target_directory: Path) -> None:
-        """Store the stage durably under target_directory, as a replica would. Every copy is verified."""
-        for node_directory in self.location.list_copy_directories():
-            with contextlib.suppress(DamagedFileError):
-                if self._copy_files(stage_index, node_directory, target_directory):
-                    return
-        self._download_weights(stage_index, target_directory)
-
-    def _open_checkpoints(self, stage_index: int, node_directory: Path) -> Checkpoints:
-        directory = get_checkpoint_directory(node_directory, stage_index)
-        return Checkpoints(directory, create_layout(self.state.config, stage_index))
-
-    def _restore_weights(self, stage_index: int, node_directory: Path) -> Floats | None:
-        return self._open_checkpoints(stage_index, node_directory).restore(self.state.stages[stage_index].history)
-
-    def _copy_files(self, stage_index: int, node_directory: Path, target_directory: Path) -> bool:
-        """Return whether node_directory held an intact copy. A referee rebuilds a step from its own segment only."""
-        history = self.state.stages[stage_index].history
-        source = self._open_checkpoints(stage_index, node_directory)
-        target = self._open_checkpoints(stage_index, target_directory)
-        saved = SavedWeights(source.layout)
-        if not source.load_snapshot(saved, history):
-            return False
-        target.put_snapshot(saved)
-        for summary in [summary for summary in history if summary.step > saved.step]:
-            if (update := source.get_update(summary)) is None:
-                return False
-            saved.advance(summary, update)
-            target.put_update(summary.step, update)
-            if target.is_snapshot_step(summary.step):
-                target.put_snapshot(saved)
-        return saved.root == history[-1].weights_root and saved.step in target.list_held_steps(history, "changed")
-
-    def _download_weights(self, stage_index: int, target_directory: Path) -> SavedWeights:
-        subject = f"stage {stage_index} at step {self.state.step}"
-        hint = "nodes keep only their latest snapshots and the steps since"
-        if (live := self.location.live) is None:
-            if len(self.location.list_referees(self.state)) > COPY_COUNT:
-                hint += ", and a referee stores only some stages, so put the other referees' directories beside it"
-            raise UserError(f"{self.location.name} holds no intact copy of {subject}; {hint}")
-        checkpoints = self._open_checkpoints(stage_index, target_directory)
-
-        async def download(client: AdminClient) -> SavedWeights:
-            follower = StageFollower(client.endpoint, SavedWeights(checkpoints.layout), checkpoints)
-            for _ in range(DOWNLOAD_ATTEMPT_COUNT):  # Each attempt resumes the previous one, with current sources.
-                failure = ""
-                try:
-                    contacts = (await client.query(GetSources(stage_index), Sources)).contacts
-                    contacts = list(dict.fromkeys([*contacts, *await client.fetch_referees()]))
-                except UnavailableError as error:
-                    failure = f"{error}; its replicas are unknown until a coordinator answers, so try again"
-                    contacts = self.location.list_referees(self.state)
-                try:
-                    await follower.catch_up(Sources(self.state.stages[stage_index].history, contacts))
-                except UnavailableError as error:
-                    failure = failure or f"{error}; its holders may be offline, and {hint}"
-                else:
-                    return follower.saved
-            raise UserError(f"cannot download {subject}: {failure}")
-
-        return live.execute(download)
+            cache = Checkpoints(Path(directory), layout, is_durable=False)
+            return read_store(self.location, lambda store: load_step(store, self.archive, cache, step)).read_weights(
+                step
+            )

@@ -35,8 +35,6 @@ class StatusService:
         self._is_serving = False
         self._running_time = self._unpaused_time = time.monotonic()
         self._referee_times: dict[Contact, float] = {}  # of the latest answer
-        self._copy_times: dict[int, float] = {}  # by stage index: when a referee was last at most one step behind
-        self._referee_errors: dict[Contact, str] = {}  # from the latest answer
         self._heldout_errors: dict[Contact, str] = {}  # likewise
         self._task_counts: dict[Contact, int] = {}  # of the referees that answer
         self._disks: dict[str, DiskRow] = {}
@@ -78,15 +76,10 @@ class StatusService:
     async def _poll_referee(self, contact: Contact) -> None:
         start_s = REFEREE_START_S if self._coordinator.state.step < 0 else 0.0
         self._referee_times.setdefault(contact, time.monotonic() + start_s)
-        min_step = self._coordinator.state.step - 1  # A referee stores a step before its commit, and applies it after.
         try:
             status = await self._coordinator.endpoint.call(contact, GetRefereeStatus(), RefereeStatus, POLL_INTERVAL_S)
             self._referee_times[contact], self._task_counts[contact] = time.monotonic(), status.task_count
-            self._referee_errors[contact] = status.evidence_error
             self._heldout_errors[contact] = status.dataset_error
-            for index in range(len(self._coordinator.state.stages)):
-                if status.steps.get(index, -1) >= min_step or index not in self._copy_times:
-                    self._copy_times[index] = time.monotonic()
         except UnavailableError:
             self._task_counts.pop(contact, None)
 
@@ -143,8 +136,6 @@ class StatusService:
             is_log_unconfirmed=bool(log_error),
             referee_silences_s={contact: now - answer_time for contact, answer_time in self._referee_times.items()},
             stale_stage_indices=set(range(len(state.stages))) - current_indices,
-            referee_lags_s={index: now - copy_time for index, copy_time in self._copy_times.items()},
-            referee_errors={contact: error for contact, error in self._referee_errors.items() if error},
             heldout_errors={contact: error for contact, error in self._heldout_errors.items() if error},
             referee_task_count=sum(self._task_counts.values()),
             disks=[disk for _, disk in sorted(self._disks.items())],

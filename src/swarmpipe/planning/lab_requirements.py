@@ -9,7 +9,12 @@ from swarmpipe.model.layout import create_layout, get_published_size, get_quanti
 from swarmpipe.planning.reference_stage import REFERENCE_STAGE
 from swarmpipe.planning.requirements import RETAINED_SEGMENT_COUNT
 from swarmpipe.planning.roofline import Swarm
-from swarmpipe.replication.retention import MAX_OLD_EVIDENCE_BYTES, list_milestones
+from swarmpipe.replication.retention import (
+    MAX_OLD_EVIDENCE_BYTES,
+    RECENT_SNAPSHOT_COUNT,
+    SNAPSHOT_SPACING,
+    list_milestones,
+)
 from swarmpipe.worker.memory import PROCESS_BYTES
 
 REPLAY_BYTES_PER_PARAMETER = 20  # of the largest stage: concurrent replays in fp32, and an evaluation's weights
@@ -22,6 +27,7 @@ class LabRequirements:
     """Several referees divide the disk and the download between them."""
 
     state_bytes: float  # in the memory of each coordinator and referee
+    store_bytes: float  # of one copy, without the log
     referee_memory_bytes: float
     referee_disk_bytes: float
     referee_download_bytes: float  # of one step
@@ -35,15 +41,21 @@ def estimate_lab_requirements(config: RunConfig, swarm: Swarm, step_count: int, 
     published_bytes = sum(get_published_size(layout) for layout in layouts)
     snapshot_steps, hour_count = config.membership.snapshot_steps, step_count * interval_s / 3600
 
-    # The open checks of departed nodes keep their steps until the deadline.
-    pinned_steps = config.verification.audit_deadline_s / interval_s if swarm.churn_per_hour else 0
-    segment_count = RETAINED_SEGMENT_COUNT + max(config.referee_retained_steps, pinned_steps) / snapshot_steps
-    segment_count += len(list_milestones(step_count, snapshot_steps)) + 4  # as in list_return_steps
-    segment_count = min(segment_count, step_count / snapshot_steps + 1)
-    flag_bytes = 4 * largest.parameter_count + get_quantized_size(largest, config.optimizer.update_bits)
-    recent_hour_count = min(hour_count, config.verification.holding_steps * interval_s / 3600)
+    # Recent steps, and those of the flags that can be appealed, are consecutive. A held check keeps no step.
+    spacing, holding_steps = SNAPSHOT_SPACING * snapshot_steps, config.verification.holding_steps
+    retained_count = max(config.retained_step_count, holding_steps if swarm.flags_per_hour else 0) + spacing
+    snapshot_count = retained_count / spacing + RECENT_SNAPSHOT_COUNT + 1
+    # The best step may be old, and the two best recent ones are among the recent steps.
+    snapshot_count += len(list_milestones(step_count, snapshot_steps)) + 1
+    update_count = min(step_count, retained_count + snapshot_steps + spacing)
+    snapshot_bytes = 4 * parameter_count * min(snapshot_count, step_count / snapshot_steps + 1)
+    flag_bytes = get_quantized_size(largest, config.optimizer.update_bits)
+    recent_hour_count = min(hour_count, holding_steps * interval_s / 3600)
+    old_flag_count = swarm.flags_per_hour * (hour_count - recent_hour_count)
+    old_flag_count = min(old_flag_count, MAX_OLD_EVIDENCE_BYTES // (4 * layouts[0].parameter_count))
+    old_step_bytes = 4 * largest.parameter_count + spacing * get_published_size(largest)
     evidence_bytes = flag_bytes * swarm.flags_per_hour * recent_hour_count
-    evidence_bytes += min(MAX_OLD_EVIDENCE_BYTES, flag_bytes * swarm.flags_per_hour * (hour_count - recent_hour_count))
+    evidence_bytes += old_flag_count * (flag_bytes + old_step_bytes)
 
     state_bytes = NODE_MEMORY_BYTES * sum(swarm.replica_counts) * (1 + swarm.churn_per_hour / 2 * hour_count)
     token_count = count_evaluated_sequences(config) * config.model.sequence_length
@@ -55,7 +67,8 @@ def estimate_lab_requirements(config: RunConfig, swarm: Swarm, step_count: int, 
         + state_bytes
         + activation_bytes
         + REPLAY_BYTES_PER_PARAMETER * largest.parameter_count,
-        referee_disk_bytes=segment_count * (4 * parameter_count + snapshot_steps * published_bytes) + evidence_bytes,
+        store_bytes=snapshot_bytes + update_count * published_bytes + evidence_bytes,
+        referee_disk_bytes=RETAINED_SEGMENT_COUNT * (4 * parameter_count + snapshot_steps * published_bytes),
         referee_download_bytes=published_bytes,
         evaluation_core_count=math.ceil(evaluation_core_s / EVALUATION_INTERVAL_S),
     )

@@ -9,7 +9,6 @@ from swarmpipe.planning.lab_requirements import estimate_lab_requirements
 from swarmpipe.planning.requirements import Requirements, estimate_requirements
 from swarmpipe.planning.roofline import Estimate, Swarm, estimate_run
 from swarmpipe.protocol.work import get_token_dtype
-from swarmpipe.runlog.referees import assign_stages
 from swarmpipe.runtime.formatting import format_bytes, format_duration, format_table
 
 # Goodput over its projection: the lowest of a real swarm, and the highest of a simulated one; journal/planning.md.
@@ -35,8 +34,7 @@ def render_plan(
     layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
     parameter_count = sum(layout.parameter_count for layout in layouts)
     tile_count = sum(len(layout.tiles) for layout in layouts)
-    assignments = assign_stages(config.model.stage_count, referee_count)
-    share = max(sum(layouts[index].parameter_count for index in stages) for stages in assignments) / parameter_count
+    share = -(-len(layouts) // referee_count) / len(layouts)
     columns = []
     for swarm in swarms.values():
         estimate = estimate_run(config, swarm)
@@ -121,9 +119,10 @@ def _describe_swarm(
         "  coordinator disk, a month": format_bytes(log_rate * SECONDS_PER_MONTH),
         "  relay traffic, at most": _format_rate(RELAYED_PAIR_FRACTION * worker_count * upload_rate),
         "  memory for the state of all nodes": format_bytes(lab.state_bytes),
+        "  store, each copy": format_bytes(lab.store_bytes),
         "Each referee needs": "",
         "  memory": format_bytes(lab.referee_memory_bytes),
-        "  disk": format_bytes(referee_share * lab.referee_disk_bytes),
+        "  disk, as a cache": format_bytes(referee_share * lab.referee_disk_bytes),
         "  download a step": format_bytes(referee_share * lab.referee_download_bytes),
         "  cores for an hourly held-out loss": f"{lab.evaluation_core_count}",
     }

@@ -3,12 +3,7 @@
 from typing import Literal
 
 from swarmpipe.config.types import Precision
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message
-from swarmpipe.protocol.session_messages import StepSummary
-from swarmpipe.protocol.work import Count
-
-StoreOutcome = Literal["stored", "pending", "declined", "rejected"]
 
 
 class PathLoss(Message, frozen=True):
@@ -22,13 +17,6 @@ class PathLosses(Message, frozen=True):
     """From the last stage's supervisor."""
 
     samples: list[PathLoss]
-
-
-class RetainSteps(Message, frozen=True):
-    """From a supervisor: the latest saved step when each open check was opened."""
-
-    stage_index: int
-    steps: list[int]
 
 
 class RefereeStarted(Message, frozen=True):
@@ -48,23 +36,6 @@ class RefereeReport(Message, frozen=True):
     path_scores: dict[int, float]
 
 
-class FetchEvidence(Message, frozen=True):
-    """Among the lab's nodes. Reply: EvidencePart, the bytes from offset of the file that convicted node_id."""
-
-    node_id: Count
-    offset: Count
-    evidence_id: bytes
-
-
-class ListEvidence(Message, frozen=True):
-    """From the operator to a referee or a coordinator. Reply: the evidence id of each of its files."""
-
-
-class EvidencePart(Message, frozen=True):
-    data: bytes
-    file_size: int
-
-
 class GetRefereeStatus(Message, frozen=True):
     """Reply: RefereeStatus. A referee that cannot follow the log refuses it."""
 
@@ -72,43 +43,37 @@ class GetRefereeStatus(Message, frozen=True):
 class RefereeStatus(Message, frozen=True):
     steps: dict[int, int]  # the latest of each stage that it follows
     task_count: int  # waiting or running
-    retained_steps: int
-    evidence_error: str = ""  # why its latest conviction could not be stored
     dataset_error: str = ""  # why it could not read the report split of the first dataset
 
 
+class Candidate(Message, frozen=True):
+    """One stage's next step. Without either root, it is step 0 from the run's seed."""
+
+    stage_index: int
+    step: int
+    learning_rate: float
+    update_root: bytes
+    weights_root: bytes = b""  # only of a rollback and of initial_weights, which have no update
+    source_step: int = 0  # whose weights those are
+
+    def get_key(self) -> tuple[int, int, float, bytes]:
+        return self.stage_index, self.step, self.learning_rate, self.update_root
+
+
 class StoreCandidate(Message, frozen=True):
-    """From the leader, before it commits a step. Repeated while the outcome is pending. Reply: StoreStatus."""
+    """From a supervisor, from the result of a round until a CandidateStatus has its weights root."""
 
-    stage_index: int
-    round_id: bytes
-    summary: StepSummary
-    sources: list[Contact]
-    timeout_s: float  # from the first request for this round
-    # If set, the referee downloads through this supervisor, and rejects a step that is unserved or has another root.
-    supervisor_id: int = 0
+    candidate: Candidate
+    source_ids: list[int]  # The referee downloads the update from these replicas, through the sender.
 
 
-class CandidateRejected(Message, frozen=True):
-    """From the leader to a supervisor, for as long as that repeats a rejected record. It starts another round."""
+class CandidateStatus(Message, frozen=True):
+    """To the sender of StoreCandidate: at each repetition, and once the store has the step."""
 
-    stage_index: int
-    round_id: bytes
-    reason: str
-
-
-class StoreStatus(Message, frozen=True):
-    outcome: StoreOutcome  # "stored": the receiver has a durable and verified copy
-    reason: str = ""  # of the outcome "rejected"
-
-
-class RelayToReferee(Message, frozen=True):
-    """To a coordinator, from a process that may not reach referee. Reply: the bytes of the referee's reply."""
-
-    referee: Contact
-    type_name: str
-    body: bytes
-    timeout_s: float
+    candidate: Candidate
+    weights_root: bytes  # The referee has computed it. It is empty until the store has the step.
+    reason: str  # what the referee waits for until then
+    is_unserved: bool  # The sources have not supplied a valid update.
 
 
 class Evaluation(Message, frozen=True):

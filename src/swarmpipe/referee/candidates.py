@@ -1,104 +1,169 @@
-"""Stores each stage's next step before the leader commits it."""
+"""Puts each stage's next step in the store and computes its weights root, before the leader may commit it."""
 
 import asyncio
 import contextlib
 import functools
-from collections.abc import Awaitable, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 
+from swarmpipe.optimization.published import validate_published_tile
 from swarmpipe.protocol.audit_messages import ProxyFetch
+from swarmpipe.protocol.blobs import Blob, hash_bytes
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.referee_messages import StoreCandidate, StoreStatus
+from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, StoreCandidate
 from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.referee.subjects import call_proxy
-from swarmpipe.replication.download import Source, create_sources
-from swarmpipe.runlog.referees import REPLY_INTERVAL_S
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.replication.download import Source, download_update
+from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
+from swarmpipe.replication.stored_steps import (
+    MissingStepError,
+    fetch_snapshot,
+    has_snapshot,
+    put_snapshot,
+    put_update,
+)
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
+from swarmpipe.store.base import Store
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
-RETRY_DELAY_S = 0.25
+RETRY_DELAY_S = 0.1
+MAX_RETRY_DELAY_S = 1.0
 
 
 @dataclass
 class Attempt:
-    key: tuple[bytes, StepSummary, int]  # with the round id and the supervisor id of its StoreCandidate
-    task: asyncio.Task[StoreStatus]
+    request: StoreCandidate  # the latest, which has the current sources
+    supervisor_id: int
+    task: asyncio.Task[None] | None = None
+    weights_root: bytes = b""
+    reason: str = "it has not started"
+    is_unserved: bool = False
+    tiles: dict[bytes, bytes] = field(default_factory=dict)  # by digest, also of an earlier revision of the result
 
 
 class CandidateStore:
-    """After a step has missed its timeout, later steps are declined until the stage has caught up with that step."""
-
     def __init__(
-        self, stages: Sequence[StageCopy], endpoint: Endpoint, tasks: TaskSet, events: EventLog, changes: Notifier
+        self, store: Store, stages: Sequence[StageCopy], endpoint: Endpoint, tasks: TaskSet, events: EventLog
     ) -> None:
+        self._store = store
         self._stages = stages
         self._endpoint = endpoint
         self._tasks = tasks
         self._events = events
-        self._changes = changes
-        self._requests: dict[int, StoreCandidate] = {}  # the latest, by stage index; it has the current sources
-        self._attempts: dict[int, Attempt] = {}
-        self._missed_steps = [-1] * len(stages)
+        self._attempts: dict[int, Attempt] = {}  # by stage index
+        self._requests = Notifier()
 
-    async def handle_request(self, connection: Connection, request: StoreCandidate) -> StoreStatus:
-        index, attempt = request.stage_index, self._attempts.get(request.stage_index)
-        if attempt and not attempt.task.done() and attempt.key[1].step < request.summary.step:
-            self._missed_steps[index] = attempt.key[1].step  # It was saved without this referee.
-        if self._stages[index].step < self._missed_steps[index] < request.summary.step:
-            return StoreStatus("declined")
-        self._requests[index], key = request, (request.round_id, request.summary, request.supervisor_id)
-        if attempt is None or attempt.key != key:
-            if attempt:
-                attempt.task.cancel()
-            self._attempts[index] = attempt = Attempt(key, self._tasks.spawn(self._store_step(request)))
-        await asyncio.wait([attempt.task], timeout=REPLY_INTERVAL_S)
-        if not attempt.task.done() or attempt.task.cancelled():
-            return StoreStatus("pending")
-        if attempt.task.result().outcome != "declined" and self._attempts.get(index) is attempt:
-            del self._attempts[index]  # A repeated request reads the disk again.
-        return attempt.task.result()
+    def handle_request(self, connection: Connection, request: StoreCandidate) -> None:
+        candidate, supervisor_id = request.candidate, connection.peer.node_id
+        attempt = previous = self._attempts.get(candidate.stage_index)
+        if attempt is None or attempt.request.candidate != candidate:
+            attempt = self._attempts[candidate.stage_index] = Attempt(request, supervisor_id)
+            if previous and previous.task:
+                previous.task.cancel()
+                attempt.tiles = previous.tiles if previous.request.candidate.step == candidate.step else {}
+        else:
+            attempt.request, attempt.supervisor_id = request, supervisor_id
+            self._send_status(attempt)
+        # Replicas download given weights from the cache, which may have been wiped.
+        if attempt.task is None or (candidate.weights_root and attempt.task.done()):
+            attempt.task = self._tasks.spawn(self._store_candidate(attempt))
+        self._requests.notify()
 
-    async def _store_step(self, request: StoreCandidate) -> StoreStatus:
-        index, summary, reason = request.stage_index, request.summary, f"timeout_s={request.timeout_s:.3g} has passed"
-        stage, awaits_holders = self._stages[index], bool(request.supervisor_id)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(request.timeout_s) as timeout:
-                while True:
-                    try:
-                        await stage.fetch_candidate(summary, self._create_sources(self._requests[index]))
-                        if awaits_holders:  # A late upload must not leave too little time for the root.
-                            timeout.reschedule(asyncio.get_running_loop().time() + request.timeout_s)
-                            awaits_holders = False
-                        await stage.verify_candidate(summary, self._changes)
-                        if request.supervisor_id:
-                            root = await asyncio.to_thread(stage.compute_candidate_root, summary)
-                            if root != summary.weights_root:
-                                return self._reject_step(request, "reported a false weights root")
-                    except (UnavailableError, OSError) as error:
-                        reason, awaits_holders = str(error), awaits_holders and not isinstance(error, OSError)
-                        await asyncio.sleep(RETRY_DELAY_S)
-                    else:
-                        self._missed_steps[index] = -1
-                        return StoreStatus("stored")
-        if awaits_holders and self._endpoint.get_connection(request.supervisor_id):
-            return self._reject_step(request, f"did not serve its update to the referee: {reason}")
-        self._missed_steps[index] = summary.step
-        self._events.emit("store_failed", stage_index=index, step=summary.step, reason=reason)
-        return StoreStatus("declined")
+    def _send_status(self, attempt: Attempt) -> None:
+        candidate = attempt.request.candidate
+        reason = self._stages[candidate.stage_index].error or attempt.reason
+        if connection := self._endpoint.get_connection(attempt.supervisor_id):
+            with contextlib.suppress(UnavailableError):
+                connection.send(CandidateStatus(candidate, attempt.weights_root, reason, attempt.is_unserved))
 
-    def _create_sources(self, request: StoreCandidate) -> list[Source]:
-        """Every holder has a session with its supervisor, so no broken link excuses a failure on that route."""
+    async def _store_candidate(self, attempt: Attempt) -> None:
+        candidate, delay_s, failure = attempt.request.candidate, RETRY_DELAY_S, ""
+        stage = self._stages[candidate.stage_index]
+        while True:
+            try:
+                store_step = self._store_update if candidate.update_root else self._store_snapshot
+                attempt.weights_root = await store_step(attempt, stage)
+                return self._send_status(attempt)
+            except (MissingStepError, ProtocolError, UnavailableError, OSError) as error:
+                attempt.is_unserved |= isinstance(error, ProtocolError)
+                if failure != str(error) and not attempt.is_unserved:
+                    fields = {"stage_index": candidate.stage_index, "step": candidate.step}
+                    self._events.emit("store_failed", reason=str(error), **fields)
+                attempt.reason = failure = str(error)
+            await asyncio.sleep(delay_s)
+            delay_s = min(MAX_RETRY_DELAY_S, 1.5 * delay_s)
 
-        def request_chunks(node_id: int, message: FetchChunks, timeout_s: float) -> Awaitable[Chunks]:
-            return call_proxy(self._endpoint, request.supervisor_id, ProxyFetch(node_id, message), timeout_s)
+    async def _store_snapshot(self, attempt: Attempt, stage: StageCopy) -> bytes:
+        """Store step 0 or the step of a rollback, and keep it in the cache."""
+        candidate, cache = attempt.request.candidate, stage.checkpoints
+        summary = StepSummary(candidate.step, 0.0, b"", candidate.weights_root)
+        attempt.reason = f"it is storing the weights of step {candidate.source_step}"
+        await stage.wait_for_step(-1)
+        if candidate.weights_root and await has_snapshot(self._store, candidate.stage_index, summary):
+            return (await fetch_snapshot(self._store, cache, summary)).root
+        if candidate.weights_root:
+            saved = await stage.load_step(candidate.source_step)
+            await asyncio.to_thread(cache.put_candidate, candidate.step, saved.get_snapshot())
+        else:
+            await asyncio.to_thread(cache.create_initial_step, saved := SavedWeights(stage.layout))
+        await put_snapshot(self._store, stage.layout, candidate.step, saved.get_snapshot())
+        return saved.root
 
-        if not request.supervisor_id:
-            return create_sources(request.sources)
-        return [Source(contact, functools.partial(request_chunks, contact.node_id)) for contact in request.sources]
+    async def _store_update(self, attempt: Attempt, stage: StageCopy) -> bytes:
+        candidate = attempt.request.candidate
+        await stage.wait_for_step(-1)  # A stage that is not cached is loaded during the download.
+        update = await self._download_update(attempt, stage)
+        upload = self._tasks.spawn(put_update(self._store, candidate.stage_index, candidate.step, update))
+        try:
+            attempt.reason = f"it is loading step {candidate.step - 1} from the store, or computing the root"
+            await stage.wait_for_step(candidate.step - 1)
+            weights_root = await asyncio.to_thread(_compute_root, stage, candidate, update)
+            attempt.reason = "it is writing to the store"
+            if stage.checkpoints.is_snapshot_step(candidate.step):  # This bounds the updates that rebuild any step.
+                await stage.store_base(candidate.step - 1)
+            await upload
+        finally:
+            upload.cancel()
+        attempt.tiles = {}
+        return weights_root
 
-    def _reject_step(self, request: StoreCandidate, failure: str) -> StoreStatus:
-        reason = f"the minority of the replicas that prepared step {request.summary.step} {failure}"
-        return StoreStatus("rejected", reason)
+    async def _download_update(self, attempt: Attempt, stage: StageCopy) -> Blob:
+        """Every replica has a session with its supervisor, so no broken link excuses a failure on that route."""
+
+        async def request_chunks(node_id: int, message: FetchChunks, timeout_s: float) -> Chunks:
+            return await call_proxy(self._endpoint, attempt.supervisor_id, ProxyFetch(node_id, message), timeout_s)
+
+        def keep_tile(digest: bytes, tile: bytes) -> None:
+            attempt.tiles[digest], attempt.is_unserved = tile, False
+
+        root = attempt.request.candidate.update_root
+        if (empty := Blob([b""] * len(stage.layout.tiles))).root == root:
+            return empty
+        attempt.reason = "it is downloading the update"
+        await self._requests.wait_until(lambda: attempt.request.source_ids)
+        node_ids = attempt.request.source_ids
+        sources = [Source(Contact(item, "", 0), functools.partial(request_chunks, item)) for item in node_ids]
+        try:
+            update = await download_update(self._endpoint, sources, stage.layout, root, attempt.tiles.get, keep_tile)
+        except UnavailableError:
+            attempt.is_unserved = True
+            raise
+        attempt.is_unserved = False
+        return update
+
+
+def _compute_root(stage: StageCopy, candidate: Candidate, update: Blob) -> bytes:
+    """Cache the update, and return its weights root. Raises ProtocolError for a tile that replicas refuse. Blocking."""
+    for tile, payload in zip(stage.layout.tiles, update.chunks, strict=True):
+        validate_published_tile(stage.layout.config, tile, payload)
+    stage.checkpoints.put_update(candidate.step, update)
+    read_tile = stage.saved.open_step(candidate.step - 1, [(candidate.learning_rate, update)])
+    tile_roots = b"".join(hash_weight_tile(view_bytes(read_tile(tile))) for tile in stage.layout.tiles)
+    summary = StepSummary(candidate.step, candidate.learning_rate, candidate.update_root, hash_bytes(tile_roots))
+    stage.candidate_roots = summary, tile_roots
+    return summary.weights_root

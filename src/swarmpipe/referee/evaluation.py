@@ -20,9 +20,8 @@ from swarmpipe.runlog.referees import POLL_INTERVAL_S, RefereeMonitor
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import DamagedArchiveError
-from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.transport.endpoint import Endpoint, Priority
-from swarmpipe.verification.materials import MissingWeightsError
+from swarmpipe.verification.materials import MissingWeightsError, TileReader
 
 PART_BYTES = 4 << 20
 PART_TIMEOUT_S = 60.0
@@ -155,7 +154,10 @@ class Evaluator:
 
     async def _compute_locally(self, evaluation: Evaluation, indices: range, inputs: Sequence[Floats]) -> Result:
         config, step = self._get_config(evaluation.settings_step), evaluation.step
-        is_cancelled = False
+        is_cancelled, stages = False, self._stages[indices.start : indices.stop]
+
+        async def open_steps(step: int) -> dict[int, TileReader]:
+            return {stage.layout.stage_index: await stage.open_step(step) for stage in stages}
 
         def compute() -> Result:
             try:
@@ -169,15 +171,11 @@ class Evaluator:
             activations = inputs[0] if indices.start else None
             if evaluation.is_backward:
                 gradient = inputs[-1] if indices.stop < config.model.stage_count else None
-                stages = self._stages[indices.start : indices.stop]
-                return measure_norms(
-                    stages, step, tokens, evaluation.has_parent, activations, gradient, evaluation.precision
-                )
-            # The readers are opened at once, because a step that has become old must be rebuilt from its files.
-            get_weights = {index: self._stages[index].open_step(step) for index in indices}.__getitem__
+                layouts = [stage.layout for stage in stages]
+                return measure_norms(layouts, readers, parents, tokens, activations, gradient, evaluation.precision)
             outputs = forward_stages(
                 config,
-                get_weights,
+                readers.__getitem__,
                 tokens,
                 evaluation.precision,
                 indices,
@@ -188,8 +186,10 @@ class Evaluator:
 
         kind = "heldout" if evaluation.split == "report" else "probe"
         try:
+            readers = await open_steps(step)
+            parents = await open_steps(step - 1) if evaluation.is_backward and evaluation.has_parent else {}
             return await self._threads[evaluation.split].run(kind, compute)
-        except (DamagedFileError, DamagedArchiveError) as error:
+        except (UnavailableError, DamagedArchiveError, OSError) as error:
             raise MissingWeightsError(str(error)) from error
         finally:
             is_cancelled = True  # Cancelling the task does not interrupt the thread.

@@ -8,10 +8,9 @@ from pathlib import Path
 import numpy as np
 
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import Tile
+from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.tile_threads import map_tiles
-from swarmpipe.referee.stages import StageCopy
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.arrays import Floats, Tokens
@@ -63,43 +62,43 @@ class MetricsWriter:
 
 
 def measure_norms(
-    stages: Sequence[StageCopy],
-    step: int,
+    stages: Sequence[StageLayout],
+    readers: Mapping[int, TileReader],
+    parent_readers: Mapping[int, TileReader],
     tokens: Tokens,
-    has_parent: bool,
     activations: Floats | None,
     gradient: Floats | None,
     precision: Precision = "fp32",
 ) -> tuple[Floats, dict[str, float]]:
     """Return the gradient before stages, and the L2 norms of each one's weights, update and gradient on tokens.
 
+    The readers are by stage index. Without parent_readers, which read the previous step, there is no update norm.
     activations are those before stages and gradient that after them; each is None at its end of the model.
     Workers rescale gradients at every stage, so only this backward pass shows their true size. One stage is resident.
     """
     norms: dict[str, float] = {}
-    readers = {stage.layout.stage_index: stage.open_step(step) for stage in stages}  # before later steps replace it
 
-    def record_norm(name: str, stage: StageCopy, read_tile: TileReader, read_base: TileReader | None = None) -> None:
+    def record_norm(name: str, stage: StageLayout, read_tile: TileReader, read_base: TileReader | None = None) -> None:
         def sum_squares(tile: Tile) -> float:
             values = read_tile(tile) - read_base(tile) if read_base else read_tile(tile)
             return float(np.square(values, dtype=np.float64).sum())
 
-        square_sum = sum(map_tiles(sum_squares, stage.layout.tiles))
-        norms[f"{name}/stage_{stage.layout.stage_index:02d}"] = square_sum**0.5
+        square_sum = sum(map_tiles(sum_squares, stage.tiles))
+        norms[f"{name}/stage_{stage.stage_index:02d}"] = square_sum**0.5
 
-    def load_stage(stage: StageCopy) -> StageExecutor:
-        executor = StageExecutor(stage.layout, precision)
-        executor.load_tiles(readers[stage.layout.stage_index])
+    def load_stage(stage: StageLayout) -> StageExecutor:
+        executor = StageExecutor(stage, precision)
+        executor.load_tiles(readers[stage.stage_index])
         return executor
 
     inputs: list[Floats | Tokens] = [tokens[:, :-1] if activations is None else activations]
     for stage in stages[:-1]:
         inputs.append(load_stage(stage).forward(inputs[-1]))
     for stage in reversed(stages):
-        record_norm("weight_norm", stage, read_tile := readers[stage.layout.stage_index])
-        if has_parent:
-            record_norm("update_norm", stage, read_tile, stage.open_step(step - 1))
-        executor, values = load_stage(stage), np.zeros(stage.layout.parameter_count, np.float32)
+        record_norm("weight_norm", stage, read_tile := readers[stage.stage_index])
+        if parent_readers:
+            record_norm("update_norm", stage, read_tile, parent_readers[stage.stage_index])
+        executor, values = load_stage(stage), np.zeros(stage.parameter_count, np.float32)
         if gradient is None:
             gradient, _ = executor.backward_loss(np.asarray(inputs.pop(), np.float32), tokens[:, 1:], values)
         else:

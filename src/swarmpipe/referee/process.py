@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture
-from swarmpipe.model.layout import create_layout
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
@@ -27,16 +26,18 @@ from swarmpipe.protocol.referee_messages import (
     RefereeReport,
     RefereeStarted,
     RefereeStatus,
-    RetainSteps,
     RiskScores,
+    StoreCandidate,
 )
+from swarmpipe.referee.candidates import CandidateStore
+from swarmpipe.referee.convictions import ConvictionStore
 from swarmpipe.referee.evaluation import Evaluator
 from swarmpipe.referee.heldout import HeldoutMeter, compute_idle_s, create_evaluation
 from swarmpipe.referee.metrics import MetricsWriter
 from swarmpipe.referee.path_scores import ALARM_SCORE
 from swarmpipe.referee.scoring import Scorer
-from swarmpipe.referee.stages import AccountedThread, StageCopy
-from swarmpipe.referee.storage import StageStorage
+from swarmpipe.referee.stages import CACHE_DIRECTORY_NAME, AccountedThread, StageCopy
+from swarmpipe.referee.storage import StageCache
 from swarmpipe.referee.verdicts import VerdictService
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.divergence import is_loss_elevated
@@ -44,7 +45,7 @@ from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runlog.follower import LogFollower
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.messages import AddReferee, AnnounceReferee, GetDiskSpace, OperateReply, ReportLoss
-from swarmpipe.runlog.referees import RefereeMonitor
+from swarmpipe.runlog.referees import RefereeMonitor, list_referees
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
@@ -68,7 +69,7 @@ class RefereeSettings:
     dataset: str | None = None  # replaces the location in run.json; it must include the held-out splits
     thread_count: int = 1
     device: str = "cpu"  # of replays
-    retained_steps: int | None = None  # besides those that open audits need; None follows audit_deadline_s
+    retained_steps: int | None = None  # in the cache; None keeps two snapshot intervals
     writes_tensorboard: bool = True
     is_verbose: bool = False
 
@@ -138,17 +139,19 @@ class Referee:
             raise UserError("the referee's dataset is not the one that the run was created with")
         await self._join_referees()
         self._monitor = monitor = RefereeMonitor(endpoint, self.lab.description, state, self._handle_referee_change)
-        config = state.get_config(0)
-        retained_steps = settings.retained_steps or config.referee_retained_steps
+        cache_directory, cached_steps = settings.directory / CACHE_DIRECTORY_NAME, settings.retained_steps or 0
         self._stages = [
-            StageCopy(self._client, archive, settings.directory, create_layout(config, index), retained_steps)
-            for index in range(config.model.stage_count)
+            StageCopy(self.store, archive, state, cache_directory, index, cached_steps, self._changes)
+            for index in range(len(state.stages))
         ]
+        convictions = ConvictionStore(self.store, state, self._client, self.events, self._changes)
+        self._tasks.spawn_service(convictions.scan_verdicts())
+        await self._changes.wait_until(lambda: convictions.is_loaded)  # A stored verdict precedes the next commit.
         grant_public_key = self.lab.load_secret().grant_signer.public_key
-        self._service = service = VerdictService(
+        self._service = VerdictService(
             settings.directory,
             state,
-            monitor,
+            convictions,
             self._stages,
             self._client,
             grant_public_key,
@@ -157,24 +160,22 @@ class Referee:
             self._changes,
             settings.device,
         )
-        self._storage = StageStorage(
-            settings.directory, state, self._stages, endpoint, monitor, service, self.events, self._changes
-        )
+        StageCache(state, self._stages, endpoint, monitor, self.events, self._changes).start_services(self._tasks)
+        self._candidates = CandidateStore(self.store, self._stages, endpoint, self._tasks, self.events)
         threads = {"report": evaluation, "scoring": scoring}
         mixture = Mixture(self._dataset, state.config, state.data_phases, settings.directory / "dataset-cache")
         self._evaluator = Evaluator(endpoint, monitor, state.get_config, self._stages, mixture.open_dataset, threads)
         self._scorer = Scorer(state.get_config, self._stages, self._evaluator, scoring)
         endpoint.register(AuditAssignment, self._handle_task, COORDINATORS)
-        endpoint.register(RetainSteps, self._handle_retention, COORDINATORS)
+        endpoint.register(StoreCandidate, self._handle_candidate, COORDINATORS)
         endpoint.register(PathLosses, self._handle_losses, COORDINATORS)
         endpoint.register(GetDiskSpace, lambda *_: self.lab.read_disk_space(), COORDINATORS)
         endpoint.register(GetRefereeStatus, self._create_status, ["coordinator", "referee"])
         for contact in state.list_supervisor_contacts(self.lab.description.coordinators).values():
             endpoint.send(contact, RefereeStarted())
-        self._storage.start_services(self._tasks, self.lab.description.coordinators, lambda: self._follower.is_current)
         self._tasks.spawn_service(monitor.run())
-        self._tasks.spawn(service.resend_flags())
-        self._tasks.spawn_service(service.repeat_save_delays())
+        self._tasks.spawn_service(convictions.resend_flags())
+        self._tasks.spawn_service(convictions.repeat_delays())
         self._tasks.spawn_service(self._evaluate_steps())
         self._tasks.spawn_service(self._score_steps())
         while True:
@@ -188,7 +189,6 @@ class Referee:
 
     def _handle_referee_change(self, node_id: int) -> None:
         self.events.emit("referee_changed", referee_id=node_id, is_available=node_id in self._monitor.statuses)
-        self._storage.request_repair()
         self._changes.notify()
 
     def _handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
@@ -199,7 +199,7 @@ class Referee:
 
         async def verify_and_report() -> None:
             try:
-                with contextlib.suppress(OSError):  # no flag without evidence on disk; the supervisor retries
+                with contextlib.suppress(OSError):  # The supervisor retries.
                     verdict = await self._service.verify_assignment(assignment)
                     report = AuditReport(assignment.task_id, assignment.stage_index, verdict)
                     if contact := self._state.list_supervisor_contacts(coordinators).get(self._task_supervisors[key]):
@@ -212,8 +212,10 @@ class Referee:
         if not is_running:
             self._tasks.spawn(verify_and_report())
 
-    def _handle_retention(self, connection: Connection, message: RetainSteps) -> None:
-        self._storage.audited_steps[message.stage_index] = message.steps
+    def _handle_candidate(self, connection: Connection, request: StoreCandidate) -> None:
+        if request.candidate.step > self._state.next_step:
+            self._follower.request_read()
+        self._candidates.handle_request(connection, request)
 
     def _handle_losses(self, connection: Connection, message: PathLosses) -> None:
         self._scorer.add_losses(message.samples)
@@ -225,15 +227,13 @@ class Referee:
         if not self._follower.is_current:
             raise UnavailableError("this referee cannot follow the log")
         steps = {index: stage.step for index, stage in enumerate(self._stages) if stage.step >= 0}
-        service, dataset_error = self._service, self._evaluator.dataset_errors.get((0, "report"), "")
-        return RefereeStatus(
-            steps, service.task_counts.total(), self._stages[0].retained_steps, service.evidence_error, dataset_error
-        )
+        dataset_error = self._evaluator.dataset_errors.get((0, "report"), "")
+        return RefereeStatus(steps, self._service.task_counts.total(), dataset_error)
 
     def _is_lead(self) -> bool:
         """Return whether this is the first available referee, which drives the evaluation and computes the scores."""
         node_ids = [contact.node_id for contact in self._monitor.referees]
-        return next(i for i in node_ids if i == self._node_id or i in self._monitor.statuses) == self._node_id
+        return next((i for i in node_ids if i == self._node_id or i in self._monitor.statuses), 0) == self._node_id
 
     async def _announce_contact(self) -> None:
         """Only the log names an added referee, and a coordinator may need this one before it can read the log."""
@@ -243,11 +243,13 @@ class Referee:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _join_referees(self) -> None:
-        """A referee that `admin add-referee` created enters the log at its first start."""
-        if contact := self.lab.description.added_referee:
+        """A referee that `admin add-referee` created, or that was removed, enters the log when it starts."""
+        description, contact = self.lab.description, self.lab.get_own_contact()
+        await self._changes.wait_until(lambda: self._follower.is_current)
+        if contact not in list_referees(description, self._state):
             if rejection := (await self._client.call(AddReferee(contact), OperateReply, math.inf)).rejection:
                 raise UserError(f"this referee cannot join the run: {rejection}")
-            await self._changes.wait_until(lambda: contact in self._state.added_referees)
+            await self._changes.wait_until(lambda: contact in list_referees(description, self._state))
 
     def _send_to_supervisor(self, stage_index: int, message: Message) -> None:
         if contact := self._state.find_supervisor(stage_index, self.lab.description.coordinators):

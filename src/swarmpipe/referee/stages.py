@@ -1,10 +1,11 @@
-"""A referee's copy of a stage, and the threads that it computes on."""
+"""A referee's cache of a stage, and the threads that it computes on."""
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -12,27 +13,33 @@ from typing import TypeVar
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
-from swarmpipe.protocol.weights_tree import hash_weight_tile
-from swarmpipe.protocol.work import get_checked_steps
-from swarmpipe.replication.catch_up import StageFollower
-from swarmpipe.replication.checkpoints import Checkpoints, HashedFiles, get_checkpoint_directory
-from swarmpipe.replication.download import Source, create_sources
-from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
+from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.download import Source, download_update
+from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.replication.snapshot_download import SnapshotDownload
-from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.replication.stored_steps import (
+    MissingStepError,
+    fetch_snapshot,
+    fetch_update,
+    find_history,
+    load_step,
+    put_snapshot,
+)
 from swarmpipe.runlog.replica import read_summaries
-from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.storage.files import delete_directory, delete_file
+from swarmpipe.store.base import Store
+from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.materials import MissingWeightsError, TileReader
 
 T = TypeVar("T")
 
-PIN_LIFETIME_S = 3600.0
+CACHE_DIRECTORY_NAME = "cache"
 
 
 class AccountedThread:
@@ -57,34 +64,39 @@ class AccountedThread:
 
 
 class StageCopy:
-    """The latest saved step, retained_steps earlier ones, and those that open audits need."""
+    """The latest saved step in memory, and the files of recent ones. All of it can be loaded from the store again."""
 
     def __init__(
-        self, client: CoordinatorClient, archive: Archive, directory: Path, layout: StageLayout, retained_steps: int
+        self,
+        store: Store,
+        archive: Archive,
+        state: RunState,
+        directory: Path,
+        stage_index: int,
+        cached_steps: int,
+        changes: Notifier,
     ) -> None:
-        self.layout = layout
-        self.retained_steps = retained_steps
-        self._directory = get_checkpoint_directory(directory, layout.stage_index)
-        self._layouts = {layout.config: layout}
-        self._client = client
+        """changes announces each new step of state and of this copy."""
+        self.layout = layout = create_layout(state.get_config(0), stage_index)
+        self.step = -1  # of saved, once its root has matched the log
+        self.error = ""  # why this copy does not reach the saved step
+        self.candidate_roots: tuple[StepSummary, bytes] | None = None  # the tile roots of the latest candidate
+        self.saved = SavedWeights(layout)
+        self.checkpoints = Checkpoints(directory / f"stage-{stage_index}", layout, cached_steps, is_durable=False)
+        self._store = store
         self._archive = archive
-        self._download_lock = asyncio.Lock()
-        self._follow_lock = asyncio.Lock()
-        self._pin_end_times: dict[int, float] = {}  # by step
-        self._open_files()
-
-    def _open_files(self) -> None:
-        self.saved = SavedWeights(self.layout)
-        self.checkpoints = Checkpoints(self._directory, self.layout, self.retained_steps)
-        self._follower = StageFollower(self._client.endpoint, self.saved, self.checkpoints, needs_earlier_steps=True)
-
-    @property
-    def has_files(self) -> bool:
-        return bool(self.checkpoints.list_segments())
+        self._state = state
+        self._changes = changes
+        self._layouts = {layout.config: layout}
+        self._interval = layout.config.membership.snapshot_steps
+        self._use_step = -math.inf  # the saved step at the latest request for this stage
+        self._base_step = -1  # The store is known to have the snapshot of this step.
+        self._load_lock = asyncio.Lock()
+        self._snapshot_lock = asyncio.Lock()
 
     @property
-    def step(self) -> int:
-        return self._follower.durable_step
+    def is_in_use(self) -> bool:
+        return self._state.step <= self._use_step + self._interval
 
     def get_layout(self, config: RunConfig) -> StageLayout:
         """Return the same object for the same settings, since executors are cached by it."""
@@ -92,174 +104,123 @@ class StageCopy:
             self._layouts[config] = create_layout(config, self.layout.stage_index)
         return self._layouts[config]
 
-    async def catch_up(
-        self, audited_steps: Iterable[int], return_steps: Iterable[int] = (), referees: Sequence[Contact] = ()
-    ) -> None:
-        """audited_steps are those at which the open checks were opened."""
-        pinned_steps = {step for opened in audited_steps for step in get_checked_steps(self.layout.config, opened)}
-        self._pin_end_times = {step: end for step, end in self._pin_end_times.items() if time.monotonic() < end}
-        self.checkpoints.pinned_steps = pinned_steps.union(return_steps, self._pin_end_times)
-        async with self._follow_lock:
-            await self._follower.catch_up(await self._fetch_sources(referees))
+    async def wait_for_step(self, step: int) -> None:
+        """Make the referee follow this stage for a snapshot interval, and return once it has reached step."""
+        was_in_use, self._use_step = self.is_in_use, self._state.step
+        if not was_in_use or self.saved.is_damaged:
+            self._changes.notify()
+        await self._changes.wait_until(lambda: self.step >= step and not self.saved.is_damaged)
 
-    def pin_step(self, step: int) -> None:
-        """Keep the files of a step that is about to leave the retained ones, for PIN_LIFETIME_S."""
-        oldest_step = self.step - self.retained_steps
-        if abs(step - oldest_step) <= 2 * self.layout.config.membership.snapshot_steps:
-            self._pin_end_times[step] = time.monotonic() + PIN_LIFETIME_S
-            self.checkpoints.pinned_steps = {*self.checkpoints.pinned_steps, step}
-
-    async def verify_files(self) -> bool:
-        """See StageFollower.verify_files."""
-        return await self._follower.verify_files()
-
-    async def fetch_candidate(self, summary: StepSummary, sources: Sequence[Source]) -> None:
-        if summary.update_root:
-            await self._follower.fetch_update(summary, sources)
-
-    async def verify_candidate(self, summary: StepSummary, changes: Notifier) -> None:
-        """Return once intact files rebuild a step that is not saved yet. changes announces each new self.step."""
-        if not summary.update_root:  # prepare_rollback writes this snapshot
-            if not await asyncio.to_thread(self.checkpoints.get_snapshot, summary):
-                raise UnavailableError(f"the weights of the rollback to step {summary.step} are not rebuilt yet")
-            return
-        await changes.wait_until(lambda: self.step >= summary.step - 1)
+    async def catch_up(self) -> None:
+        """Reach the saved step. Only one task may call this, verify_files and clear."""
+        history = list(self._state.stages[self.layout.stage_index].history)
+        later = [summary for summary in history if summary.step > self.step]
         try:
-            await self.verify_files()
+            if self.step < 0 or later[0].step != self.step + 1 or not all(item.update_root for item in later):
+                later = await self._load_base(history[-1].step)
+            for summary in later:
+                await self._advance_step(summary, summary is later[-1] or summary.step % self._interval == 0)
+        except (DamagedFileError, OSError):
+            self.step = -1
+            raise
         finally:
-            changes.notify()
-        if not await asyncio.to_thread(self.checkpoints.get_update, summary):
-            raise UnavailableError(f"the update of step {summary.step} cannot be read back")
+            self.step = self.step if self.step == self.saved.step else -1
 
-    def compute_candidate_root(self, summary: StepSummary) -> bytes:
-        """Return the weights root that follows from the update that fetch_candidate has stored. Blocking."""
-        if (update := self.checkpoints.get_update(summary)) is None:
-            raise UnavailableError(f"the update of step {summary.step} cannot be read back")
-        read_tile = self.saved.open_step(summary.step - 1, [(summary.learning_rate, update)])
-        return hash_bytes(b"".join(hash_weight_tile(view_bytes(read_tile(tile))) for tile in self.layout.tiles))
+    async def verify_files(self) -> None:
+        """Forget the step if its files are damaged or deleted, so that catch_up loads it again."""
+        if self.step >= 0 and (
+            self.saved.is_damaged or not await asyncio.to_thread(self.checkpoints.holds_served_step)
+        ):
+            self.step = -1
 
-    async def repair_step(self, step: int, referees: Sequence[Contact]) -> None:
-        """Replace the missing or damaged files of step: from earlier steps, the stage's replicas or referees."""
-        await asyncio.to_thread(self._rebuild_snapshot, step)
-        if not await asyncio.to_thread(self.list_held_steps, step, step, "changed"):
-            await self.copy_steps([step], (await self._fetch_sources(referees)).contacts)
+    async def clear(self) -> None:
+        self.step, self.saved, self.error = -1, SavedWeights(self.layout), ""
+        await asyncio.to_thread(delete_directory, self.checkpoints.directory)
 
-    def _rebuild_snapshot(self, step: int) -> None:
-        """Store the snapshot of step's segment if it is missing and the previous segment leads to it. Blocking."""
-        if (history := self._read_history(step)) and not self.list_held_steps(step, step, "changed"):
-            first = history[0]
-            if first.update_root and (
-                saved := self.checkpoints.rebuild_step([*self._read_history(first.step - 1), first])
-            ):
-                self.checkpoints.put_candidate(first.step, saved.get_snapshot())
+    def lacks_base(self, step: int) -> bool:
+        """Return whether the store may lack the latest snapshot step up to step."""
+        return self._base_step < step - step % self._interval
 
-    async def _fetch_sources(self, referees: Sequence[Contact]) -> Sources:
-        stage_index = self.layout.stage_index
-        sources = await self._client.call(GetSources(stage_index), Sources, affinity=stage_index)
-        return Sources(sources.history, [*sources.contacts, *referees])
+    async def store_base(self, step: int) -> None:
+        """Put the latest snapshot step up to step in the store, unless that has it or a later one."""
+        async with self._snapshot_lock:
+            if self.lacks_base(step):
+                history = await find_history(self._store, self._archive, self.layout, step)
+                base = [history[0], *(item for item in history if item.step % self._interval == 0)][-1]
+                if base is not history[0]:
+                    snapshot = await asyncio.to_thread(self.checkpoints.get_snapshot, base)
+                    snapshot = snapshot or (await self.load_step(base.step)).get_snapshot()
+                    await put_snapshot(self._store, self.layout, base.step, snapshot)
+                self._base_step = max(self._base_step, base.step)
 
-    def select_retained(self, steps: Iterable[int], retained_steps: int) -> set[int]:
-        return {step for step in steps if step >= self.step - retained_steps or step in self.checkpoints.pinned_steps}
+    async def load_step(self, step: int) -> SavedWeights:
+        async with self._load_lock:
+            return await load_step(self._store, self._archive, self.checkpoints, step)
 
-    async def release_files(self) -> bool:
-        """Delete the stage from memory and disk, unless a download is in progress. Return whether it did."""
-        if self._follow_lock.locked() or self._download_lock.locked():
-            return False
-        released_directory = self._directory.with_name("released")
-        if released_directory.exists():  # of an interrupted release
-            delete_directory(released_directory)
-        self._directory.rename(released_directory)
-        self._open_files()
-        await asyncio.to_thread(delete_directory, self._directory.parent)
-        return True
-
-    def read_weights(self, step: int) -> Floats:
-        """Return a copy of a saved step. Blocking."""
-        try:
-            return self.saved.read_weights(step)
-        except UnavailableError:
-            return self._rebuild_step(step).read_weights(step)
-
-    def open_step(self, step: int) -> TileReader:
-        """Return a reader of a saved step, which occupies no memory. Blocking."""
-        try:
-            return self.saved.open_step(step)
-        except UnavailableError:
-            return self._rebuild_step(step).open_step(step)
-
-    async def download_step(self, step: int, sources: Sequence[Source]) -> None:
-        """Store what sources have of a step that was saved while this process was down. The log's roots verify it."""
-        async with self._download_lock:
-            await self._download_step(step, sources)
-
-    async def _download_step(self, step: int, sources: Sequence[Source]) -> None:
-        history = await asyncio.to_thread(self._read_history, step)
-        held_steps, base_step = await asyncio.to_thread(self.checkpoints.list_held_steps, history, "changed"), step
-        for summary in reversed(history):
-            if (base_step := summary.step) in held_steps:
-                break
-            with contextlib.suppress(UnavailableError):
-                await self._download_snapshot(summary, sources)
-                break
+    async def open_step(self, step: int) -> TileReader:
+        """Return a reader of a saved step, which occupies no memory. Raises MissingWeightsError."""
+        await self.wait_for_step(step)
         with contextlib.suppress(UnavailableError):
-            for summary in history:
-                if summary.step > base_step:
-                    await self._follower.fetch_update(summary, sources)
+            return self.saved.open_step(step)
+        try:
+            return (await self.load_step(step)).open_step(step)
+        except MissingStepError as error:
+            history = await self.read_history(step)  # of what download_step has fetched
+            if history and (saved := await asyncio.to_thread(self.checkpoints.rebuild_step, history)):
+                return saved.open_step(step)
+            raise MissingWeightsError(str(error)) from error
 
-    async def copy_steps(self, steps: Collection[int], referees: Sequence[Contact]) -> None:
-        """Store what referees have of steps, and of the earlier steps of their segments."""
-        sources, interval = create_sources(referees), self.layout.config.membership.snapshot_steps
-        for last_step in {step // interval: step for step in sorted(steps)}.values() if referees else ():
-            async with self._download_lock:
-                history = await asyncio.to_thread(self._read_history, last_step)
-                held_steps = set(await asyncio.to_thread(self.checkpoints.list_held_steps, history, "changed"))
-                for summary in [summary for summary in history if summary.step not in held_steps]:
-                    with contextlib.suppress(UnavailableError):
-                        await self._copy_step(summary, sources, summary.step - 1 in held_steps)
-                        held_steps.add(summary.step)
-
-    async def _copy_step(self, summary: StepSummary, sources: Sequence[Source], has_previous_step: bool) -> None:
-        """A source that has downloaded the step as a snapshot lacks its update."""
-        if summary.update_root and has_previous_step:
+    async def download_step(self, endpoint: Endpoint, step: int, sources: Sequence[Source]) -> None:
+        """Cache what sources have of a step that the store has released. The log's roots verify it."""
+        async with self._load_lock:
+            history, base_step = await self.read_history(step), step
+            held_steps = await asyncio.to_thread(self.checkpoints.list_held_steps, history, "changed")
+            for summary in reversed(history):
+                with contextlib.suppress(UnavailableError):
+                    if (base_step := summary.step) not in held_steps:
+                        await self._download_snapshot(endpoint, summary, sources)
+                    break
             with contextlib.suppress(UnavailableError):
-                await self._follower.fetch_update(summary, sources)
-                return
-        await self._download_snapshot(summary, sources)
+                for summary in [summary for summary in history if summary.step > base_step]:
+                    update = await download_update(endpoint, sources, self.layout, summary.update_root)
+                    await asyncio.to_thread(self.checkpoints.put_update, summary.step, update)
 
-    async def _download_snapshot(self, summary: StepSummary, sources: Sequence[Source]) -> None:
-        path = self.checkpoints.directory / f"missed-{summary.weights_root.hex()}"
-        download = SnapshotDownload(self._client.endpoint, sources, self.layout, summary.weights_root, path)
+    async def is_step_cached(self, step: int) -> bool:
+        return step in await asyncio.to_thread(self.checkpoints.list_held_steps, await self.read_history(step))
+
+    async def read_history(self, step: int) -> list[StepSummary]:
+        """Return the logged steps from the latest snapshot step up to step, or none unless step is logged."""
+        arguments = self._archive, self.layout.stage_index, range(max(0, step - step % self._interval), step + 1)
+        history = await self._archive.run_in_thread(read_summaries, *arguments)
+        return [item for index, item in enumerate(history, 1 - len(history)) if item.step == step + index]
+
+    async def _load_base(self, step: int) -> list[StepSummary]:
+        """Load the base of step, and return the steps after it."""
+        self.step = -1
+        base, *later = await find_history(self._store, self._archive, self.layout, step)
+        snapshot = await fetch_snapshot(self._store, self.checkpoints, base)
+        self.saved = SavedWeights(self.layout)
+        self.saved.load_snapshot(base.step, snapshot.chunks, snapshot.digests)
+        self.checkpoints.serve_step(base, snapshot.digests, has_snapshot=True)
+        self.step, self._base_step = base.step, max(self._base_step, base.step)
+        return later
+
+    async def _advance_step(self, summary: StepSummary, needs_root: bool) -> None:
+        """Hashing a step takes longer than fetching it, so the steps on the way get no root."""
+        update = await fetch_update(self._store, self.checkpoints, summary)
+        candidate, tile_roots = self.candidate_roots or (None, b"")
+        tile_roots = tile_roots if candidate == summary else b""
+        await asyncio.to_thread(self.saved.advance, summary, update, tile_roots if needs_root else None)
+        tile_roots = self.saved.get_snapshot().digests
+        if needs_root and hash_bytes(tile_roots) != summary.weights_root:
+            raise DamagedFileError(f"the weights in memory do not match step {summary.step}; reloading them")
+        if has_snapshot := summary.step % self._interval == 0:
+            await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
+        self.checkpoints.serve_step(summary, tile_roots, has_snapshot)
+        self.step = summary.step if needs_root else self.step
+
+    async def _download_snapshot(self, endpoint: Endpoint, summary: StepSummary, sources: Sequence[Source]) -> None:
+        path = self.checkpoints.directory / f"released-{summary.weights_root.hex()}"
+        download = SnapshotDownload(endpoint, sources, self.layout, summary.weights_root, path)
         await asyncio.to_thread(self.checkpoints.put_candidate, summary.step, await download.fetch_snapshot())
         delete_file(path)
-
-    def prepare_rollback(self, step: int, next_step: int) -> None:
-        """Store the exact weights of step as the snapshot of next_step, where replicas can download them. Blocking."""
-        self.checkpoints.put_candidate(next_step, self._rebuild_step(step).get_snapshot())
-
-    def list_held_steps(self, first_step: int, last_step: int, hashed_files: HashedFiles = "none") -> set[int]:
-        """Blocking."""
-        held_steps = set()
-        for steps in self.checkpoints.list_segments():
-            if steps.start <= last_step and first_step < steps.stop:
-                needed_steps = range(steps.start, min(steps.stop, last_step + 1))
-                history = read_summaries(self._archive, self.layout.stage_index, needed_steps)
-                held_steps.update(self.checkpoints.list_held_steps(history, hashed_files))
-        return {step for step in held_steps if first_step <= step <= last_step}
-
-    def read_weights_root(self, step: int) -> bytes:
-        """Return the root that the log has for step, or b"". Blocking."""
-        summaries = read_summaries(self._archive, self.layout.stage_index, range(step, step + 1))
-        return summaries[0].weights_root if summaries else b""
-
-    def _read_history(self, step: int) -> list[StepSummary]:
-        """Return the steps from the latest snapshot step up to step, or none unless the archive has them all."""
-        steps = range(max(0, step - step % self.layout.config.membership.snapshot_steps), step + 1)
-        history = read_summaries(self._archive, self.layout.stage_index, steps)
-        return history if len(history) == len(steps) else []
-
-    def _rebuild_step(self, step: int) -> SavedWeights:
-        history = self._read_history(step)
-        saved = self.checkpoints.rebuild_step(history) if history else None
-        if saved is None:
-            raise MissingWeightsError(f"the referee does not hold step {step} of stage {self.layout.stage_index}")
-        return saved

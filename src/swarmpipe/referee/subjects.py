@@ -1,7 +1,6 @@
 """Downloads the evidence of a task across attempts, from the store or from the worker that the supervisor names."""
 
-import asyncio
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -11,7 +10,7 @@ from swarmpipe.protocol.audit_messages import AuditAssignment, ProxyFetch, Verdi
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.referee.stages import StageCopy
-from swarmpipe.replication.download import Source, create_sources
+from swarmpipe.replication.download import Source
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.materials import ChunkFetcher, UnansweredError, create_requester
@@ -41,9 +40,7 @@ class SubjectClient:
         fetcher = self._fetchers.pop((assignment.task_id, assignment.contact, assignment.proxy_id), None)
         return fetcher or ChunkFetcher(request_chunks, config, self._spill_directory, not assignment.is_urgent)
 
-    async def download_step(
-        self, assignment: AuditAssignment, stage: StageCopy, referees: Sequence[Contact], step: int
-    ) -> None:
+    async def download_step(self, assignment: AuditAssignment, stage: StageCopy, step: int) -> None:
         """Store a step that the lab no longer retains. A subject keeps the steps of its open checks."""
         errors: list[UnavailableError] = []
 
@@ -57,8 +54,8 @@ class SubjectClient:
                 raise
 
         sources = [Source(assignment.contact, request_chunks)] if assignment.contact else []
-        await stage.download_step(step, [*create_sources(referees), *sources])
-        if errors and not await asyncio.to_thread(stage.list_held_steps, step, step):
+        await stage.download_step(self._endpoint, step, sources)
+        if errors and not await stage.is_step_cached(step):
             raise UnansweredError(f"step {step} is unavailable: {errors[0]}")
 
     async def observe_attempt(

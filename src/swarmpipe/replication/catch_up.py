@@ -8,10 +8,17 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from swarmpipe.model.layout import get_published_tile_size
-from swarmpipe.protocol.blobs import Blob, get_digest
+from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.session_messages import Sources, StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints
-from swarmpipe.replication.download import MAX_SOURCE_COUNT, Download, Source, create_sources, get_max_reply_size
+from swarmpipe.replication.download import (
+    MAX_SOURCE_COUNT,
+    Download,
+    Source,
+    create_sources,
+    download_update,
+    get_max_reply_size,
+)
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.replication.snapshot_download import SnapshotDownload
 from swarmpipe.runtime.errors import UnavailableError
@@ -27,12 +34,10 @@ VERIFICATION_INTERVAL_S = 5.0  # between the checks of a held step's files while
 class StageFollower:
     """Keeps saved and checkpoints at the same step. After catch_up returns, that step is durable here.
 
-    Without weights, it downloads the latest step. needs_earlier_steps prefers a snapshot and the updates since.
+    Without weights, it downloads the latest step.
     """
 
-    def __init__(
-        self, endpoint: Endpoint, saved: SavedWeights, checkpoints: Checkpoints, needs_earlier_steps: bool = False
-    ) -> None:
+    def __init__(self, endpoint: Endpoint, saved: SavedWeights, checkpoints: Checkpoints) -> None:
         endpoint.raise_frame_limit(get_max_reply_size(saved.layout.config))
         self.endpoint = endpoint
         self.saved = saved
@@ -43,7 +48,6 @@ class StageFollower:
         self.find_tile: Callable[[bytes], bytes | None] = lambda digest: None  # a published tile already at hand
         # The tile roots of a step, if they were computed from the held weights before its commit.
         self.find_tile_roots: Callable[[StepSummary], bytes] = lambda summary: b""
-        self._needs_earlier_steps = needs_earlier_steps
         self._stalled_step = -1  # whose next update no source had
         self._downloaded_step = -1  # of the latest snapshot from peers
         self._sources: list[Source] = []
@@ -81,7 +85,8 @@ class StageFollower:
             await self._finish_step(history)
         self._sources = create_sources(sources.contacts)
         try:
-            history = await self._skip_to_rollback(history)
+            # No earlier step leads to one without an update.
+            history = history[max((i for i, summary in enumerate(history) if not summary.update_root), default=0) :]
             if self.saved.step < history[0].step - bool(history[0].update_root):
                 await self._load_snapshot(history)
             if self._is_snapshot_smaller(history):
@@ -101,18 +106,10 @@ class StageFollower:
         finally:
             self._prefetch_updates([])
 
-    async def _skip_to_rollback(self, history: list[StepSummary]) -> list[StepSummary]:
-        """Return history from its latest step without an update, which no earlier step leads to."""
-        index = max((index for index, summary in enumerate(history) if not summary.update_root), default=0)
-        if index and self._needs_earlier_steps and self.durable_step < history[index - 1].step:
-            with contextlib.suppress(UnavailableError):  # open audits may need the steps before the rollback
-                await self._advance_weights(Sources(history[:index], [source.contact for source in self._sources]))
-        return history[index:]
-
     def _is_snapshot_smaller(self, history: Sequence[StepSummary]) -> bool:
         """Return whether the missing updates have more bytes. A slow snapshot download is not repeated."""
         min_step = history[-1].step - 4 * self.saved.layout.parameter_count / sum(self._update_sizes)
-        if self._needs_earlier_steps or self.saved.step >= min_step or self.saved.step == self._downloaded_step:
+        if self.saved.step >= min_step or self.saved.step == self._downloaded_step:
             return False
         return max(self.checkpoints.list_held_steps(history), default=self.saved.step) < min_step
 
@@ -147,7 +144,7 @@ class StageFollower:
                     break  # The next call raises the same task's error.
                 del self._fetches[summary.step]
                 raise
-            if self._needs_earlier_steps or self.checkpoints.is_snapshot_step(summary.step):
+            if self.checkpoints.is_snapshot_step(summary.step):
                 break
         return steps
 
@@ -178,7 +175,7 @@ class StageFollower:
         candidates = [s for s in reversed(history) if self.checkpoints.is_snapshot_step(s.step) or not s.update_root]
         if latest not in candidates:
             is_seeded = bool(candidates) and self._is_seeded(candidates[0])
-            candidates.insert(len(candidates) if is_seeded or self._needs_earlier_steps else 0, latest)
+            candidates.insert(len(candidates) if is_seeded else 0, latest)
         interrupted = [s for s in history if self._get_partial_path(s).exists()]
         candidates = interrupted + [summary for summary in candidates if summary not in interrupted]
         try:
@@ -221,10 +218,8 @@ class StageFollower:
 
     async def _download_snapshot(self, summary: StepSummary) -> None:
         path = self._get_partial_path(summary)
-        # A referee downloads several stages at once, which share the transport's limit on unprocessed bytes.
-        source_count = MAX_SOURCE_COUNT if self._needs_earlier_steps else JOIN_SOURCE_COUNT
         layout, root = self.saved.layout, summary.weights_root
-        download = SnapshotDownload(self.endpoint, self._sources, layout, root, path, source_count)
+        download = SnapshotDownload(self.endpoint, self._sources, layout, root, path, JOIN_SOURCE_COUNT)
         snapshot = await download.fetch_snapshot(lambda fraction: setattr(self, "download_fraction", fraction))
         snapshot = await asyncio.to_thread(self.checkpoints.store_snapshot, summary.step, snapshot)
         self.durable_step, self._downloaded_step = -1, summary.step
@@ -236,21 +231,8 @@ class StageFollower:
         async with self._update_locks.setdefault(summary.update_root, asyncio.Lock()):
             if update := await asyncio.to_thread(self.checkpoints.get_update, summary):
                 return update
-            if (update := Blob([b""] * len(self._update_sizes))).root != summary.update_root:
-                update = await self._download_update(summary, sources)
+            layout, root = self.saved.layout, summary.update_root
+            update = await download_update(self.endpoint, sources, layout, root, self.find_tile)
             await asyncio.to_thread(self.checkpoints.put_update, summary.step, update)
             # The update is held until the next snapshot, so its file replaces it.
             return await asyncio.to_thread(self.checkpoints.get_update, summary) or update
-
-    async def _download_update(self, summary: StepSummary, sources: Sequence[Source]) -> Blob:
-        # Behind snapshots and audits, an update can take longer than a step, and this node would never catch up.
-        download = Download(self.endpoint, sources, summary.update_root, self._update_sizes, is_bulk=False)
-        await download.fetch_digests()
-        found = (self.find_tile(get_digest(download.digests, index)) for index in range(len(self._update_sizes)))
-        chunks = {index: chunk for index, chunk in enumerate(found) if chunk is not None}
-
-        async def store_chunk(index: int, chunk: bytes) -> None:
-            chunks[index] = chunk
-
-        await download.fetch_chunks(set(range(len(self._update_sizes))) - chunks.keys(), store_chunk)
-        return Blob([chunks[index] for index in range(len(chunks))], download.digests)

@@ -45,21 +45,22 @@ def find_stored_blob(node_directory: Path, root: bytes) -> Blob | None:
 class Checkpoints:
     """Blocking; usable from any thread. retained_steps extends the minimum retention of two snapshots."""
 
-    def __init__(self, directory: Path, layout: StageLayout, retained_steps: int = 0) -> None:
+    def __init__(self, directory: Path, layout: StageLayout, retained_steps: int = 0, is_durable: bool = True) -> None:
         self.directory = directory
         self.layout = layout
         self.pinned_steps: Collection[int] = ()  # restore can rebuild these for as long as they are listed
+        self._is_durable = is_durable  # False for a cache
         self._interval = layout.config.membership.snapshot_steps
         self._retained_steps = max(retained_steps, self._interval)
         self._segments = {int(path.name): CheckedBlobDirectory(path) for path in directory.glob("[0-9]*")}
         # The steps from a snapshot up to each recent step, with the tile roots of that step.
         self._served_steps: deque[tuple[list[StepSummary], bytes]] = deque(maxlen=self._interval)
 
-    def get_blob(self, root: bytes, includes_old_steps: bool = False) -> Blob | None:
+    def get_blob(self, root: bytes) -> Blob | None:
         """Return a recent or pinned step or update, unverified: the peer that asked for it verifies it."""
         pinned_steps = set(map(self._get_segment_step, self.pinned_steps))
         for index, (step, segment) in enumerate(sorted(self._segments.copy().items(), reverse=True)):
-            is_served = includes_old_steps or index < SERVED_SEGMENT_COUNT or step in pinned_steps
+            is_served = index < SERVED_SEGMENT_COUNT or step in pinned_steps
             if is_served and (blob := segment.read_unverified(root)):
                 return blob
         for history, tile_roots in self._served_steps.copy():
@@ -81,7 +82,7 @@ class Checkpoints:
         return self._open_segment(step).get_path(root)
 
     def put_update(self, step: int, update: Blob) -> None:
-        self._open_segment(step - 1).put(update)
+        self._open_segment(step - 1).put(update, durable=self._is_durable)
 
     def delete_update(self, step: int, root: bytes) -> None:
         delete_file(self._open_segment(step - 1).get_path(root))
@@ -111,7 +112,8 @@ class Checkpoints:
 
     def put_candidate(self, step: int, snapshot: Blob) -> None:
         """Persist the weights of a rollback that is not committed yet. Unlike put_snapshot, it deletes nothing."""
-        self._open_segment(step).put(snapshot, chunk_sizes=[4 * tile.size for tile in self.layout.tiles])
+        sizes = [4 * tile.size for tile in self.layout.tiles]
+        self._open_segment(step).put(snapshot, durable=self._is_durable, chunk_sizes=sizes)
 
     def list_segments(self) -> list[range]:
         """Return the steps that each directory can hold."""

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from swarmpipe.compression.byte_planes import pack_floats, unpack_floats
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import create_layout
+from swarmpipe.model.layout import StageLayout, create_layout, get_published_tile_size
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, get_digest, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
@@ -221,3 +221,29 @@ class Download:
         ):
             indices.append(index)
         return indices
+
+
+async def download_update(
+    endpoint: Endpoint,
+    sources: Sequence[Source],
+    layout: StageLayout,
+    root: bytes,
+    find_tile: Callable[[bytes], bytes | None] = lambda digest: None,
+    keep_tile: Callable[[bytes, bytes], None] = lambda digest, tile: None,
+) -> Blob:
+    """Return a published update. find_tile supplies tiles that are at hand, and keep_tile receives the others."""
+    sizes = [get_published_tile_size(layout.config, tile) for tile in layout.tiles]
+    if (empty := Blob([b""] * len(sizes))).root == root:
+        return empty
+    # Behind snapshots and audits, an update can take longer than a step, and this node would never catch up.
+    download = Download(endpoint, sources, root, sizes, is_bulk=False)
+    await download.fetch_digests()
+    found = (find_tile(get_digest(download.digests, index)) for index in range(len(sizes)))
+    chunks = {index: chunk for index, chunk in enumerate(found) if chunk is not None}
+
+    async def store_chunk(index: int, chunk: bytes) -> None:
+        chunks[index] = chunk
+        keep_tile(get_digest(download.digests, index), chunk)
+
+    await download.fetch_chunks(set(range(len(sizes))) - chunks.keys(), store_chunk)
+    return Blob([chunks[index] for index in range(len(chunks))], download.digests)

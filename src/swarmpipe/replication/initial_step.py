@@ -1,33 +1,32 @@
-"""Step 0 of a run with initial_weights. The referees hold it from the start, and replicas download it."""
+"""Step 0 of a run with initial_weights. The store has it from the start, and replicas download it from a referee."""
 
 from pathlib import Path
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.pretrained import PretrainedModel
-from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
-from swarmpipe.runlog.lab_directories import get_referee_name
-from swarmpipe.runlog.referees import assign_stages
+from swarmpipe.replication.stored_steps import put_snapshot
+from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.store.locations import open_store
 
 
-def list_owner_directories(lab_directory: Path, stage_count: int, referee_count: int, stage_index: int) -> list[Path]:
-    assignments = enumerate(assign_stages(stage_count, referee_count))
-    return [lab_directory / get_referee_name(index) for index, stages in assignments if stage_index in stages]
-
-
-def store_initial_weights(config: RunConfig, lab_directory: Path, referee_count: int) -> RunConfig:
-    """Write the snapshot of each stage into the directories of its referees, and return config with their roots."""
+def store_initial_weights(config: RunConfig, lab_directory: Path, store_url: str = "") -> RunConfig:
+    """Return config with the root of each stage. The other coordinators copy the first one's directory of the store."""
     if config.model.initial_weights is None:
         return config
-    model, roots = PretrainedModel(config.model.initial_weights), []
-    for stage_index in range(config.model.stage_count):
-        saved = SavedWeights(layout := create_layout(config, stage_index))
-        saved.reset(0, model.read_weights(layout))
-        for directory in list_owner_directories(lab_directory, config.model.stage_count, referee_count, stage_index):
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            Checkpoints(get_checkpoint_directory(directory, stage_index), layout).put_snapshot(saved)
-        roots.append(saved.root.hex())
+    model, roots = PretrainedModel(config.model.initial_weights), list[str]()
+    (directory := lab_directory / "coordinator-0").mkdir(mode=0o700, parents=True, exist_ok=True)
+
+    async def put_stages() -> None:
+        async with open_store(store_url or directory, writable=True) as store:
+            for stage_index in range(config.model.stage_count):
+                saved = SavedWeights(layout := create_layout(config, stage_index))
+                saved.reset(0, model.read_weights(layout))
+                await put_snapshot(store, layout, 0, saved.get_snapshot())
+                roots.append(saved.root.hex())
+
+    run_event_loop(put_stages())
     return config.replace_values(
         initial_weights_roots=tuple(roots), initial_weights_metadata=model.read_metadata().encode_json()
     )

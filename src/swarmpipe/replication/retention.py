@@ -1,13 +1,21 @@
-"""The earlier steps and the evidence that a referee keeps, so that the operator can return to them."""
+"""What the store keeps: the steps and the evidence that an audit, an appeal or a rollback can need. No I/O."""
 
+import bisect
+from collections.abc import Collection, Iterable, Sequence
+
+from swarmpipe.model.layout import create_layout
+from swarmpipe.protocol.work import get_checked_steps
 from swarmpipe.runlog.divergence import list_best_recent_losses
-from swarmpipe.runlog.entries import Flag
+from swarmpipe.runlog.entries import Flag, Segment
 from swarmpipe.runlog.progress import find_lowest_loss
 from swarmpipe.runlog.state import RunState
 
-# In snapshot intervals. With 32 steps of 200 s, the older milestone of each is 14-28 hours, 5-9 or 38-76 days old.
+# In snapshot intervals. With 48 steps of 160 s, the older milestone of each is 17-34 hours, 6-11 or 46-91 days old.
 MILESTONE_SPACINGS = (8, 64, 512)
-MAX_OLD_EVIDENCE_BYTES = 64 << 30  # For all flags that are no longer contestable. A flag of `20b` takes over 3 GB.
+# In snapshot intervals, within consecutive retained steps. For `20b`, 4 saves 2 TB; journal/retention.md.
+SNAPSHOT_SPACING = 4
+RECENT_SNAPSHOT_COUNT = 2  # These are kept whatever their spacing, so that a recent step is rebuilt quickly.
+MAX_OLD_EVIDENCE_BYTES = 64 << 30  # of snapshots, for all flags that are no longer contestable
 
 
 def list_milestones(step: int, snapshot_steps: int) -> set[int]:
@@ -33,3 +41,59 @@ def list_contestable_flags(state: RunState) -> list[Flag]:
 
     appealed_ids = {n for n in state.open_appeal_ids if n in state.flags and is_appeal_timely(n)}
     return [state.flags[node_id] for node_id in sorted(appealed_ids.union(state.recent_flag_steps))]
+
+
+def list_kept_flags(state: RunState) -> list[Flag]:
+    """Return the contestable flags, those that the next step will log, and the latest others."""
+    stage_bytes = 4 * create_layout(state.config, 0).parameter_count
+    flags = {flag.node_id: flag for flag in (*list_contestable_flags(state), *state.convictions.values())}
+    others = sorted((flag for flag in state.flags.values() if flag.node_id not in flags), key=lambda f: -f.entry_count)
+    return [*flags.values(), *others[: MAX_OLD_EVIDENCE_BYTES // stage_bytes]]
+
+
+def is_step_retained(state: RunState, stage_index: int, step: int) -> bool:
+    """Return False if the log has released this stage's step. Its files may still be in the store."""
+    segments = state.stages[stage_index].segments
+    return not segments or step >= segments[-1][0] or any(first <= step <= last for first, last in segments)
+
+
+def list_needed_steps(state: RunState, last_step: int, flags: Iterable[Flag]) -> list[set[int]]:
+    """Return those of each stage, up to last_step. The subject of a held check supplies the steps that it needs."""
+    recent_steps = range(last_step - state.config.retained_step_count, last_step + 1)
+    steps = [{*recent_steps, *list_return_steps(state)} for _ in state.stages]
+    for check in state.ledger.iterate_open_checks():
+        if not check.is_held:
+            steps[check.stage_index].update(get_checked_steps(state.config, check.opened.step))
+    for flag in flags:
+        for stage_index, step in flag.weight_steps:
+            steps[stage_index].add(step)
+    return [
+        {step for step in stage_steps if 0 <= step <= last_step and is_step_retained(state, index, step)}
+        for index, stage_steps in enumerate(steps)
+    ]
+
+
+def select_segments(
+    previous: Sequence[Segment],
+    needed_steps: Iterable[int],
+    snapshot_steps: Iterable[int],
+    update_steps: Collection[int],
+    interval: int,
+) -> list[Segment]:
+    """Return the segments that rebuild needed_steps from the store's committed snapshots and updates.
+
+    A snapshot that previous has released is never used again, since its deletion may still be in progress.
+    """
+    kept_steps = {first for first, _ in previous}
+    bases = sorted(step for step in snapshot_steps if step in kept_steps or step > max(kept_steps, default=-1))
+    segments: list[Segment] = []
+    for step in sorted(needed_steps):
+        if not (count := bisect.bisect_right(bases, step)):
+            continue
+        base = bases[count - 1]
+        first, last = segments[-1] if segments else (-1, -2)
+        is_spare = base % (SNAPSHOT_SPACING * interval) and count <= len(bases) - RECENT_SNAPSHOT_COUNT
+        continues = last >= base or (is_spare and last == base - 1 and base in update_steps)
+        if all(item in update_steps for item in range((last if continues else base) + 1, step + 1)):
+            segments[len(segments) - bool(continues) :] = [(first if continues else base, step)]
+    return segments

@@ -6,7 +6,8 @@ A step is rebuilt from its base, the latest snapshot at or before it, and the up
 """
 
 import asyncio
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal, Self
 
@@ -77,6 +78,35 @@ async def put_snapshot(store: Store, layout: StageLayout, step: int, snapshot: B
 async def list_step_files(store: Store, stage_index: int) -> list[StepFile]:
     """Return the complete files, those of uncommitted rounds included."""
     return list(map(StepFile.parse_name, await list_files(store, get_stage_prefix(stage_index))))
+
+
+async def select_committed_files(archive: Archive, files: Iterable[StepFile]) -> set[StepFile]:
+    """Return those of files that the log names. Their steps must be saved.
+
+    A saved step has its file, so the only update of a step without a snapshot needs no read of its large record.
+    """
+    groups = defaultdict[tuple[int, int], list[StepFile]](list)
+    for file in files:
+        groups[file.stage_index, file.step].append(file)
+    committed = set()
+    for (stage_index, step), group in groups.items():
+        if [file.kind for file in group] == ["update"]:
+            committed.update(group)
+            continue
+        for summary in await archive.run_in_thread(read_summaries, archive, stage_index, range(step, step + 1)):
+            logged = {StepFile.for_update(stage_index, summary), StepFile.for_snapshot(stage_index, summary)}
+            committed.update(logged.intersection(group))
+    return committed
+
+
+async def list_stored_steps(store: Store, archive: Archive, stage_index: int, last_step: int) -> set[int]:
+    """Return the saved steps up to last_step whose files are in the store."""
+    files = [file for file in await list_step_files(store, stage_index) if file.step <= last_step]
+    steps: set[int] = set()
+    for file in sorted(await select_committed_files(archive, files)):
+        if file.kind == "snapshot" or file.step - 1 in steps:
+            steps.add(file.step)
+    return steps
 
 
 async def find_history(store: Store, archive: Archive, layout: StageLayout, step: int) -> list[StepSummary]:

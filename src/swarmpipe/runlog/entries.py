@@ -27,6 +27,7 @@ RefusalReason = Literal[
     "unverified_input",
 ]
 CheckOutcome = Literal["passed", "cancelled", "forfeited"]
+Segment = tuple[int, int]  # A step whose snapshot is in the store, and the last one that its updates rebuild.
 Duty = Literal["aggregate", "hold", "audit", "wire"]
 
 
@@ -177,6 +178,7 @@ class Flag(Record, frozen=True):
     evidence_id: bytes
     entry_count: int = 0  # The log's length when the failed check was assigned. A later overturn invalidates the flag.
     update_sequence: int = -1  # The update with the false statement, which stays void after an overturn.
+    weight_steps: tuple[tuple[int, int], ...] = ()  # Each stage index and step that the evidence names by hash.
 
 
 class DatasetLoss(Record, frozen=True):
@@ -415,6 +417,20 @@ class RefereeAdded(BaseEntry, frozen=True):
     contact: Contact
 
 
+class RefereeRemoved(BaseEntry, frozen=True):
+    """It gets no further request, until it is started again."""
+
+    node_id: int
+
+
+class ObjectsReleased(BaseEntry, frozen=True):
+    """The only decision that deletes from the store."""
+
+    # Of each stage: the steps that remain. The last segment goes on to every later step.
+    segments: list[list[Segment]]
+    names: list[str]  # of the other files that go: those of uncommitted rounds, evidence, verdicts and accusations
+
+
 class HeldoutMeasured(BaseEntry, frozen=True):
     step: int
     loss: float
@@ -511,6 +527,7 @@ OperatorEntry = (
     | KeysRetired
     | BackupStarted
     | BackupFinished
+    | RefereeRemoved
     | RollbackRequested
     | RollbackCancelled
     | FinishRequested
@@ -530,6 +547,7 @@ Entry = (
     | NodesConvicted
     | AppealFiled
     | RefereeAdded
+    | ObjectsReleased
     | HeldoutMeasured
     | RunRestored
     | StepsSkipped

@@ -1,10 +1,9 @@
 """Messages among the lab's processes: coordinators, the referee and the operator's commands."""
 
-from typing import Literal
-
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.protocol.referee_messages import CandidateStatus
 from swarmpipe.runlog.entries import AuditsRecorded, DatasetLoss, Flag, OperatorEntry, StageRecord
 
 
@@ -90,7 +89,6 @@ class ReplicaStatus(Message, frozen=True):
     may_hold: bool = True  # False while a penalty or a partition bars it, or it only answers audits
     is_confirmed: bool = True  # False until it shows that the supervisor's replies reach it
     is_drained: bool = False
-    former_stage_indices: list[int] = []  # It was moved from these stages, and says that it still has their files.
     is_paused: bool = False  # It accepted no work when it last held the latest step, whatever its condition is.
 
 
@@ -123,6 +121,7 @@ class StageStatus(Message, frozen=True):
     training_loss: float  # last stage only
     traffic: StageTraffic = StageTraffic()
     empty_step: int = -1  # the step for which the stage has prepared a record without work
+    wait_reason: str = ""  # what a round has long been waiting for from the lab
     prepared_step: int = -1  # the step for which it has prepared any record
     abandoned_step: int = -1  # the step whose round a flag has abandoned, until the log has its RoundsRepeated
     is_salvaging: bool = False  # With abandoned_step: the replicas still get time to repeat their passes.
@@ -141,7 +140,8 @@ class StagePrepared(Message, frozen=True):
     stage_index: int
     record: StageRecord | None
     entry_count: int = 0  # of the sender's log
-    has_minority_root: bool = False  # A minority of the stage has reported the weights root, so a referee computes it.
+    stored: CandidateStatus | None = None  # a referee's answer for the record
+    passed_ids: list[int] = []  # the aggregators whose tiles have passed a replay
 
 
 class LeaseBatches(Message, frozen=True):
@@ -155,20 +155,6 @@ class BatchLease(Message, frozen=True):
     step: int
     batch_ids: list[int]
     entry_count: int = 0  # The entries before this count determine the tokens of these batches.
-
-
-class ConfirmVerdicts(Message, frozen=True):
-    """From a referee to the leader, once every stage is settled: it has no task and no unlogged flag. Reply: None."""
-
-    referee_id: int
-
-
-class CopyEvidence(Message, frozen=True):
-    """From a referee to another, or to a coordinator. Repeated while the outcome is pending. Reply: StoreStatus."""
-
-    flag: Flag
-    source: Contact
-    byte_count: int
 
 
 class DelaySaves(Message, frozen=True):
@@ -197,15 +183,6 @@ class RecordAudits(Message, frozen=True):
 
     entry: AuditsRecorded
     entry_count: int
-
-
-class ListSteps(Message, frozen=True):
-    """To a referee. Reply: for each of its stages, a list of those steps of this range that its disk can rebuild."""
-
-    first_step: int
-    last_step: int
-    stage_index: int | None = None  # omits the other stages
-    hashed_files: Literal["none", "changed", "all"] = "none"  # "changed": since their latest hash
 
 
 class AddReferee(Message, frozen=True):

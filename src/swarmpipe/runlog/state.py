@@ -35,6 +35,7 @@ MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
 class StageState(msgspec.Struct):
     history: list[StepSummary] = []
     holders: list[Holder] = []
+    segments: list[entries.Segment] = []  # of the latest ObjectsReleased
     token_count: float = 0.0  # saved so far, weighted by delivered share
     optimizer: OptimizerLineage = msgspec.field(default_factory=OptimizerLineage)
     worker_count: int = 0  # This many nodes have work in the latest step.
@@ -76,6 +77,7 @@ class RunState(msgspec.Struct):
     last_step: int | None = None  # after FinishRequested
     is_finish_forced: bool = False
     added_referees: list[Contact] = []
+    removed_referee_ids: set[int] = set()  # This applies to the referees of run.json.
     baseline_step: int = 0  # only losses from this step on count towards a divergence
     divergence: str = ""  # why the run paused itself
     rate_changes: list[tuple[int, float]] = []  # (latest saved step, the base_learning_rate that was replaced)
@@ -155,7 +157,7 @@ class RunState(msgspec.Struct):
 
     @property
     def is_step_evaluated(self) -> bool:
-        """Whether the referee has the latest step. Workers exit only then, since they hold its only other copies."""
+        """Whether the log has the held-out loss of the latest step."""
         return self.evaluated_step == self.step
 
     @property
@@ -419,6 +421,12 @@ class RunState(msgspec.Struct):
                 self.max_key_generation = max(self.max_key_generation, entry.generation)
             case entries.RefereeAdded():
                 self.added_referees.append(entry.contact)
+            case entries.RefereeRemoved():
+                self.added_referees = [item for item in self.added_referees if item.node_id != entry.node_id]
+                self.removed_referee_ids.add(entry.node_id)
+            case entries.ObjectsReleased():
+                for stage, segments in zip(self.stages, entry.segments, strict=True):
+                    stage.segments = segments
             case entries.HeldoutMeasured():
                 self.progress.record_sample(entry)
                 self.progress.add_loss(LossPoint(entry.step, entry.loss), self.baseline_step)
@@ -436,6 +444,7 @@ class RunState(msgspec.Struct):
             case entries.BackupStarted() | entries.BackupFinished():
                 self.backups.apply_entry(entry, self.step)
             case entries.RunRestored():
+                self.removed_referee_ids = set()
                 if not entry.is_complete:
                     self.ledger.payouts.record_loss(self.entry_count)
                 self.backups.apply_entry(entry, self.step)

@@ -8,8 +8,8 @@ from typing import Literal
 import msgspec
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.protocol.contact import REFEREE_IDS
 from swarmpipe.runlog.lab_directories import get_referee_name
-from swarmpipe.runlog.referees import get_max_referee_count
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, get_eligible_stages
 from swarmpipe.testbed.scenario import CheaterGroup, Event, Profile, Scenario
@@ -72,8 +72,8 @@ def create_plan(scenario: Scenario, machine_count: int = 1) -> Plan:
     if machine_count > 1 and any(event.phase for event in scenario.events):
         raise UserError("events.phase holds a process of the launcher's machine, so it needs machine_count=1")
     replica_counts = scenario.get_replica_counts()
-    if referee_count > (max_count := get_max_referee_count(len(replica_counts))):
-        raise UserError(f"referee_count={referee_count} must be at most {max_count} with {len(replica_counts)} stages")
+    if referee_count > len(REFEREE_IDS):
+        raise UserError(f"referee_count={referee_count} must be at most {len(REFEREE_IDS)}")
     stage_indices: list[int | None] = [stage for stage, count in enumerate(replica_counts) for _ in range(count)]
     initial_count = len(stage_indices)
     cheats = _place_cheaters(scenario, replica_counts)

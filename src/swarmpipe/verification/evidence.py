@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import mmap
 import tempfile
 from collections.abc import Callable, Mapping
@@ -17,15 +16,14 @@ from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import Task, Verdict
-from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.blobs import get_digest, hash_bytes
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.storage.files import write_durably
+from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.storage.mapped_chunks import split_buffer
-from swarmpipe.verification.evidence_format import MAGIC, PREFIX, EvidenceHeader, verify_evidence
+from swarmpipe.verification.evidence_format import EvidenceHeader, hash_weights, verify_evidence
 from swarmpipe.verification.materials import (
     ChunkFetcher,
     ExecutorCache,
@@ -35,13 +33,13 @@ from swarmpipe.verification.materials import (
     TileReader,
     create_tile_reader,
 )
+from swarmpipe.verification.stored_evidence import collect_chunks
 from swarmpipe.verification.verifier import list_convictions, verify_task
 
 T = TypeVar("T")
 
 
-def write_evidence(
-    path: Path,
+def create_header(
     task: Task,
     seed: bytes,
     attestations: list[Signed],
@@ -49,14 +47,14 @@ def write_evidence(
     reason: str,
     materials: Materials,
     steps: Mapping[int, TileReader],
-) -> bytes:
-    """Write the file durably and return its id. The readers in steps must return the same values each time."""
-    layout, fetcher = materials.layout, materials.fetcher
-    chunks = {
-        (root, index): chunk
-        for (root, start, _), values in fetcher.ranges.items()
-        for index, chunk in enumerate(values, start)
-    }
+) -> tuple[EvidenceHeader, dict[int, bytes]]:
+    """Return the header and the weights root of each step. Raises DamagedFileError for a changed chunk. Blocking."""
+    layout, fetcher, digests, weights_roots = materials.layout, materials.fetcher, {}, {}
+    chunks = collect_chunks(fetcher)
+    if any(hash_bytes(chunk) != get_digest(fetcher.digests[root], index) for (root, index), chunk in chunks.items()):
+        raise DamagedFileError("a chunk of the evidence has changed since its download")
+    for step, read_tile in steps.items():
+        digests[step], weights_roots[step] = hash_weights(read_tile(tile).tobytes() for tile in layout.tiles)
     header = EvidenceHeader(
         layout.config,
         task,
@@ -66,14 +64,11 @@ def write_evidence(
         reason,
         dict(materials.public_keys),
         materials.grant_public_key,
-        fetcher.digests,
+        dict(fetcher.digests),
         [(root, index, len(chunk)) for (root, index), chunk in chunks.items()],
-        {step: _hash_weights(layout, read_tile) for step, read_tile in steps.items()},
+        digests,
     )
-    encoded = encode(header)
-    weights = (read_tile(tile).tobytes() for read_tile in steps.values() for tile in layout.tiles)
-    write_durably(path, itertools.chain([PREFIX.pack(MAGIC, len(encoded)), encoded], chunks.values(), weights))
-    return hash_bytes(encoded)
+    return header, weights_roots
 
 
 class LocalReplayer:
@@ -151,7 +146,3 @@ def replay_evidence(path: Path) -> EvidenceReplay:
     with tempfile.TemporaryDirectory() as directory:
         verdict = asyncio.run(verify(Path(directory)))
     return EvidenceReplay(evidence.evidence_id, header, verdict, evidence.weights_roots)
-
-
-def _hash_weights(layout: StageLayout, read_tile: TileReader) -> bytes:
-    return hash_bytes(b"".join(hash_bytes(read_tile(tile).tobytes()) for tile in layout.tiles))

@@ -8,6 +8,7 @@ import contextlib
 import functools
 import os
 import struct
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
@@ -53,6 +54,12 @@ class VerifiedEvidence:
     header: EvidenceHeader
     data_offset: int  # of the first chunk
     weights_roots: dict[int, bytes]  # by step, to be compared with the log
+
+
+def hash_weights(tiles: Iterable[bytes]) -> tuple[bytes, bytes]:
+    """Return the digest of a step in EvidenceHeader.weights_digests, and its weights root."""
+    digests, roots = zip(*((hash_bytes(tile), hash_weight_tile(tile)) for tile in tiles), strict=True)
+    return hash_bytes(b"".join(digests)), hash_bytes(b"".join(roots))
 
 
 def verify_evidence(path: Path) -> VerifiedEvidence:
@@ -109,9 +116,7 @@ def _verify_data(file: BinaryIO, header: EvidenceHeader) -> dict[int, bytes]:
         if hash_bytes(file.read(size)) != get_digest(header.digests[root], index):
             raise ValueError(f"chunk {index} of blob {root.hex()[:16]} does not match its hash")
     for step, digest in header.weights_digests.items():
-        tiles = (file.read(4 * tile.size) for tile in layout.tiles)
-        tile_digests, tile_roots = zip(*((hash_bytes(tile), hash_weight_tile(tile)) for tile in tiles), strict=True)
-        if hash_bytes(b"".join(tile_digests)) != digest:
+        actual_digest, weights_roots[step] = hash_weights(file.read(4 * tile.size) for tile in layout.tiles)
+        if actual_digest != digest:
             raise ValueError(f"the weights of step {step} do not match their hash")
-        weights_roots[step] = hash_bytes(b"".join(tile_roots))
     return weights_roots

@@ -1,37 +1,31 @@
 """Evidence and accusations in the store.
 
-evidence/ID is an evidence file (evidence_format.py) without its weights, which its header names by hash. A file that an
-earlier release wrote is kept whole. accusations/CHECK_ID/DIGEST has the chunks from which an auditor failed a check.
+evidence/ID is an evidence file (evidence_format.py) without its weights, which its header names by hash. If the store
+may release those steps, evidence/ID-weights has them. A file that an earlier release wrote is kept whole.
+accusations/CHECK_ID/DIGEST has the chunks from which an auditor failed a check.
 """
 
-import asyncio
 import functools
 import itertools
 import mmap
-import os
 import secrets
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
 
-from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.blobs import Chunk, hash_bytes
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.replication.checkpoints import Checkpoints
-from swarmpipe.replication.saved_weights import SavedWeights
-from swarmpipe.replication.stored_steps import load_step
-from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import delete_file
 from swarmpipe.storage.mapped_chunks import split_buffer
 from swarmpipe.store.base import Store
 from swarmpipe.store.blobs import PART_BYTES, download_file, list_files, put_file
 from swarmpipe.verification.evidence_format import MAGIC, PREFIX, EvidenceHeader
-from swarmpipe.verification.materials import ChunkFetcher, RequestChunks
+from swarmpipe.verification.evidence_keys import get_accusations_prefix, get_evidence_name, get_weights_name
+from swarmpipe.verification.materials import ChunkFetcher, RequestChunks, TileReader
 
-EVIDENCE_PREFIX = "evidence/"
-ACCUSATIONS_PREFIX = "accusations/"
 ACCUSATION_MAGIC = b"SWPACCU1"
 
 
@@ -40,12 +34,14 @@ class AccusationHeader(msgspec.Struct, frozen=True):
     chunks: list[tuple[bytes, int, int]]  # root, index, size
 
 
-def get_evidence_name(evidence_id: bytes) -> str:
-    return EVIDENCE_PREFIX + evidence_id.hex()
+def compute_evidence_id(header: EvidenceHeader) -> bytes:
+    return hash_bytes(encode(header))
 
 
-def get_accusations_prefix(check_id: bytes) -> str:
-    return f"{ACCUSATIONS_PREFIX}{check_id.hex()}/"
+async def put_evidence_weights(store: Store, header: EvidenceHeader, steps: Mapping[int, TileReader]) -> None:
+    tiles = create_layout(header.config, header.task.stage_index).tiles
+    data = (steps[step](tile).tobytes() for step in header.weights_digests for tile in tiles)
+    await put_file(store, get_weights_name(compute_evidence_id(header)), data)
 
 
 async def put_evidence(store: Store, header: EvidenceHeader, chunks: Mapping[tuple[bytes, int], Chunk]) -> bytes:
@@ -61,25 +57,6 @@ async def put_evidence_file(store: Store, evidence_id: bytes, path: Path) -> Non
     """Store the whole file of an earlier release, whose steps the store may lack. The caller has verified it."""
     with path.open("rb") as file:
         await put_file(store, get_evidence_name(evidence_id), iter(functools.partial(file.read, PART_BYTES), b""))
-
-
-async def fetch_evidence_file(
-    store: Store, archive: Archive, evidence_id: bytes, path: Path, cache_directory: Path
-) -> bool:
-    """Write a file that replay_evidence accepts, or return False if the store has none. Raises MissingStepError."""
-    if not await download_file(store, get_evidence_name(evidence_id), path):
-        return False
-    with path.open("r+b") as file:
-        magic, header_size = PREFIX.unpack(file.read(PREFIX.size))
-        if magic != MAGIC:
-            return True
-        header = decode(file.read(header_size), EvidenceHeader)
-        if file.tell() + sum(size for _, _, size in header.chunks) == file.seek(0, os.SEEK_END):
-            layout = create_layout(header.config, header.task.stage_index)
-            for step in header.weights_digests:
-                saved = await load_step(store, archive, Checkpoints(cache_directory, layout), step)
-                await asyncio.to_thread(file.writelines, _iterate_tiles(layout, saved))
-    return True
 
 
 def collect_chunks(fetcher: ChunkFetcher) -> dict[tuple[bytes, int], Chunk]:
@@ -117,7 +94,3 @@ async def open_accusations(store: Store, check_id: bytes, spill_directory: Path)
         return Chunks([bytes(chunks[key]) for key in keys], digests.get(request.root, b""))
 
     return request_chunks if digests else None
-
-
-def _iterate_tiles(layout: StageLayout, saved: SavedWeights) -> Iterator[bytes]:
-    return (saved.read_tile(tile, saved.step).tobytes() for tile in layout.tiles)

@@ -35,8 +35,6 @@ def describe_activity(progress: "WorkerProgress") -> str:
         "draining": "draining: saving its work and answering its audits",
         "awaiting_resumption": PAUSED_DRAIN_TEXT,
     }[progress.condition]
-    if progress.copy_warning:
-        text = f"handing over its weights: {progress.copy_warning}"
     return f"{text} ({escape_text(progress.detail)})" if progress.detail else text
 
 

@@ -69,7 +69,7 @@ class VolunteerRunner:
         self._may_have_audits = Credentials.is_stored(settings.directory)
 
     async def run(self) -> None:
-        """Return after a drain request. Cancellation forfeits unsaved hops, and waits only for a handover."""
+        """Return after a drain request. Cancellation forfeits unsaved hops."""
         with self.files.acquire_lock():
             self.files.discard_earlier_drain()
             failure = ""
@@ -97,7 +97,7 @@ class VolunteerRunner:
                 failure = f": {escape_text(str(error))}"
                 raise
             finally:
-                self._display.close(self._record_progress(self._describe_exit() + failure + self._describe_copy()))
+                self._display.close(self._record_progress(self._describe_exit() + failure))
 
     def request_drain(self) -> None:
         self._is_shutting_down = True
@@ -156,7 +156,7 @@ class VolunteerRunner:
         worker.set_paused(is_paused := self.files.pause_request.exists())
         worker_task = asyncio.create_task(worker.run())
         accounting_task = asyncio.create_task(self._account_periodically(worker))
-        departure, is_interrupted, is_joining = None, False, not is_audit_only
+        departure, is_joining = None, not is_audit_only
         try:
             while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
                 self.files.check_location()
@@ -201,17 +201,11 @@ class VolunteerRunner:
                 if self.progress.condition == "paused":
                     activity += "; `swarmpipe volunteer resume` continues" if is_paused else " by the lab"
                 self._publish_progress(f"{activity}; {suspension.reason}" if suspension else activity)
-        except asyncio.CancelledError:
-            is_interrupted = True
-            raise
         finally:
             accounting_task.cancel()
             self._join_bytes, self._is_drained = 0, departure == "drain" and self._is_drain_requested()
-            worker.leave(drain=False, hand_over=is_interrupted)
+            worker.leave(drain=False)
             try:
-                while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
-                    if (progress := worker.get_progress()).copy_warning:
-                        self._publish_progress(f"{describe_activity(progress)}; a second Ctrl-C exits at once")
                 await worker_task
             finally:
                 self.progress, self._is_run_finished = worker.get_progress(), worker.is_run_finished
@@ -271,11 +265,6 @@ class VolunteerRunner:
         if self._is_drained and self.progress is not None and (hop_count := self.progress.unsaved_hop_count):
             text += f"; {hop_count:,} hops are unpaid, because the run saved no step with them during the drain"
         return text
-
-    def _describe_copy(self) -> str:
-        if self.progress is None or not self.progress.copy_warning:
-            return ""
-        return f"; {self.progress.copy_warning}: keep {self.settings.directory}, and join again soon"
 
     def _record_progress(self, activity: str) -> list[str]:
         lines = describe_progress(

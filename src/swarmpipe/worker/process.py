@@ -40,7 +40,6 @@ from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.audit.evidence_files import has_stored_bundles
 from swarmpipe.worker.contact_discovery import ContactDiscovery
 from swarmpipe.worker.context import ReplicaContext
-from swarmpipe.worker.handover import UNCONFIRMED_WARNING, Handover
 from swarmpipe.worker.identity import open_identity, wait_for_restore
 from swarmpipe.worker.memory import get_heap_budget_bytes
 from swarmpipe.worker.receipt_file import ReceiptFile
@@ -54,7 +53,6 @@ MIN_DRAIN_TIMEOUT_S = 60.0  # an audit that its first auditor abandons takes lon
 DRAIN_POLL_INTERVAL_S = 0.1
 MAX_LAB_OUTAGE_S = 72 * 3600.0  # during a pause, for a drain that awaits the resumption
 HANDOVER_STEP_COUNT = 3
-MIN_HANDOVER_TIMEOUT_S = 2.0  # A referee lists a step only once its own log has that step.
 SIDE_THREAD_COUNT = 3
 REPLY_PRIORITIES: dict[type, Priority | Callable[[Any], Priority]] = {
     FetchChunks: lambda request: Priority.BULK if request.is_bulk else Priority.URGENT_FETCH,  # screens delay saves
@@ -75,7 +73,6 @@ class WorkerProgress:
     open_audit_count: int = 0
     may_have_audits: bool = False  # also those of which it has not been told yet
     unsaved_hop_count: int = 0
-    copy_warning: str = ""  # why the run needs this worker's copy of the latest step, once it is leaving
 
 
 class Worker:
@@ -94,8 +91,6 @@ class Worker:
         self._is_paused = False
         self._is_draining = False
         self.may_await_resumption = False  # If set, a drain with unsaved hops does not time out in a paused run.
-        self._hands_over = False
-        self._handover = Handover()
         self._leave_request = asyncio.Event()
         self._replica_task: asyncio.Task[None] | None = None
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
@@ -121,12 +116,9 @@ class Worker:
                     task.cancel()
                 await asyncio.gather(*tasks, return_exceptions=True)
 
-    def leave(self, drain: bool, hand_over: bool = False) -> None:
-        """Stop. Draining first waits until this node's work is saved and its audits are closed.
-
-        With drain or hand_over, it also waits while the latest step has too few other copies.
-        """
-        self._is_draining, self._hands_over = drain, drain or hand_over
+    def leave(self, drain: bool) -> None:
+        """Stop. Draining first waits until this node's work is saved and its audits are closed."""
+        self._is_draining = drain
         self._leave_request.set()
         self._refresh_enabled()
 
@@ -173,7 +165,6 @@ class Worker:
             open_audit_count=replica.auditor.open_audit_count,
             may_have_audits=self._evidence.may_be_checked,
             unsaved_hop_count=replica.trainer.count_unsaved_hops(),
-            copy_warning=self._handover.warning,
         )
 
     async def get_credit(self) -> Credit:
@@ -318,7 +309,6 @@ class Worker:
         with contextlib.suppress(UnavailableError):
             self.final_credit = await self.get_credit()
         self.is_run_finished = True
-        await self._hand_over(lambda: self._handover.answer_time + MIN_DRAIN_TIMEOUT_S)  # after `admin finish --force`
         self.events.emit("run_finished", step=context.saved_step)
         self.leave(drain=False)
 
@@ -402,26 +392,15 @@ class Worker:
                 replica = None
                 while replica is not self.replica:  # New settings or a move replace it, and its audits stay open.
                     await self._drain_replica(replica := self.replica, restart_timeout)
-        if not self.is_run_finished:
-            deadline = max(deadline, time.monotonic() + MIN_HANDOVER_TIMEOUT_S)
-            await self._hand_over(lambda: deadline if self._hands_over else 0.0)
         if self._is_draining:
             with contextlib.suppress(UnavailableError):
                 self.final_credit = await self.get_credit()
         if self.session.supervisor:
             with contextlib.suppress(UnavailableError):
                 await self.session.call(Leave(), type(None), timeout_s=1.0)
-        self.events.emit("left", warning=self._handover.warning)
+        self.events.emit("left")
         if self._exit_error:
             raise self._exit_error
-
-    async def _hand_over(self, get_deadline: Callable[[], float]) -> None:
-        """Only a drain waits for a new session."""
-        if self.replica and self.replica.saver.follower.durable_step > 0:
-            if self.session.supervisor or self._is_draining:
-                await self._handover.wait_for_copies(self.session, get_deadline)
-            else:
-                self._handover.warning = UNCONFIRMED_WARNING
 
     def _awaits_resumption(self, replica: Replica) -> bool:
         """Only a step with this node's contribution can save its hops. The lab may be stopped during a pause."""

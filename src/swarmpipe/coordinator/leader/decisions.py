@@ -4,6 +4,7 @@ from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.leader.commit_rule import can_commit
 from swarmpipe.coordinator.leader.placement import count_hosts, place_joiner
 from swarmpipe.coordinator.leader.rebalancing import Rebalancer
 from swarmpipe.optimization.schedule import get_rate_factor, get_warmup_factor
@@ -11,7 +12,7 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.session_messages import JoinRequest
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.entries import Flag, NodeRecord, Proposal, StageRecord
+from swarmpipe.runlog.entries import Flag, NodeRecord, Proposal
 from swarmpipe.runlog.messages import RecordAudits, StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
 
@@ -39,7 +40,8 @@ class Leader:
         self.pending_flags: dict[int, Flag] = {}
         self.pending_audits: dict[int, RecordAudits] = {}  # by stage index, oldest first
         self._statuses = statuses
-        self._prepared: dict[int, tuple[StageRecord, float]] = {}  # with the time of arrival
+        self._prepared: dict[int, StagePrepared] = {}  # by stage index; each has a record
+        self._arrival_times: dict[int, float] = {}  # of those messages
         self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
         self._cutoff_time = now
         self._commit_times: deque[float] = deque(maxlen=state.config.pipeline.max_staleness)
@@ -51,16 +53,16 @@ class Leader:
         if message.record is None:
             self._prepared.pop(message.stage_index, None)
         elif message.record.step > self.state.step:
-            self._prepared[message.record.stage_index] = message.record, now
+            self._prepared[message.stage_index], self._arrival_times[message.stage_index] = message, now
 
     def handle_entry(self, entry: entries.Entry, now: float) -> None:
         # Passes count once, so only a supervisor that has seen every entry with them knows which ones the log lacks.
         if isinstance(entry, entries.StepSaved) or self.state.has_training_ended:
             self._audits_entry_count = self.state.entry_count
-        if isinstance(
-            entry, entries.RolesAssigned
-        ):  # Senders may be deposed now, and the others repeat their messages.
+        if isinstance(entry, entries.RolesAssigned):  # Senders may be deposed now, and the others repeat messages.
             self._prepared, self.pending_audits = {}, {}
+        if self.state.pause_entry_count == self.state.entry_count:  # The supervisors move their cutoffs.
+            self._prepared = {}
         if isinstance(entry, entries.AuditsRecorded):
             self.pending_audits.pop(entry.stage_index, None)
         if isinstance(entry, entries.StepSaved):
@@ -162,22 +164,17 @@ class Leader:
 
     def _propose_step(self, now: float, unix_time: float) -> Proposal | None:
         state, config = self.state, self.state.config
-        if len(self._prepared) < config.model.stage_count:
+        prepared = {i: item for i, item in self._prepared.items() if now < self._arrival_times[i] + RECORD_LIFETIME_S}
+        if not can_commit(state, prepared):
             return None
-        self._prepared = {
-            index: (record, arrival_time)
-            for index, (record, arrival_time) in self._prepared.items()
-            if now < arrival_time + RECORD_LIFETIME_S and not state.find_record_fault(record)
-        }
-        if len(self._prepared) < config.model.stage_count:
-            return None
+        records = [record for _, item in sorted(prepared.items()) if (record := item.record)]
         is_training_step = state.step >= 0 and not state.rollback
-        is_empty = is_training_step and not any(record.has_work for record, _ in self._prepared.values())
+        is_empty = is_training_step and not any(record.has_work for record in records)
         suspect_ids = self._list_blocking_suspects(now) if is_empty else []
         if is_empty and not suspect_ids:
             return None
-        blobs = [encode(self._prepared[index][0]) for index in range(config.model.stage_count)]
-        interval_s, cutoff_delay_s = self._schedule_cutoff(now)
+        blobs = list(map(encode, records))
+        interval_s, cutoff_delay_s = self._schedule_cutoff(now, records[0].has_work)
         learning_rate = state.base_learning_rate * get_rate_factor(
             config, state.next_step + 1 - state.skipped_step_count, state.training_s + interval_s, state.token_count
         )
@@ -200,7 +197,7 @@ class Leader:
         statuses = (status for status in self._statuses.values() if status.empty_step == state.next_step)
         return sorted({node_id for status in statuses for node_id in status.blocking_ids})
 
-    def _schedule_cutoff(self, now: float) -> tuple[float, float]:
+    def _schedule_cutoff(self, now: float, has_returned_work: bool) -> tuple[float, float]:
         """Return the smoothed step interval, and the delay from a commit at now to the next cutoff.
 
         That cut is the last that can admit gradients of K steps ago, so it waits until they have returned.
@@ -226,7 +223,7 @@ class Leader:
             min_interval_s = min(save_s, MAX_RETURN_INTERVALS * config.optimizer.step_interval_s)
             interval_s = max(interval_s, min_interval_s)
             # If no gradient has returned to the first stage, return_s can be the duration of an outage.
-            if 0 in self._prepared and self._prepared[0][0].has_work:
+            if has_returned_work:
                 interval_s = max(interval_s, return_s / config.pipeline.max_staleness)
         # Spreading the wait over K steps keeps the intervals even.
         cutoff_time = max(

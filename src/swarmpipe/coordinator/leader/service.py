@@ -16,13 +16,16 @@ from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.entry_size import find_size_rejection, shorten_entry
 from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection, propose_invite_change
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
-from swarmpipe.coordinator.leader.referee_copies import RefereeCopies
-from swarmpipe.coordinator.referee_routes import RefereeRoutes, serve_relays
+from swarmpipe.coordinator.leader.release import ObjectReleaser
+from swarmpipe.coordinator.leader.save_delays import SaveDelays
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
+from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.identity_messages import verify_join_request
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
+from swarmpipe.replication.retention import is_step_retained
+from swarmpipe.replication.stored_steps import MissingStepError, find_history
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
 from swarmpipe.runlog.entries import Proposal
@@ -30,11 +33,9 @@ from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import (
     AddReferee,
     BatchLease,
-    ConfirmVerdicts,
     DelaySaves,
     FlagNode,
     LeaseBatches,
-    ListSteps,
     Operate,
     OperateReply,
     RecordAudits,
@@ -42,18 +43,19 @@ from swarmpipe.runlog.messages import (
     StagePrepared,
     StageStatus,
 )
-from swarmpipe.runlog.referees import find_referee_rejection, list_referees, list_retained_steps
+from swarmpipe.runlog.referees import find_referee_rejection, list_referees
 from swarmpipe.runlog.replica import create_rollback
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
-from swarmpipe.runtime.tasks import Notifier, complete_despite_cancellation
+from swarmpipe.runtime.tasks import Notifier, TaskSet, complete_despite_cancellation, map_concurrently
+from swarmpipe.store.base import Store
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
 POLL_INTERVAL_S = 0.1
 REQUEST_TIMEOUT_S = 2.5
-REFEREE_TIMEOUT_S = 2.0
+UNRETAINED_STEP_REASON = "step {step} is not retained; `swarmpipe admin steps` lists the steps that are"
 MAX_PENDING_JOINS = 1000
 MAX_INVITE_CHANGE_COUNT = 16  # of one node, so that two invites of an account cannot fill the log
 
@@ -69,6 +71,7 @@ class LeaderService:
         lab: LabDirectory,
         state: RunState,
         log: ReplicatedLog,
+        store: Store,
         endpoint: Endpoint,
         statuses: dict[int, StageStatus],
         events: EventLog,
@@ -80,6 +83,7 @@ class LeaderService:
         self._authority = lab.load_authority()
         self._state = state
         self._log = log
+        self._store = store
         self._endpoint = endpoint
         self._statuses = statuses
         self._events = events
@@ -91,7 +95,7 @@ class LeaderService:
         self._selector = BatchSelector(state.batches, state.data_phases)
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
-        self.copies = RefereeCopies(lab.description, state, endpoint, statuses, events, self._accept_record)
+        self._delays = SaveDelays(state)
         endpoint.register(
             StagePrepared, lambda c, message: self.handle_prepared(c.peer.node_id, message), ["coordinator"]
         )
@@ -100,16 +104,34 @@ class LeaderService:
         endpoint.register(DelaySaves, self._handle_save_delay, ["referee", "coordinator"])
         self._register_forwarded(JoinRequest, self._handle_join, "anonymous", JoinReply)
         self._register_forwarded(FlagNode, self._handle_flag_request, "referee", type(None))
-        self._register_forwarded(ConfirmVerdicts, self._handle_confirmation, "referee", type(None))
         self._register_forwarded(AddReferee, self._handle_new_referee, "referee", OperateReply)
         self._register_forwarded(ReportLoss, self._handle_loss, "referee", type(None))
         self._register_forwarded(Operate, self._handle_operation, "admin", OperateReply)
-        serve_relays(endpoint)
         self._refresh_role()
 
     async def run(self) -> None:
-        self.copies.tasks.spawn_service(self._append_proposals())
-        await self.copies.tasks.run()
+        tasks = TaskSet()
+        tasks.spawn_service(self._append_proposals())
+        tasks.spawn_service(self._release_objects())
+        await tasks.run()
+
+    def list_wait_reasons(self) -> list[str]:
+        node_ids = self._delays.list_awaited_ids(self.leader.pending_flags, time.monotonic()) if self.leader else []
+        return [f"the next step waits for a referee to store its evidence against node {item}" for item in node_ids]
+
+    async def _release_objects(self) -> None:
+        """Once in each snapshot interval, release what the store no longer needs."""
+        state, archive, due_step = self._state, self._log.replica.archive, 0
+        releaser = ObjectReleaser(self._store, archive, state, lambda propose: self._append(lambda _: propose()))
+        while True:
+            while not (self.leader and state.step >= due_step):
+                await self._changes.wait()
+            due_step = state.step + state.config.membership.snapshot_steps
+            try:
+                if file_count := await releaser.release_objects():
+                    self._events.emit("objects_released", file_count=file_count)
+            except (UnavailableError, OSError) as error:
+                self._events.emit("release_failed", reason=str(error))
 
     async def _append_proposals(self) -> None:
         while True:
@@ -127,23 +149,13 @@ class LeaderService:
         if self.leader:
             self.leader.handle_entry(entry, time.monotonic())
         self._refresh_role()
-        self.copies.prune_delays()
-        if isinstance(entry, entries.RolesAssigned):
-            self.copies.discard_records()
-            self._await_referees()
-        if self._state.pause_entry_count == self._state.entry_count:
-            self.copies.discard_records()
         self._changes.notify()
 
     def handle_prepared(self, sender_id: int, message: StagePrepared) -> None:
         """A supervisor moves its cutoff when it reads a pause, so its earlier records would leave hops unsaved."""
         is_current = message.entry_count >= self._state.pause_entry_count
         if self.leader and is_current and self._state.is_supervisor(sender_id, message.stage_index):
-            self.copies.handle_prepared(message)
-
-    def _accept_record(self, message: StagePrepared, arrival_time: float) -> None:
-        if self.leader:
-            self.leader.handle_prepared(message, arrival_time)
+            self.leader.handle_prepared(message, time.monotonic())
             self._wakeup.set()
 
     def handle_audits(self, sender_id: int, message: RecordAudits) -> None:
@@ -192,21 +204,11 @@ class LeaderService:
             for entry, save_time in self._recent_saves:  # without them, its first cutoff would wait for K steps
                 self.leader.handle_entry(entry, save_time)
             self._events.emit("leader_elected")
-            self._await_referees()
-
-    def _await_referees(self) -> None:
-        if self.leader and self._state.step >= 0:
-            self.copies.await_verdicts()
-
-    async def _handle_confirmation(self, message: ConfirmVerdicts) -> None:
-        self._get_leader()
-        self.copies.confirm_verdicts(message.referee_id)
 
     def _handle_save_delay(self, connection: Connection, message: DelaySaves) -> None:
         """Every coordinator records the delay, since it may be the leader before the next repetition."""
         for node_id, entry_count in message.entry_counts.items():
-            if self._state.accepts_flag(entries.Flag(node_id, "", b"", entry_count)):
-                self.copies.delay_saves(node_id)
+            self._delays.add_request(node_id, entry_count, time.monotonic())
         contacts, index = self._lab.description.coordinators, self._state.leader_index
         if self.leader is None and connection.peer.role == "referee" and index in range(len(contacts)):
             self._endpoint.send(contacts[index], message)  # The referee may not reach the leader.
@@ -227,7 +229,8 @@ class LeaderService:
 
     def _propose_next(self, leader: Leader) -> Proposal | None:
         proposal = leader.propose_entry(time.monotonic(), self._get_unix_time())
-        if proposal and self.copies.permits_entry(proposal[0], leader.pending_flags):
+        awaits_flags = self._delays.list_awaited_ids(leader.pending_flags, time.monotonic())
+        if proposal and not (awaits_flags and isinstance(proposal[0], entries.StepSaved | entries.RunFinished)):
             if isinstance(proposal[0], entries.StepSaved):
                 self._events.emit("step_proposed", step=proposal[0].step)
             if isinstance(proposal[0], entries.NodesFlagged | entries.AuditsRecorded):
@@ -306,7 +309,7 @@ class LeaderService:
         def propose(leader: Leader) -> Proposal | None:
             nonlocal rejection
             referees = list_referees(self._lab.description, self._state)
-            rejection = find_referee_rejection(referees, self._state.config.model.stage_count, contact)
+            rejection = find_referee_rejection(referees, contact)
             return None if rejection or contact in referees else (entries.RefereeAdded(contact), [])
 
         await self._append(propose)
@@ -334,7 +337,7 @@ class LeaderService:
             if is_decided():
                 return None
             rejection = find_operator_rejection(self._state, entry, message.is_confirmed)
-            if not (rejection := rejection or fault or find_size_rejection(entry)):
+            if not (rejection := rejection or fault or self._find_lab_fault(entry) or find_size_rejection(entry)):
                 return entry, []
             return (entries.CommandRefused(message.command_id, rejection), []) if message.is_repeated else None
 
@@ -351,20 +354,30 @@ class LeaderService:
                     entry = await archive.run_in_thread(create_rollback, archive, step)
                 except UserError as error:
                     fault = str(error)
-            fault = fault or await self._find_retention_fault(step)
+            fault = fault or await self._find_store_fault(step)
         await self._append(propose)
         return OperateReply(rejection)
 
-    async def _find_retention_fault(self, step: int) -> str:
-        """Return why the referees cannot supply step, or "". A replica may have joined or restarted since then."""
+    def _find_lab_fault(self, entry: entries.OperatorEntry) -> str:
+        """Return why the referees or the released objects rule out a command, or ""."""
         state = self._state
+        if isinstance(entry, entries.RollbackRequested):
+            is_retained = all(is_step_retained(state, index, entry.step) for index in range(len(state.stages)))
+            return "" if is_retained else UNRETAINED_STEP_REASON.format(step=entry.step)
+        if isinstance(entry, entries.RefereeRemoved):
+            node_ids = [contact.node_id for contact in list_referees(self._lab.description, state)]
+            if entry.node_id not in node_ids:
+                return "the run has no referee with that index; `swarmpipe status` lists the referees' disks"
+            return "" if len(node_ids) > 1 else "no step is saved without a referee, so add another one first"
+        return ""
+
+    async def _find_store_fault(self, step: int) -> str:
+        """An upgraded or restored store lacks steps that the log has never released."""
+        layouts = [create_layout(self._state.config, index) for index in range(len(self._state.stages))]
         try:
-            referees, request = list_referees(self._lab.description, state), ListSteps(step, step, None, "changed")
-            routes = RefereeRoutes(self._endpoint, self._lab.description.coordinators)
-            if await list_retained_steps(routes, referees, len(state.stages), request, REFEREE_TIMEOUT_S):
-                return ""
-        except UnavailableError as error:
-            return f"a rollback needs the referees' copy of step {step}, but {error}"
-        if step >= max(state.step - state.config.membership.snapshot_steps, state.min_version, state.restored_step):
-            raise UnavailableError(f"the referees have not copied step {step} yet")
-        return f"step {step} is not retained; `swarmpipe admin steps` lists the steps that are"
+            await map_concurrently(
+                lambda item: find_history(self._store, self._log.replica.archive, item, step), layouts
+            )
+        except MissingStepError:
+            return UNRETAINED_STEP_REASON.format(step=step)
+        return ""

@@ -4,15 +4,16 @@ from collections.abc import Callable, Collection, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.stage_context import Member, StageContext
-from swarmpipe.coordinator.supervisor.holders import MIN_SIDE_FRACTION, count_hosts
+from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.runlog.entries import StageRecord
 
+MIN_SIDE_FRACTION = 0.25  # Of a stage's replicas. Fewer may be colluders that feign a partition.
 SURVEY_STEP_COUNT = 3  # step intervals without work in every stage, after which the workers probe their links
 STALLED_STEP_COUNT = 24  # step intervals in which the other stages try to join the side of the first
 
 
 def is_small_side(side_count: int, replica_count: int) -> bool:
-    """Return whether a side of a stage has too few replicas to choose a weights root."""
+    """Return whether a side of a stage has too few replicas to be preferred to the others."""
     return side_count < max(MIN_HOLDER_COUNT, MIN_SIDE_FRACTION * replica_count)
 
 

@@ -22,6 +22,7 @@ from swarmpipe.coordinator.supervisor.state_records import create_tile_records
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids, unpack_ids
+from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus
 from swarmpipe.protocol.round_schedule import GRACE_S, MARGIN_RATIO, Deadline
 from swarmpipe.protocol.session_messages import (
     ContributorLost,
@@ -57,7 +58,7 @@ class Aggregating:
 
 @dataclass
 class Storing:
-    """The result is announced. Replicas store it, or report the tiles that they lack, while auditors replay them."""
+    """The result is announced. Replicas store it or report missing tiles, while a referee stores it for the lab."""
 
     tally: HolderTally
     end_time: float
@@ -66,9 +67,10 @@ class Storing:
 
 @dataclass
 class Prepared:
-    """Three hosts have proven their copies. If too many of them leave, the round returns to Storing."""
+    """Three hosts have proven their copies, and the store has one. If holders leave, the round returns to Storing."""
 
     tally: HolderTally
+    passed_ids: list[int]  # the aggregators whose tiles have passed a replay
 
 
 @dataclass
@@ -184,6 +186,14 @@ class Round:
             self._missing_masks[node_id] = self._missing_masks.get(node_id, 0) | _create_mask(message.tile_indices)
             self._schedule_review()
 
+    def handle_candidate_status(self, status: CandidateStatus) -> None:
+        if isinstance(self.phase, Storing):
+            self.phase.tally.lab_copy.handle_status(status)
+
+    def describe_wait(self) -> str:
+        """Return what the round has long been waiting for from the lab, or ""."""
+        return self.phase.tally.lab_copy.describe_wait() if isinstance(self.phase, Storing) else ""
+
     def remove_replica(self, node_id: int) -> None:
         if (member := self.replicas.pop(node_id, None)) is None:
             return
@@ -255,7 +265,7 @@ class Round:
             self.stage.stage_index,
             self.step,
             self.round_id,
-            hash_bytes(self._join_digests()) if self.step else b"",
+            self.phase.tally.lab_copy.status.candidate.update_root,
             self.phase.tally.weights_root,
             self.phase.tally.list_holders(),
             work,
@@ -301,17 +311,24 @@ class Round:
 
     def _advance_storing(self, phase: Storing) -> None:
         stage, tally = self.stage, phase.tally
-        if tally.is_proven:
+        tally.request_lab_copy()
+        if tally.lab_copy.awaits_lab:  # Waiting is the only response to a fault of the lab.
+            phase.end_time = max(phase.end_time, stage.now + self._timeout_s)
+        if tally.is_proven and stage.now >= tally.lab_copy.unserved_time + self._timeout_s:
+            reason = f"the replicas that hold step {self.step} did not serve its update to the referee"
+            for holder in tally.list_holders():
+                stage.offenses.suspend_node("storing", holder.node_id, reason)
+            self._fail_round(reason)
+        elif tally.is_proven:
             self._await_replays(phase)
         elif stage.now >= phase.end_time:
             tally.attribute_timeout()
-            min_count = MIN_HOLDER_COUNT if tally.weights_root else tally.min_vote_count
-            self._fail_round(f"fewer than {min_count} hosts stored step {self.step} in time")
+            self._fail_round(f"fewer than {MIN_HOLDER_COUNT} hosts stored step {self.step} in time")
         elif stage.now >= phase.review_time:
             self._review_result(phase)
         else:
             tally.send_challenges()
-            if tally.weights_root:
+            if tally.is_challenging:
                 self.phase_times.setdefault("stored_s", stage.now - self._start_time)
 
     def _await_replays(self, phase: Storing) -> None:
@@ -328,9 +345,11 @@ class Round:
             }
             statements = {index: item for index, item in self.statements.items() if index in self._reported}
             self._announce_result(statements, phase.tally.revision + 1, phase.end_time)
-            self._remove_unreachable_voters()
+            self._stop_awaiting_unreachable()
         elif all(map(self.replays.has_passed, owner_ids)):
-            self.phase, self.phase_times["replayed_s"] = Prepared(phase.tally), elapsed_s
+            self.phase_times.setdefault("replayed_s", elapsed_s)
+            if phase.tally.lab_copy.is_stored:
+                self.phase, self.phase_times["lab_stored_s"] = Prepared(phase.tally, sorted(owner_ids)), elapsed_s
 
     def _schedule_review(self) -> None:
         """The other replicas get GRACE_S to report too, since the review assumes that a silent one lacks nothing."""
@@ -338,7 +357,7 @@ class Round:
             self.phase.review_time = min(self.phase.review_time, self.stage.now + GRACE_S)
 
     def _review_result(self, phase: Storing) -> None:
-        """If most replicas lack tiles, choose the tiles again, and leave the root to the replicas that hold those."""
+        """If most replicas lack tiles, choose the tiles again, and await only the replicas that hold those."""
         stage, phase.review_time = self.stage, math.inf
         if self._has_supplied_majority():
             return
@@ -358,11 +377,11 @@ class Round:
             statements = {index: statement for index, statement in self._reported.items() if mask >> index & 1}
             self._announce_result(statements, phase.tally.revision + 1)
         self.unreachable = set(self.replicas.values()).difference(self._list_supplied_replicas())
-        self._remove_unreachable_voters()
+        self._stop_awaiting_unreachable()
 
-    def _remove_unreachable_voters(self) -> None:
+    def _stop_awaiting_unreachable(self) -> None:
         if isinstance(self.phase, Storing):
-            self.phase.tally.voter_ids -= {member.node_id for member in self.unreachable}
+            self.phase.tally.awaited_ids -= {member.node_id for member in self.unreachable}
 
     def _list_slow_contributors(self) -> set[int]:
         """A slow uplink misses the last tiles. That lowers its pay in proportion, so it needs no suspension."""
@@ -402,14 +421,14 @@ class Round:
     def _announce_result(
         self, statements: Mapping[int, AggregateStatement], revision: int = 0, min_end_time: float = 0.0
     ) -> None:
-        stage, history = self.stage, self.stage.state.stages[self.stage.stage_index].history
-        self.statements = dict(statements)
+        stage, self.statements = self.stage, dict(statements)
         size = sum(stage.layout.tiles[index].size for index in statements)
         if self.assignments and 2 * size < stage.layout.parameter_count:  # the ledger would pay none of its work
             return self._fail_round(f"no {MIN_HOLDER_COUNT} hosts could exchange most tiles of step {self.step}")
         result_s = self.phase_times.setdefault("result_s", stage.now - self._start_time)
-        known_root = history[-1].weights_root if history and not statements else b""
-        tally = HolderTally(stage, self.round_id, revision, self.replicas, known_root)
+        update_root = hash_bytes(self._join_digests()) if self.step else b""
+        candidate = Candidate(stage.stage_index, self.step, stage.state.next_learning_rate, update_root)
+        tally = HolderTally(stage, self.round_id, revision, self.replicas, candidate)
         end_time = self._start_time + COLLECTING_RATIO * result_s + self._timeout_s
         self.phase = Storing(tally, max(end_time, min_end_time))
         digests = self._join_digests() if statements else b""

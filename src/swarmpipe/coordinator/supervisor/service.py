@@ -17,27 +17,24 @@ from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.referee_router import RefereeRouter
-from swarmpipe.coordinator.referee_routes import RefereeRoutes
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.batch_reader import BatchReader
-from swarmpipe.coordinator.supervisor.handover import HandoverService
-from swarmpipe.coordinator.supervisor.holders import list_fallback_sources
 from swarmpipe.coordinator.supervisor.incarnations import IncarnationRegistry
 from swarmpipe.coordinator.supervisor.leases import LeasePool
 from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
-from swarmpipe.coordinator.supervisor.weights_proxy import WeightsProxy
 from swarmpipe.data.mixture import Mixture, get_dataset_index
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
-from swarmpipe.protocol.audit_messages import AuditReport, ReceiptsConsumed
+from swarmpipe.protocol.audit_messages import AuditReport, ProxyFetch, ReceiptsConsumed
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS, Contact
-from swarmpipe.protocol.handover_messages import HandoverStatus, RequestHandover
 from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.referee_messages import CandidateRejected, RefereeStarted
+from swarmpipe.protocol.referee_messages import CandidateStatus, RefereeStarted
 from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens, redact_accounts
+from swarmpipe.replication.download import BASE_TIMEOUT_S, get_max_reply_size
+from swarmpipe.replication.joiner_budget import FEW_REPLICA_COUNT
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import AccessEntry
 from swarmpipe.runlog.lab_directories import LabDirectory
@@ -101,21 +98,16 @@ class SupervisorService:
             state, endpoint, lab.description.coordinators, lambda index: index in self.supervisors
         )
         self.referees = RefereeRouter(endpoint, lab.description, state, self._retry_referee_tasks)
-        self._handovers = HandoverService(RefereeRoutes(endpoint, lab.description.coordinators), self.referees.monitor)
-        self._weights_proxy = WeightsProxy(endpoint, self.referees.monitor)
-        if leader_service:
-            leader_service.copies.send_rejection = self._send
         endpoint.on_close = self._handle_close
         endpoint.register(messages.Register, self._handle_register, WORKERS)
         endpoint.register(ProbeWorkerPort, ReachabilityProber(endpoint).probe_port, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
-        endpoint.register(RequestHandover, self._handle_handover, WORKERS)
         endpoint.register(FetchChunks, self._handle_fetch, WORKERS, Priority.BULK)
         endpoint.register(messages.GetCredit, self._handle_credit_request, WORKERS)
-        endpoint.register(messages.GetSources, self._handle_sources, ["worker", "referee", "admin"])
+        endpoint.register(messages.GetSources, self._handle_sources, WORKERS)
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
         endpoint.register(RefereeStarted, lambda c, _: self.referees.handle_loss(c.peer.node_id), ["referee"])
-        endpoint.register(CandidateRejected, self._handle_rejection, ["coordinator"])
+        endpoint.register(CandidateStatus, self._handle_candidate_status, ["referee"])
         register_evidence_proxy(endpoint, state)
         for message_type in MEMBER_MESSAGE_TYPES:
             endpoint.register(message_type, self._handle_member_message, WORKERS)
@@ -233,8 +225,6 @@ class SupervisorService:
             self._leader_service.handle_audits(self._node_id, message)
         elif isinstance(message, ReceiptsConsumed) and message.stage_index in self.supervisors:
             self._get_supervisor(message.stage_index).audits.handle(node_id, message)
-        elif isinstance(message, CandidateRejected) and message.stage_index in self.supervisors:
-            self._get_supervisor(message.stage_index).handle_rejection(message)
         elif isinstance(message, StageStatus):
             self._store_status(node_id, message)
 
@@ -336,18 +326,12 @@ class SupervisorService:
         node = self._get_node(connection)
         return self._get_supervisor(node.stage_index).handle(node.node_id, message)
 
-    async def _handle_handover(self, connection: Connection, message: RequestHandover) -> HandoverStatus:
-        node = self._get_node(connection)
-        return await self._handovers.handle_request(self._get_supervisor(node.stage_index).stage, node.node_id)
-
     async def _handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
+        """Forward the request of a worker that has not reached a referee. That applies the worker's budget."""
         node = self._get_node(connection)
-        supervisor = self._get_supervisor(node.stage_index)
-        if not self._needs_fallback_sources(
-            node.stage_index, self._list_replica_sources(node.stage_index, node.node_id)
-        ):
-            raise UnavailableError(f"node {node.node_id} may not download from the lab while replicas supply its stage")
-        return await self._weights_proxy.fetch_chunks(supervisor, node.node_id, request)
+        self._endpoint.raise_frame_limit(get_max_reply_size(self._state.config))
+        referee = self.referees.rank_referees(node.stage_index)[0]
+        return await self._endpoint.call(referee, ProxyFetch(node.node_id, request), Chunks, BASE_TIMEOUT_S)
 
     def _handle_audit_message(self, connection: Connection, message: Any) -> None:
         sender_id = connection.peer.node_id
@@ -356,8 +340,9 @@ class SupervisorService:
         elif not isinstance(message, AuditReport) or self.referees.accept_report(sender_id, message):
             self._get_supervisor(message.stage_index).audits.handle(REFEREE_ID, message)
 
-    def _handle_rejection(self, connection: Connection, message: CandidateRejected) -> None:
-        self._get_supervisor(message.stage_index).handle_rejection(message)
+    def _handle_candidate_status(self, connection: Connection, status: CandidateStatus) -> None:
+        self.referees.record_status(connection.peer.node_id, status)
+        self._get_supervisor(status.candidate.stage_index).handle_candidate_status(status)
 
     def _retry_referee_tasks(self, running_ids: Collection[bytes]) -> None:
         for supervisor in self.supervisors.values():
@@ -369,11 +354,8 @@ class SupervisorService:
             raise UnavailableError(f"this coordinator cannot list the sources of stage {message.stage_index}")
         contacts = self._list_replica_sources(message.stage_index, connection.peer.node_id)
         contacts = random.sample(contacts, min(len(contacts), MAX_SOURCE_COUNT))
-        if self._needs_fallback_sources(message.stage_index, contacts):
-            others = list_fallback_sources(self._statuses, message.stage_index, state.step)
-            contacts += random.sample(others, min(len(others), MAX_SOURCE_COUNT))
-            if connection.peer.role != "referee":
-                contacts += self.referees.monitor.list_owners(message.stage_index)
+        if len(contacts) < FEW_REPLICA_COUNT or self._is_stalled(message.stage_index):
+            contacts += self.referees.rank_referees(message.stage_index)[:1]
         return messages.Sources(state.stages[message.stage_index].history, contacts)
 
     def _list_replica_sources(self, stage_index: int, requester_id: int) -> list[Contact]:
@@ -384,15 +366,12 @@ class SupervisorService:
             if replica.step >= min_step and replica.condition != "suspended" and replica.contact.node_id != requester_id
         ]
 
-    def _needs_fallback_sources(self, stage_index: int, replica_sources: Collection[Contact]) -> bool:
-        """Referees serve only a run that stalls.
-
-        After a restore they hold the only copies. In a partition, the stages may have saved on different sides.
-        """
+    def _is_stalled(self, stage_index: int) -> bool:
+        """In a partition, the stages may have saved on different sides, so that only the lab reaches both."""
         status, supervisor = self._statuses.get(stage_index), self.supervisors.get(stage_index)
         is_overdue = supervisor and supervisor.partitions.is_stalled
         is_starved = is_overdue or (stage_index and is_step_empty(self._state, self._statuses))
-        return bool(not replica_sources or self._state.rollback or is_starved or (status and status.pause_reason))
+        return bool(self._state.imposed_roots or is_starved or (status and status.pause_reason))
 
     async def _handle_lease_request(self, connection: Connection, message: messages.RequestLeases) -> messages.Leases:
         node_id = connection.peer.node_id

@@ -34,7 +34,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
-from swarmpipe.protocol.referee_messages import CandidateRejected
+from swarmpipe.protocol.referee_messages import CandidateStatus
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
@@ -182,12 +182,10 @@ class Supervisor:
             self._handle_round_message(self.round, node_id, message)
         return None
 
-    def handle_rejection(self, message: CandidateRejected) -> None:
-        if self._record and self._record.round_id == message.round_id:
-            for holder in self._record.holders:
-                self.stage.offenses.suspend_node("aggregating", holder.node_id, message.reason)
-            self._failure = message.reason
-            self._abandon_round(self._failure)
+    def handle_candidate_status(self, status: CandidateStatus) -> None:
+        if self.round:
+            self.round.handle_candidate_status(status)
+            self._advance_round(self.round)
 
     def handle_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         """React to an entry that stage.state already includes."""
@@ -362,7 +360,7 @@ class Supervisor:
         member.is_confirmed, member.core_shares = True, message.core_shares or member.core_shares
         member.step = max(-1, min(message.step, self.stage.state.step))
         member.is_drained = member.node_id in self.stage.state.drain_end_steps and not message.has_unsaved_work
-        member.former_stage_indices, member.is_audit_only = message.former_stage_indices, message.is_audit_only
+        member.is_audit_only = message.is_audit_only
         member.service_s, member.return_s = message.service_s, message.return_s
         member.pipeline, member.max_connection_count = message.pipeline, message.max_connection_count
         self._wiring.handle_report(member.node_id, message.pipeline)
@@ -450,11 +448,7 @@ class Supervisor:
                 f"needs step {state.step} on {MIN_HOLDER_COUNT} hosts"
             )
         if state.step >= 0 and not is_held and not state.rollback:
-            stage = self.stage
-            holders = [stage.members.get(holder.node_id) for holder in state.stages[stage.stage_index].holders]
-            if any(member and member.step >= 0 and not member.is_silent for member in holders):
-                return f"the holders of step {state.step} are connected, but none is ready for the next step"
-            return f"no holder of step {state.step} is online; the run resumes when one returns"
+            return f"no connected replica has step {state.step}; the run resumes once some have downloaded it"
         if host_count < MIN_HOLDER_COUNT:
             return (
                 f"replicas are ready on {host_count} hosts, and a save needs {MIN_HOLDER_COUNT} that differ in network "
@@ -523,9 +517,9 @@ class Supervisor:
 
     def _send_prepared(self) -> None:
         leader_id = FIRST_COORDINATOR_ID + self.stage.state.leader_index
-        phase = self.round.phase if self.round else None
-        has_minority_root = isinstance(phase, Prepared) and phase.tally.has_minority_root()
-        message = StagePrepared(self.stage.stage_index, self._record, self.stage.state.entry_count, has_minority_root)
+        message = StagePrepared(self.stage.stage_index, self._record, self.stage.state.entry_count)
+        if self._record and self.round and isinstance(phase := self.round.phase, Prepared):
+            message = replace(message, stored=phase.tally.lab_copy.status, passed_ids=phase.passed_ids)
         self.stage.send(leader_id, message)
 
     def _create_view(self, node_id: int, flagged_ids: bytes) -> messages.StageView:
@@ -568,6 +562,7 @@ class Supervisor:
             empty_step=self.stage.state.next_step if self._is_record_empty() else -1,
             suspect_ids=sorted(self.audits.suspect_ids),
             blocking_ids=sorted(self.admission.list_blocking_suspects()) if self._is_record_empty() else [],
+            wait_reason=self.round.describe_wait() if self.round else "",
             prepared_step=self._record.step if self._record else -1,
             abandoned_step=self.stage.state.next_step if self._repetition.awaits_leader else -1,
             is_salvaging=self._is_salvaging(),

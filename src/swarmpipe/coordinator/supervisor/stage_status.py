@@ -55,7 +55,6 @@ def describe_replicas(
             stage.offenses.is_allowed(member.node_id, "hold") and not (member.is_isolated or member.is_audit_only),
             member.is_confirmed,
             member.is_drained,
-            member.former_stage_indices,
             member.is_paused,
         )
         for member in members

@@ -2,39 +2,34 @@
 
 import tempfile
 from collections import Counter
-from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
-from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.operations.runs import RunLocation
+from swarmpipe.operations.saved_steps import SavedStep, download_evidence, read_store
 from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.reports.statements import WHOLE_RUN, Period, Statements
 from swarmpipe.reports.unverified import list_unverified_rows
 from swarmpipe.runlog.entries import Flag
-from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.storage.archive import Archive
+from swarmpipe.store.locations import count_complete_directories
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.verification.evidence import replay_evidence
-from swarmpipe.verification.evidence_directory import (
-    download_evidence,
-    find_evidence_path,
-    has_evidence,
-    has_intact_evidence,
-)
 from swarmpipe.verification.evidence_format import EarlierEvidenceError
+from swarmpipe.verification.evidence_keys import VERDICTS_PREFIX
 
 
-def examine_settlement(location: RunLocation, referee_directories: Sequence[Path]) -> Findings:
-    """Verify two payout periods, and replay the evidence of every flag. referee_directories omits wiped ones."""
+def examine_settlement(location: RunLocation) -> Findings:
+    """Verify two payout periods, rebuild the latest step from the store, and replay the evidence of every flag."""
     findings = Findings()
     with closing(location.open_archive()) as archive:
         statements = Statements(archive)
         if len(statements.saves) > 1:
             _check_periods(statements, findings)
+        _check_store(location, archive, statements.state, findings)
     _check_unverified_credit(statements.state, findings)
-    _check_evidence(location, referee_directories, statements.state, findings)
     return findings
 
 
@@ -67,65 +62,46 @@ def _check_unverified_credit(state: RunState, findings: Findings) -> None:
         )
 
 
-def _check_evidence(
-    location: RunLocation, referee_directories: Sequence[Path], state: RunState, findings: Findings
-) -> None:
-    """Missing evidence is a violation if all referee directories were read, or if a live lab has no copy."""
-    directories = [*referee_directories, *location.list_copy_directories()]  # Coordinators have copies.
-    referee_count, contestable_flags = _count_referees(location, state), set(list_contestable_flags(state))
-    live = location.live
-    for flag in state.flags.values():
-        holders = [directory for directory in directories if has_evidence(directory, flag)]
-        if directory := next((directory for directory in holders if has_intact_evidence(directory, flag)), None):
-            _replay_flag(find_evidence_path(directory, flag.node_id, flag), flag, findings)
-            continue
-        if not (holders or flag in contestable_flags):
-            continue
-        reason = f"the file in {holders[0]} is damaged" if holders else "no directory of the lab has its file"
-        if live:
+def _check_store(location: RunLocation, archive: Archive, state: RunState, findings: Findings) -> None:
+    """The store must rebuild the latest step, and have the evidence of each flag that can be appealed."""
+    contestable_flags = set(list_contestable_flags(state))
+    parent = location.live.admin.path if location.live else None  # A file can exceed a tmpfs.
+    for stage_index in range(len(state.stages) if state.step >= 0 else 0):
+        with tempfile.TemporaryDirectory(prefix=".check-", dir=parent) as name:
             try:
-                if not (reason := _replay_remote_evidence(live, flag, findings)):
-                    continue
-            except UnavailableError:
-                live = None
-        if live or len(referee_directories) >= referee_count:
-            findings.add_violation(
-                Promise.CREDIT_AND_EXCLUSION, f"the flag of node {flag.node_id} has no evidence: {reason}"
-            )
-        else:
-            findings.add_unverified(
-                Promise.CREDIT_AND_EXCLUSION,
-                f"the flag of node {flag.node_id} was not replayed: {reason}, but RUN has only "
-                f"{len(referee_directories)} of {referee_count} referee directories; repeat `check` with all of them, "
-                "or with the admin directory while the lab runs",
-            )
+                SavedStep(location, archive, state).load_weights(stage_index, Path(name))
+                findings.coverage["stages in the store"] += 1
+            except (UserError, UnavailableError) as error:
+                _report_missing(location, findings, Promise.DURABILITY, f"the latest step is not rebuilt: {error}")
+    for flag in state.flags.values():
+        with tempfile.TemporaryDirectory(prefix=".check-", dir=parent) as name:
+            try:
+                download_evidence(location, archive, flag, path := Path(name, "evidence"))
+            except (UserError, UnavailableError) as error:
+                if flag in contestable_flags:
+                    message = f"the flag of node {flag.node_id} has no evidence: {error}"
+                    _report_missing(location, findings, Promise.CREDIT_AND_EXCLUSION, message)
+            else:
+                _replay_flag(path, flag, findings)
 
 
-def _count_referees(location: RunLocation, state: RunState) -> int:
+def _report_missing(location: RunLocation, findings: Findings, promise: Promise, message: str) -> None:
+    """An acknowledged object may be absent from a minority of the store's directories."""
     try:
-        return len(set(list_referees(location.load_description(), state)))
-    except FileNotFoundError:
-        return 1 + len(state.added_referees)
-
-
-def _replay_remote_evidence(live: LiveRun, flag: Flag, findings: Findings) -> str:
-    """Return why no lab node supplied the evidence of flag, or "". Raises UnavailableError if no referee answers."""
-
-    async def download_file(client: AdminClient) -> str:
-        referees = await client.fetch_referees()
-        try:
-            await download_evidence(client.endpoint, [*referees, *client.contacts], flag, path)
-        except UnavailableError as error:
-            if not any(client.endpoint.get_connection(contact.node_id) for contact in referees):
-                raise
-            return str(error)
-        return ""
-
-    with tempfile.TemporaryDirectory(prefix=".check-", dir=live.admin.path) as directory:  # A file can exceed a tmpfs.
-        path = Path(directory, "evidence")
-        if not (reason := live.execute(download_file)):
-            _replay_flag(path, flag, findings)
-    return reason
+        read_store(location, lambda store: store.list_keys(VERDICTS_PREFIX))
+        description = location.load_description()
+        is_whole = bool(location.live or description.store)
+        is_whole |= 2 * count_complete_directories(Path(location.name)) > len(description.coordinators)
+    except (UserError, UnavailableError, OSError):
+        is_whole = False
+    if is_whole:
+        findings.add_violation(promise, message)
+    else:
+        findings.add_unverified(
+            promise,
+            f"{message}, but RUN lacks a majority of the store; repeat `check` with the directories of all "
+            "coordinators, or with the admin directory while the lab runs",
+        )
 
 
 def _replay_flag(path: Path, flag: Flag, findings: Findings) -> None:

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.runlog.entries import Entry, NodesAdmitted
-from swarmpipe.runlog.referees import COPY_COUNT
 from swarmpipe.testbed.history import Record, read_history
 from swarmpipe.testbed.layout import Manifest
 from swarmpipe.testbed.plan import create_plan
@@ -93,9 +92,9 @@ class GroundTruth:
         return [fault for fault in self._faults_by_name[name] if fault.overlaps(start, end)]
 
     def has_referees(self, start: float, end: float) -> bool:
-        """Return whether every stage had a referee without a fault from start to end."""
+        """Return whether a referee had no fault from start to end."""
         names = [name for name, node in self.nodes.items() if node.role == "referee"]
-        return sum(bool(self.list_faults(name, start, end)) for name in names) < min(COPY_COUNT, len(names))
+        return any(not self.list_faults(name, start, end) for name in names)
 
     def list_reachable_coordinators(self, name: str, start: float, end: float) -> list[str]:
         """Return the coordinators that could exchange messages with this one at some time from start to end."""

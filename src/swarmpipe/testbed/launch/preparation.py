@@ -99,7 +99,7 @@ def prepare_lab(
     if config.model.initial_weights and scenario.dataset:
         PretrainedModel(config.model.initial_weights).check_tokenizer(Dataset.open(scenario.dataset).tokenizer_json)
     layout.create_empty_directory(directory)
-    config = store_initial_weights(config, directory / layout.LAB_DIRECTORY_NAME, referee_count)
+    config = store_initial_weights(config, directory / layout.LAB_DIRECTORY_NAME)
     hosts = [addresses[node.machine_index] for node in plan.nodes.values() if node.role in ("coordinator", "referee")]
     lab_addresses, etcd_ports = list(zip(hosts, ports, strict=False)), ports[len(hosts) :]
     create_lab_directories(

@@ -1,0 +1,27 @@
+"""Between a verdict and its flag, a step could save the convicted node's work, so the referee delays saves."""
+
+from collections.abc import Collection
+
+from swarmpipe.runlog.entries import Flag
+from swarmpipe.runlog.state import RunState
+
+DELAY_LIFETIME_S = 2.5  # A referee repeats DelaySaves every second.
+
+
+class SaveDelays:
+    def __init__(self, state: RunState) -> None:
+        self._state = state
+        self._requests: dict[int, tuple[Flag, float]] = {}  # by the id of a convicted node, with the time of arrival
+
+    def add_request(self, node_id: int, entry_count: int, now: float) -> None:
+        self._requests[node_id] = Flag(node_id, "", b"", entry_count), now
+        self.list_awaited_ids((), now)
+
+    def list_awaited_ids(self, pending_flag_ids: Collection[int], now: float) -> list[int]:
+        """Return the convicted nodes whose flag the leader still lacks."""
+        self._requests = {
+            node_id: (flag, arrival_time)
+            for node_id, (flag, arrival_time) in self._requests.items()
+            if now < arrival_time + DELAY_LIFETIME_S and self._state.accepts_flag(flag)
+        }
+        return sorted(self._requests.keys() - pending_flag_ids)

@@ -1,0 +1,55 @@
+"""Has a referee put the result of a round in the store, and compute its weights root."""
+
+import math
+from collections.abc import Collection, Sequence
+
+from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, StoreCandidate
+
+RESEND_INTERVAL_S = 1.0
+MAX_SOURCE_COUNT = 32
+MIN_REPORTED_WAIT_S = 4.0
+
+
+class LabCopy:
+    def __init__(self, stage: StageContext, candidate: Candidate) -> None:
+        self.status = CandidateStatus(candidate, b"", "", is_unserved=False)
+        self.unserved_time = math.inf  # since when the replicas have not served the update
+        self._stage = stage
+        self._start_time = stage.now
+        self._send_time = self._answer_time = -math.inf
+        self._has_sources = False
+
+    @property
+    def is_stored(self) -> bool:
+        return bool(self.status.weights_root)
+
+    @property
+    def awaits_lab(self) -> bool:
+        """Whether the replicas have done what the referee needs of them so far."""
+        is_supplied = self._has_sources or not self.status.candidate.update_root
+        return is_supplied and not self.is_stored and not self.status.is_unserved
+
+    def describe_wait(self) -> str:
+        stage = self._stage
+        if not self.awaits_lab or stage.now < self._start_time + max(MIN_REPORTED_WAIT_S, stage.state.step_interval_s):
+            return ""
+        is_silent = stage.now > self._answer_time + MIN_REPORTED_WAIT_S
+        reason = "none answers" if is_silent else self.status.reason
+        return f"step {self.status.candidate.step} waits for a referee to put it in the store: {reason}"
+
+    def send_request(self, holder_ids: Sequence[int], replica_ids: Collection[int]) -> None:
+        """holder_ids have reported the step as stored. Most other replicas can serve its update by then."""
+        stage, candidate = self._stage, self.status.candidate
+        is_due = stage.now >= self._send_time + RESEND_INTERVAL_S or bool(holder_ids) > self._has_sources
+        if is_due and (not self.is_stored or candidate.weights_root):  # Replicas download given weights from it.
+            self._send_time, self._has_sources = stage.now, bool(holder_ids)
+            others = sorted(set(replica_ids).difference(holder_ids)) if holder_ids else []
+            source_ids = [node_id for ids in (holder_ids, others) for node_id in stage.random.sample(ids, len(ids))]
+            stage.send(REFEREE_ID, StoreCandidate(candidate, source_ids[:MAX_SOURCE_COUNT]))
+
+    def handle_status(self, status: CandidateStatus) -> None:
+        if status.candidate == self.status.candidate and not self.is_stored:
+            self.status, self._answer_time = status, self._stage.now
+            self.unserved_time = min(self.unserved_time, self._stage.now) if status.is_unserved else math.inf

@@ -1,0 +1,113 @@
+"""Turns a conviction into evidence in the store, and then into a flag. Any referee resends a flag that is stored."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator, Mapping
+
+from msgspec.structs import replace
+
+from swarmpipe.protocol.blobs import Chunk
+from swarmpipe.runlog.client import CoordinatorClient
+from swarmpipe.runlog.entries import Flag
+from swarmpipe.runlog.messages import DelaySaves, FlagNode
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.events import EventLog
+from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.store.base import Store
+from swarmpipe.store.blobs import has_file
+from swarmpipe.verification.evidence_format import EvidenceHeader
+from swarmpipe.verification.evidence_keys import fetch_verdicts, get_evidence_name, put_verdict
+from swarmpipe.verification.materials import TileReader
+from swarmpipe.verification.stored_evidence import compute_evidence_id, put_evidence, put_evidence_weights
+
+LOG_WAIT_S = 5.0
+RESEND_INTERVAL_S = 1.0
+SCAN_INTERVAL_S = 10.0  # between listings of the verdicts of referees that may have failed
+
+
+class ConvictionStore:
+    def __init__(
+        self, store: Store, state: RunState, client: CoordinatorClient, events: EventLog, changes: Notifier
+    ) -> None:
+        self.pending_flags: dict[int, Flag] = {}  # These are stored, and may not be in the log yet.
+        self.is_loaded = False  # whether pending_flags has those that an earlier process stored
+        self._store = store
+        self._state = state
+        self._client = client
+        self._events = events
+        self._changes = changes
+        self._unstored_flags: list[Flag] = []
+        self._verdicts: dict[str, Flag] = {}  # by key
+
+    @contextlib.contextmanager
+    def delay_saves(self, flags: list[Flag]) -> Iterator[None]:
+        """flags have no evidence yet."""
+        self._unstored_flags += flags
+        self._send_delays()
+        try:
+            yield
+        finally:
+            for flag in flags:
+                self._unstored_flags.remove(flag)
+
+    async def store_flag(
+        self,
+        flag: Flag,
+        header: EvidenceHeader,
+        chunks: Mapping[tuple[bytes, int], Chunk],
+        steps: Mapping[int, TileReader],
+    ) -> Flag:
+        """Return flag with its evidence. The verdict is written first, since it keeps the rest from being released."""
+        state, stage_index = self._state, header.task.stage_index
+        weight_steps = tuple((stage_index, step) for step in steps)
+        flag = replace(flag, evidence_id=compute_evidence_id(header), weight_steps=weight_steps)
+        await put_verdict(self._store, flag)
+        if any(step < state.step - state.config.retained_step_count // 2 for step in steps):  # They may be released.
+            await put_evidence_weights(self._store, header, steps)
+        await put_evidence(self._store, header, chunks)
+        self.pending_flags[flag.node_id] = flag
+        self._events.emit("convicted", flagged_id=flag.node_id, reason=flag.reason, evidence_id=flag.evidence_id)
+        return flag
+
+    def has_pending_flag(self, node_id: int) -> bool:
+        return node_id in self.pending_flags and self._state.accepts_flag(self.pending_flags[node_id])
+
+    async def commit_flag(self, flag: Flag) -> None:
+        if self._state.accepts_flag(flag):
+            await self._client.call(FlagNode(flag), type(None))
+        is_decided = await self._changes.wait_until(lambda: not self._state.accepts_flag(flag), LOG_WAIT_S)
+        if is_decided and self.pending_flags.get(flag.node_id) is flag:
+            del self.pending_flags[flag.node_id]
+
+    async def resend_flags(self) -> None:
+        """Send each flag until the log has it or refuses it, even if its supervisor has forgotten the check."""
+        while True:
+            for flag in list(self.pending_flags.values()):
+                with contextlib.suppress(UnavailableError):
+                    await self.commit_flag(flag)
+            await asyncio.sleep(RESEND_INTERVAL_S)
+
+    async def repeat_delays(self) -> None:
+        while True:
+            self._send_delays()
+            await asyncio.sleep(RESEND_INTERVAL_S)
+
+    async def scan_verdicts(self) -> None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                self._verdicts = await fetch_verdicts(self._store, self._verdicts)
+                for flag in self._verdicts.values():
+                    is_open = flag.node_id in self._state.nodes and self._state.accepts_flag(flag)
+                    if is_open and await has_file(self._store, get_evidence_name(flag.evidence_id)):
+                        self.pending_flags.setdefault(flag.node_id, flag)
+                self._send_delays()
+                self.is_loaded = True
+                self._changes.notify()
+            await asyncio.sleep(SCAN_INTERVAL_S if self.is_loaded else RESEND_INTERVAL_S)
+
+    def _send_delays(self) -> None:
+        flags = sorted([*self._unstored_flags, *self.pending_flags.values()], key=lambda flag: flag.entry_count)
+        if entry_counts := {flag.node_id: flag.entry_count for flag in flags}:
+            for contact in self._client.contacts:
+                self._client.endpoint.send(contact, DelaySaves(entry_counts))

@@ -6,6 +6,7 @@ from collections import deque
 import msgspec
 
 from swarmpipe.config.defaults import create_config
+from swarmpipe.coordinator.leader.commit_rule import find_blocker
 from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.stage import Supervisor
@@ -15,6 +16,7 @@ from swarmpipe.protocol.audit_messages import Attestation, AuditAssignment, Audi
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
+from swarmpipe.protocol.referee_messages import CandidateStatus, StoreCandidate
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.weights_tree import create_proof
@@ -179,7 +181,7 @@ class ScriptedStage:
         records = []
         for _ in range(step_count):
             records.append(record := self.prepare_record())
-            assert self.state.find_record_fault(record) == ""
+            assert find_blocker(self.state, self.prepared) == ""
             other = entries.StageRecord(0, record.step, b"", b"", b"", [], [], b"", [], entries.AuditOutcomes())
             flags = list(self.state.convictions.values())
             entry = entries.StepSaved(record.step, [], 0.0, 1.0, TICK_S, 0.01, late_flags=flags)
@@ -194,6 +196,11 @@ class ScriptedStage:
         self.context.members[node_id].submitted[sequence] = update
         return update
 
+    def handle_candidate(self, request):
+        """Answer as a referee that stores every step at once."""
+        root = request.candidate.weights_root or WEIGHTS.root
+        self.supervisor.handle_candidate_status(CandidateStatus(request.candidate, root, "", False))
+
     def _submit_update(self, node_id):
         member, step = self.context.members.get(node_id), self.state.step
         if member and not member.submitted and step >= 0:
@@ -205,7 +212,9 @@ class ScriptedStage:
         elif isinstance(message, messages.RoundNotice):
             message = self._documents[message.digest]
         if isinstance(message, StagePrepared):
-            self.record = message.record
+            self.record, self.prepared = message.record, message
+        elif isinstance(message, StoreCandidate):
+            self.handle_candidate(message)
         elif isinstance(message, messages.RoundPlan):
             self.members[node_id].handle_plan(message)
         elif isinstance(message, AuditAssignment) and node_id in self.members:

@@ -31,12 +31,15 @@ from swarmpipe.protocol.work import (
     Receipt,
 )
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.store.memory import MemoryStore
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.cheaters.names import STRATEGIES
 from swarmpipe.testbed.cheaters.updates import negate_contribution, negate_tile
-from swarmpipe.verification.evidence import replay_evidence, write_evidence
+from swarmpipe.verification.evidence import create_header, replay_evidence
+from swarmpipe.verification.evidence_keys import fetch_evidence_file
 from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
 from swarmpipe.verification.screens import Screen
+from swarmpipe.verification.stored_evidence import collect_chunks, put_evidence, put_evidence_weights
 from swarmpipe.verification.tolerances import MAX_CONTROL_SEVERITY, get_severity
 from swarmpipe.verification.verifier import list_convictions, verify_task
 from swarmpipe.worker.auditor import WorkerReplayer
@@ -401,12 +404,21 @@ def test_audit_leaves_the_trainers_executor_unchanged(swarm, monkeypatch):
     assert np.array_equal(trainer.executor.forward(inputs), expected_output)
 
 
+def write_evidence(path, task, reason, materials, steps):
+    """Pass the evidence against node 101 through a store that does not have its steps. Return its id."""
+    store, (header, _) = MemoryStore(), create_header(task, SEED, [], 101, reason, materials, steps)
+    asyncio.run(put_evidence_weights(store, header, steps))
+    evidence_id = asyncio.run(put_evidence(store, header, collect_chunks(materials.fetcher)))
+    assert asyncio.run(fetch_evidence_file(store, None, evidence_id, path, path.parent))
+    return evidence_id
+
+
 def test_evidence_file_replays_alone_and_detects_tampering(tmp_path):
     swarm = Miniature(tmp_path, {1: "scaled_activation"})
     task, materials = UpdateTask(1, swarm.create_updates()[1].signed_header), swarm.create_materials(1)
     verdict, path = asyncio.run(verify_task(task, SEED, materials)), tmp_path / "node.evidence"
     steps = {0: create_tile_reader(swarm.trainers[1].saved.read_weights(0))}
-    evidence_id = write_evidence(path, task, SEED, [], 101, verdict.reason, materials, steps)
+    evidence_id = write_evidence(path, task, verdict.reason, materials, steps)
     replay = replay_evidence(path)
     assert replay.is_confirmed and replay.evidence_id == evidence_id
     assert verdict.reason in str(replay)

@@ -1,8 +1,9 @@
-"""Three coordinators' logs, with real sockets, archives and etcd."""
+"""Three coordinators' logs, with real sockets, archives and etcd, and a store in memory."""
 
 import contextlib
 import errno
 import itertools
+from types import SimpleNamespace
 
 import pytest
 
@@ -10,17 +11,16 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator import replicated_log
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import encode
-from swarmpipe.runlog import entries, replica
-from swarmpipe.runlog.archive_server import serve_archive
-from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.messages import CountEntries
+from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
+from swarmpipe.runlog import entries, replica, stored_log
 from swarmpipe.runlog.replica import LogReplica, load_state
-from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_log import EtcdLog
 from swarmpipe.storage.log import CompactedError
+from swarmpipe.store.memory import MemoryStore
 from tests.storage.support import retry_until_available, start_cluster
 from tests.transport.network import Network, wait_until
 
@@ -39,6 +39,7 @@ class Lab:
     def __init__(self, directory, cluster):
         self.network = Network(directory)
         self.logs = {}
+        self.store = MemoryStore()
         self._directory = directory
         self._cluster = cluster
         self._disk_numbers = itertools.count()
@@ -48,11 +49,9 @@ class Lab:
             async with contextlib.AsyncExitStack() as self._stack:
                 self._endpoints = [await self.network.start_node(index + 1, "coordinator") for index in range(3)]
                 for index in range(3):
-                    self.open_log(index)
-                referee = await self.network.start_node(REFEREE_ID, "referee")
-                referee.register(CountEntries, lambda *_: 0, ["coordinator"])  # It refuses all other requests.
-                self.referee = referee.contact
-                await retry_until_available(self.logs[0].create_run, CREATED, [self.referee], False)
+                    await retry_until_available(self.open_log(index).join)
+                self.logs[0].witness_ids.add(REFEREE_ID)
+                await self.logs[0].append(lambda: (CREATED, []))
                 await self.save_step(0)
                 await test()
                 for endpoint in self._endpoints:
@@ -60,19 +59,16 @@ class Lab:
 
         self.network.run(run_test)
 
-    def open_log(self, index, archive=None, prefix=""):
+    def open_log(self, index, archive=None, prefix="", generation=0):
         """Start coordinator index again, by default with an empty disk."""
-        endpoint = self._endpoints[index]
-        peers = [other.contact for other in self._endpoints if other is not endpoint]
+        contacts, referees = [endpoint.contact for endpoint in self._endpoints], [Contact(REFEREE_ID, "referee", 1)]
+        description = SimpleNamespace(coordinators=contacts, referees=referees, store="", generation=generation)
         archive = archive or Archive(self._directory / f"archive-{next(self._disk_numbers)}.sqlite")
-        log = EtcdLog(self._cluster.client_urls, prefix or str(self._directory))
+        log = EtcdLog(self._cluster.client_urls, f"{self._directory}{prefix}")
         self._stack.push_async_callback(log.close)
-        serve_archive(archive, endpoint)
-        self.logs[index] = ReplicatedLog(log, LogReplica(archive, CoordinatorClient(endpoint, peers)), endpoint, peers)
+        log_replica = LogReplica(archive, self.store)
+        self.logs[index] = ReplicatedLog(log, self.store, log_replica, self._endpoints[index], description)
         return self.logs[index]
-
-    async def stop_coordinator(self, index):
-        await self._endpoints[index].close()
 
     async def save_step(self, index, batch_ids=()):
         """Propose the next step. In it, one worker of stage 0 has an update of batch_ids, unless that is saved."""
@@ -130,54 +126,97 @@ def test_commit_whose_reply_is_lost_is_credited_once(lab, monkeypatch, next_inde
     lab.run(run_case)
 
 
-def test_empty_disk_is_refilled_from_the_other_archives_after_compaction(lab, monkeypatch):
+def test_empty_disk_is_refilled_from_the_store_after_compaction(lab, monkeypatch):
     monkeypatch.setattr(replicated_log, "RETAINED_ENTRY_COUNT", 4)
     monkeypatch.setattr(replica, "SNAPSHOT_ENTRIES", 5)
+    monkeypatch.setattr(stored_log, "DIRECTORY_ENTRY_COUNT", 7)
 
     async def run_case():
         for _ in range(15):
             await lab.save_step(0)
         await lab.assert_agreement(15)
-        await lab.logs[0].compact([17, 2, 2])
-        assert await lab.logs[0].log.read(0, 1), "only a minority has archived the entries"
-        await lab.logs[0].compact([17, 17, 2])
+        await lab.logs[0].compact()
         with pytest.raises(CompactedError):
             await lab.logs[0].log.read(0, 1)
-        wiped = lab.open_log(2)
-        await wiped.check_consistency()
-        await wiped.catch_up()
+        await lab.open_log(1).catch_up()
+        await lab.open_log(2).join()
         await lab.save_step(2)
         await lab.assert_agreement(16)
 
     lab.run(run_case)
 
 
-def test_archive_that_is_ahead_of_the_log_is_refused(lab):
-    async def run_case():
-        with pytest.raises(UserError, match="the log lacks entry 1"):
-            await lab.open_log(0, lab.logs[0].replica.archive, prefix="/wiped").check_consistency()
-
-    lab.run(run_case)
-
-
-def test_empty_archive_does_not_recreate_the_run_in_an_empty_log(lab):
+@pytest.mark.parametrize("keeps_archive", [False, True])
+def test_empty_ordered_log_continues_from_the_store(lab, keeps_archive):
     async def run_case():
         await lab.assert_agreement(0)
-        logs = [lab.open_log(index, prefix="/emptied") for index in (0, 1)]
-        with pytest.raises(UserError, match="has archived 2 entries; refusing to start again from step 0"):
-            await logs[0].create_run(CREATED, [lab.referee], False)
-        await lab.stop_coordinator(2)
-        with pytest.raises(UserError, match="belongs to a started run"):
-            await logs[0].create_run(CREATED, [lab.referee], True)
-        await lab.stop_coordinator(1)
-        with pytest.raises(UnavailableError, match=r"has no log, so start \S+ and \S+;"):
-            await logs[0].create_run(CREATED, [lab.referee], False)
-        assert await logs[0].log.read(0, 1) == []
+        for index in range(3):
+            await lab.open_log(index, lab.logs[index].replica.archive if keeps_archive else None, "-emptied").join()
+        await lab.save_step(1)
+        await lab.assert_agreement(1)
 
     lab.run(run_case)
 
 
-def test_step_needs_its_records_on_a_majority_but_not_on_the_leader(lab, monkeypatch):
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_store_that_is_behind_the_archive_or_the_ordered_log_is_refused(lab, is_empty):
+    async def run_case():
+        image = {} if is_empty else dict(lab.store.objects)
+        for _ in range(2):
+            await lab.save_step(0)
+        await lab.assert_agreement(2)
+        lab.store.objects = dict(image)
+        with pytest.raises(DivergedLogError, match=r"the store lacks entry 3 of \S+archive"):
+            await lab.open_log(0, lab.logs[0].replica.archive).join()
+        with pytest.raises(DivergedLogError, match=r"the store lacks entry \d of the ordered log"):
+            await lab.open_log(0).join()
+        assert await lab.store.list_keys("log/") == sorted(key for key in image if key.startswith("log/"))
+
+    lab.run(run_case)
+
+
+def test_no_run_is_created_before_every_referee_has_shown_its_log(lab):
+    async def run_case():
+        await lab.assert_agreement(0)
+        position, lab.store = lab.logs[0].replica.position, MemoryStore()
+        await (log := lab.open_log(0, prefix="-emptied")).join()
+        with pytest.raises(UnavailableError, match="has no log, so start referee:1;"):
+            await log.append(lambda: (CREATED, []))
+        with pytest.raises(DivergedLogError, match="the referee has archived 2 entries"):
+            await log.require_position(position, "the referee")
+        assert await log.log.read(0, 1) == []
+
+    lab.run(run_case)
+
+
+@pytest.mark.parametrize("prefix", ["records/", "log/"])
+def test_nothing_is_applied_before_the_store_has_it(lab, monkeypatch, prefix):
+    async def run_case():
+        await lab.assert_agreement(0)
+        put = lab.store.put
+
+        async def fail_put(key, data):
+            if key.startswith(prefix):
+                raise UnavailableError("the bucket is full")
+            await put(key, data)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(lab.store, "put", fail_put)
+            with pytest.raises(UnavailableError, match="full"):
+                await lab.save_step(0)
+            assert "full" in lab.logs[0].append_error
+            for log in lab.logs.values():
+                with contextlib.suppress(UnavailableError):
+                    await log.catch_up()
+                assert log.replica.state.step == 0 and log.replica.archive.count_entries() == 2
+        await lab.logs[1].catch_up()  # A follower completes an entry that is ordered.
+        assert await stored_log.contains_position(lab.store, lab.logs[1].replica.position)
+        await lab.assert_agreement(int(prefix == "log/"))
+
+    lab.run(run_case)
+
+
+def test_step_does_not_need_the_archive_of_the_leader(lab, monkeypatch):
     def fail_write(blobs):
         raise OSError(errno.ENOSPC, "No space left on device")
 
@@ -185,14 +224,36 @@ def test_step_needs_its_records_on_a_majority_but_not_on_the_leader(lab, monkeyp
         await lab.assert_agreement(0)
         with monkeypatch.context() as patch:
             patch.setattr(lab.logs[0].replica.archive, "put_blobs", fail_write)
-            with monkeypatch.context() as inner_patch, pytest.raises(UnavailableError, match="reached 1 coordinators"):
-                inner_patch.setattr(lab.logs[1].replica.archive, "put_blobs", fail_write)
-                await lab.save_step(0)
-            assert "No space left" in lab.logs[0].append_error
             with pytest.raises(UnavailableError, match=r"cannot write to the archive.*No space left"):
                 await lab.save_step(0)
             with pytest.raises(UnavailableError, match=r"cannot write to the archive.*No space left"):
                 await lab.logs[0].catch_up()
         await lab.assert_agreement(1)
+
+    lab.run(run_case)
+
+
+@pytest.mark.parametrize("is_entry_first", [False, True])
+def test_fenced_lab_acknowledges_nothing_and_its_last_entry_forks_nothing(lab, is_entry_first):
+    async def run_case():
+        await lab.assert_agreement(0)
+        old_logs, position = list(lab.logs.values()), lab.logs[0].replica.position
+        await stored_log.write_marker(lab.store, 7)
+        if not is_entry_first:
+            await stored_log.append_entries(lab.store, 7, position, [encode(entries.PauseChanged(True))])
+        with pytest.raises(stored_log.FencedError, match="a restore has replaced this lab"):
+            await lab.save_step(0)
+        for log in old_logs:
+            with pytest.raises(stored_log.FencedError):
+                await log.catch_up()
+            await log.probe_store()
+            assert log.replica.position == position and "replaced this lab" in log.store_error
+        with pytest.raises(stored_log.FencedError):
+            await lab.open_log(0).join()
+        with pytest.raises(stored_log.FencedError, match="belongs to another run"):
+            await lab.open_log(0, generation=8).join()
+        await (successor := lab.open_log(0, prefix="-restored", generation=7)).join()
+        assert successor.replica.state.step == int(is_entry_first)
+        assert len(await stored_log.fetch_entries(lab.store, LogPosition())) == successor.replica.entry_count == 3
 
     lab.run(run_case)

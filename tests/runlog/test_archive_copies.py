@@ -1,4 +1,4 @@
-"""Copying and repairing an archive from another process's, over real sockets."""
+"""Copying and repairing an archive from the store, over real sockets."""
 
 import asyncio
 import shutil
@@ -10,13 +10,15 @@ import pytest
 
 from swarmpipe.operations.runs import RunLocation, open_archive
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.log_position import DivergedLogError
-from swarmpipe.runlog import archive_client, entries
-from swarmpipe.runlog.archive_server import serve_archive
-from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.replica import LogReplica, Replay, load_state, read_summaries
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
+from swarmpipe.runlog import entries, pages, stored_log
+from swarmpipe.runlog.messages import ReadCurrentLog
+from swarmpipe.runlog.replica import LogReplica, Replay, iterate_entries, load_state, read_summaries, update_archive
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
+from swarmpipe.store.gateway import GatewayStore, serve_gateway
+from swarmpipe.store.memory import MemoryStore
 from tests.cli.commands import get_error, run_command
 from tests.ledger.run_log import RunLog
 from tests.storage.test_archive import execute_script
@@ -32,14 +34,21 @@ def create_log(directory, accounts=("ada", "bob")):
     return log
 
 
-def run_with_source(tmp_path, source, run_case, **source_options):
-    """Call run_case with a client whose only contact serves the archive source."""
+async def store_log(archive, store):
+    await stored_log.write_marker(store, 0)
+    await stored_log.put_records(store, [encode(item) for _, records in iterate_entries(archive) for item in records])
+    await stored_log.append_entries(store, 0, LogPosition(), archive.read_entries(0, archive.count_entries()))
+
+
+def run_with_source(tmp_path, source, run_case):
+    """Call run_case with the client of a store that has the log of the archive source."""
     network = Network(tmp_path)
 
     async def run_test():
-        server = await network.start_node(1, "coordinator", **source_options)
-        serve_archive(source, server)
-        await run_case(CoordinatorClient(await network.start_node(2, "coordinator"), [server.contact]))
+        server = await network.start_node(1, "coordinator")
+        await store_log(source, store := MemoryStore())
+        serve_gateway(store, server)
+        await run_case(GatewayStore(await network.start_node(20, "referee"), [server.contact]))
 
     network.run(run_test)
 
@@ -49,8 +58,8 @@ def test_damaged_archive_is_repaired_before_its_replay(tmp_path, damage):
     source, damaged = create_log(tmp_path / "source"), create_log(tmp_path / "damaged")
     execute_script(damaged.archive.path, damage)
 
-    async def run_case(client):
-        replica = await LogReplica.open(damaged.archive, client, pytest.fail)
+    async def run_case(store):
+        replica = await LogReplica.open(damaged.archive, store, pytest.fail)
         assert replica.state == source.state == load_state(damaged.archive)
 
     run_with_source(tmp_path, source.archive, run_case)
@@ -59,8 +68,8 @@ def test_damaged_archive_is_repaired_before_its_replay(tmp_path, damage):
 def test_record_that_is_damaged_later_fails_one_read_and_is_fetched_again(tmp_path):
     source, damaged = create_log(tmp_path / "source"), create_log(tmp_path / "damaged")
 
-    async def run_case(client):
-        repairs = asyncio.create_task(LogReplica(damaged.archive, client).run_repairs())
+    async def run_case(store):
+        repairs = asyncio.create_task(LogReplica(damaged.archive, store).run_repairs())
         execute_script(damaged.archive.path, "UPDATE blobs SET data = x'00'")
         with pytest.raises(UnavailableError, match="stage record"):
             read_summaries(damaged.archive, 0, range(2, 3))
@@ -71,42 +80,46 @@ def test_record_that_is_damaged_later_fails_one_read_and_is_fetched_again(tmp_pa
     run_with_source(tmp_path, source.archive, run_case)
 
 
-@pytest.mark.parametrize("added_count", [0, 1])
-def test_copy_of_another_history_is_not_extended(tmp_path, added_count):
+def test_copy_of_another_history_is_not_extended(tmp_path):
     source, other = create_log(tmp_path / "source"), create_log(tmp_path / "other", ("eve", "bob"))
-    for _ in range(added_count):
-        source.save_step()
+    source.save_step()
 
-    async def run_case(client):
-        with pytest.raises(DivergedLogError, match="is no copy of the log"):
-            await LogReplica(other.archive, client).pull_entries(source.state.entry_count)
+    async def run_case(store):
+        assert not await stored_log.contains_position(store, other.archive.read_position())
+        with pytest.raises(DivergedLogError, match="another history"):
+            await update_archive(other.archive, store)
         assert load_state(other.archive) == other.state
 
     run_with_source(tmp_path, source.archive, run_case)
 
 
 def test_page_that_takes_longer_than_the_attempt_timeout_is_copied(tmp_path, monkeypatch):
-    monkeypatch.setattr(archive_client, "ATTEMPT_TIMEOUT_S", 1.0)
-    source, copy = create_log(tmp_path / "source"), Archive(tmp_path / "copy")
+    monkeypatch.setattr(pages, "ATTEMPT_TIMEOUT_S", 1.0)
+    source, network = create_log(tmp_path / "source"), Network(tmp_path)
     source.append_entry(entries.AppealAnswered(100, "x" * 500_000))  # 2 s at upload_mbps=2
 
-    async def run_case(client):
-        await LogReplica(copy, client).pull_entries(source.state.entry_count)
-        assert copy.read_position() == source.archive.read_position()
+    async def run_case():
+        server = await network.start_node(1, "coordinator", upload_mbps=2)
+        server.register(
+            ReadCurrentLog, lambda _, read: pages.read_log_page(source.archive, 0, read.announced_bytes), ["referee"]
+        )
+        client = await network.start_node(20, "referee")
+        page = await pages.fetch_page(client, server.contact, ReadCurrentLog(LogPosition(), False))
+        assert page.items == source.archive.read_entries(0, 100)
 
-    run_with_source(tmp_path, source.archive, run_case, upload_mbps=2)
+    network.run(run_case)
 
 
 def test_log_is_copied_while_the_default_executor_is_blocked(tmp_path):
     source, copy, release = create_log(tmp_path / "source"), Archive(tmp_path / "copy"), threading.Event()
 
-    async def run_case(client):
-        await client.endpoint.connect(client.contacts[0])
+    async def run_case(store):
+        await store.get("absent")
         loop = asyncio.get_running_loop()
         loop.set_default_executor(ThreadPoolExecutor(1))
         loop.run_in_executor(None, release.wait)
         try:
-            await asyncio.wait_for(LogReplica(copy, client).pull_entries(source.state.entry_count), 20)
+            await asyncio.wait_for(update_archive(copy, store), 20)
         finally:
             release.set()
         assert load_state(copy) == source.state

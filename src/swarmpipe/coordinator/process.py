@@ -27,14 +27,14 @@ from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture, create_mix
 from swarmpipe.model.pretrained import check_vocabulary
-from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, Contact
+from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID
+from swarmpipe.protocol.log_position import DivergedLogError
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list, update_relay
-from swarmpipe.runlog.archive_server import read_log_page, serve_archive
-from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AnnouncePresence, AnnounceReferee, LogAdvanced, Page, ReadCurrentLog, StageStatus
+from swarmpipe.runlog.messages import AnnouncePresence, LogAdvanced, Page, ReadCurrentLog, StageStatus
+from swarmpipe.runlog.pages import read_log_page
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runlog.state import RunState
@@ -48,7 +48,7 @@ from swarmpipe.storage.log import OrderedLog
 from swarmpipe.storage.sqlite_log import SqliteLog
 from swarmpipe.store.base import Store
 from swarmpipe.store.directory import STORE_DIRECTORY_NAME
-from swarmpipe.store.gateway import serve_gateway
+from swarmpipe.store.gateway import LAB_ROLES, serve_gateway
 from swarmpipe.store.locations import connect_store
 from swarmpipe.store.node import StoreNode
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
@@ -56,6 +56,7 @@ from swarmpipe.transport.link import Link
 
 LOG_FILE_NAME = "log.sqlite"
 ANNOUNCE_INTERVAL_S = 0.4
+JOIN_RETRY_DELAY_S = 0.15
 QUORUM_TIMEOUT_S = 6.0  # longer than an election in etcd
 MIN_SILENCE_S = 2.5  # after which the log's heartbeats drop a coordinator
 SILENCE_FRACTION = 0.625  # of heartbeat_timeout_s, like a worker's wait for its supervisor
@@ -128,6 +129,8 @@ class Coordinator:
         return [index for index in self.live_indices if index not in self.links.select_connected([index])]
 
     def get_pause_reasons(self) -> list[str]:
+        if reason := self.log.store_error or self.log.find_missing_witness():
+            return [reason]
         if self.log_error:
             return [f"this coordinator cannot follow the log: {self.log_error}"]
         stop_reason, statuses = self.state.describe_stop(), sorted(self.stage_statuses.items())
@@ -160,9 +163,6 @@ class Coordinator:
             self.endpoint = Endpoint(self.lab.credentials, link=self._link, max_connections=MAX_CONNECTIONS)
             stack.push_async_callback(self.endpoint.close)
             peers = [contact for index, contact in enumerate(description.coordinators) if index != self.index]
-            self._peers, self._sources = peers, CoordinatorClient(self.endpoint, [*peers, *description.referees])
-            # The other handlers follow the access list, which needs the replica.
-            self.endpoint.register(AnnounceReferee, self._handle_referee, ["referee"])
             for register_handlers in self.on_listen:
                 register_handlers(self.endpoint)
             store_path, tasks = settings.directory / STORE_DIRECTORY_NAME, TaskSet()
@@ -172,16 +172,17 @@ class Coordinator:
             await self.endpoint.listen(settings.listen_host, description.coordinators[self.index].port)
             if node:
                 tasks.spawn_service(node.run())
-            tasks.spawn_service(self._start(log, archive, dataset))
+            tasks.spawn_service(self._start(log, archive, dataset, tasks))
             await tasks.run()
 
-    async def _start(self, log: OrderedLog, archive: Archive, dataset: Dataset) -> None:
-        self.replica = await LogReplica.open(archive, self._sources, self._set_log_error, log)
-        self.log = ReplicatedLog(log, self.replica, self.endpoint, self._peers)
-        follow_access_list(self.replica, self.endpoint)
+    async def _start(self, log: OrderedLog, archive: Archive, dataset: Dataset, tasks: TaskSet) -> None:
+        self.replica = await LogReplica.open(archive, self.store, self._set_log_error)
+        self.log = ReplicatedLog(log, self.store, self.replica, self.endpoint, self.lab.description)
+        follow_access_list(self.replica, self.endpoint)  # before the handlers that a retired key must not reach
         serve_gateway(self.store, self.endpoint)
-        serve_archive(archive, self.endpoint)
+        early_errors = tasks.spawn_service(self.endpoint.watch_handlers())
         await self._join_log(dataset)
+        early_errors.cancel()
         await self._serve(dataset)
 
     async def _join_log(self, dataset: Dataset) -> None:
@@ -193,9 +194,8 @@ class Coordinator:
             )
         while True:
             try:
-                self._update_referees()
-                await self.log.check_consistency()
-                await self.log.catch_up()
+                await self.log.join()
+                self.endpoint.register(ReadCurrentLog, self._record_witness, ["referee"])
                 if self.replica.state is None:
                     check_vocabulary(config, dataset)
                     weights = self.lab.description.weights
@@ -205,13 +205,11 @@ class Coordinator:
                     created = entries.RunCreated(
                         entries.LOG_FORMAT_VERSION, config, batch_count, dataset.digest, mix, grant_key
                     )
-                    await self.log.create_run(created, self._update_referees(), self.lab.has_log_marker())
-                self.lab.write_log_marker()
-                await self.log.confirm_log(self._update_referees())
+                    await self.log.append(lambda: None if self.replica.state else (created, []))  # noqa: B023
                 break
             except (UnavailableError, OSError) as error:
                 self._set_log_error(str(error))
-                await asyncio.sleep(ANNOUNCE_INTERVAL_S)
+                await asyncio.sleep(JOIN_RETRY_DELAY_S)
         self._set_log_error("")
         assert self.replica.state is not None
         self.state = self.replica.state
@@ -219,21 +217,13 @@ class Coordinator:
             raise UserError("the dataset differs from the one that this run was created with")
         self.events.emit("caught_up", step=self.state.step)
 
-    def _update_referees(self) -> list[Contact]:
-        """Return the referees that the log names so far or that have announced themselves."""
-        if state := self.replica.state:
-            self._add_sources(state.added_referees)
-        return [contact for contact in self._sources.contacts if contact not in self._peers]
-
-    def _handle_referee(self, connection: Connection, message: AnnounceReferee) -> None:
-        """A retired key can send this until the log is read, so it replaces no contact of run.json."""
-        configured_ids = [contact.node_id for contact in self.lab.description.referees]
-        if message.contact.node_id == connection.peer.node_id not in configured_ids:
-            self._add_sources([message.contact])
-
-    def _add_sources(self, referees: Sequence[Contact]) -> None:
-        """Each replaces an earlier contact with its node id."""
-        self._sources.contacts = list({item.node_id: item for item in (*self._sources.contacts, *referees)}.values())
+    async def _record_witness(self, connection: Connection, message: ReadCurrentLog) -> Page:
+        """A process that has entries which the log lacks proves that the lab's disks are old, and ends this one."""
+        peer = connection.peer
+        await self.log.require_position(message.position, f"{peer.role} {peer.node_id} at {connection.remote_host}")
+        if peer.role == "referee":
+            self.log.witness_ids.add(peer.node_id)
+        return Page([])
 
     async def _serve(self, dataset: Dataset) -> None:
         statuses, state = self.stage_statuses, self.state
@@ -251,7 +241,7 @@ class Coordinator:
         self.endpoint.register(
             ReadCurrentLog,
             self._handle_follower_read,
-            ["coordinator", "referee"],
+            LAB_ROLES,
             lambda request: Priority.BULK if request.announced_bytes else Priority.CONTROL,
         )
         self.endpoint.register(AnnouncePresence, self._handle_presence, COORDINATORS)
@@ -260,7 +250,8 @@ class Coordinator:
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
         tasks.spawn_service(supervisors.referees.monitor.run())
-        tasks.spawn_service(self.replica.run_repairs(self.log.log))
+        tasks.spawn_service(self.replica.run_repairs())
+        tasks.spawn_service(self.log.probe_store())
         tasks.spawn_service(self._poll_liveness(tasks))
         tasks.spawn_service(self._announce_presence(supervisors))
         tasks.spawn_service(self.endpoint.watch_handlers(supervisors.handle_rejection))
@@ -275,7 +266,12 @@ class Coordinator:
         peer, start, archive = connection.peer, message.position.entry_count, self.replica.archive
         if rejection := self.links.find_rejection(peer.node_id, peer.generation):
             return Page([], rejection=rejection)
-        await self.log.require_position(message.position, f"{peer.role} {peer.node_id} at {connection.remote_host}")
+        try:
+            await self._record_witness(connection, message)
+        except DivergedLogError as error:
+            if peer.role == "admin":  # A file that the operator has misplaced must not stop the lab.
+                return Page([], rejection=str(error))
+            raise
         is_current = (log_age_s := time.monotonic() - self.log_read_time) <= MAX_CURRENT_LOG_AGE_S
         if is_current or start == self.replica.entry_count:
             if message.is_linearizable:
@@ -306,8 +302,6 @@ class Coordinator:
                 self.events.emit("settings_changed", skipped_batch_count=self.state.batches.skipped_count)
         elif isinstance(entry, entries.HeldoutMeasured) and entry.pause_reason:
             self.events.emit("diverged", step=entry.step, reason=entry.pause_reason)
-        elif isinstance(entry, entries.RefereeAdded):
-            self._update_referees()
         elif isinstance(entry, entries.NodesConvicted):
             self.events.emit("convicted", node_ids=[flag.node_id for flag in entry.flags])
         for flag in entries.list_flags(entry):
@@ -373,20 +367,20 @@ class Coordinator:
                         or time.monotonic() > start_time + FIRST_ELECTION_WAIT_S
                     )
                     if may_elect and (election is None or election.done()):
-                        election = tasks.spawn(self._maintain_roles(list(archived_counts.values())))
+                        election = tasks.spawn(self._maintain_roles())
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
 
-    async def _maintain_roles(self, archived_counts: list[int]) -> None:
+    async def _maintain_roles(self) -> None:
         if self._propose_roles() and await self.log.append(self._propose_roles):
             self._role_change_time = time.monotonic()
         if self.is_leader:
-            await self.log.compact(archived_counts)
+            await self.log.compact()
 
     def _propose_roles(self) -> Proposal | None:
         state, links, now, count = self.state, self.links, time.monotonic(), len(self.lab.description.coordinators)
         role_age_s, live_indices = now - self._role_change_time, self.live_indices
         linked_count = len(live_indices) - len(self.list_unlinked_indices())
-        if self.is_leader and linked_count <= count // 2 < len(live_indices):  # it cannot replicate the stage records
+        if self.is_leader and linked_count <= count // 2 < len(live_indices):  # it cannot reach the store
             return (propose_handover(state, live_indices), []) if role_age_s > MIN_SILENCE_S else None
         may_rebalance = is_rebalance_due(state, role_age_s, now - self._save_time)
         hosts = [contact for index, contact in sorted(links.list_contacts().items(), reverse=True) if index >= count]

@@ -1,86 +1,90 @@
-"""A coordinator's access to the ordered log: following it, proving that it is complete, and appending to it."""
+"""A coordinator's access to the log. A compare-and-swap orders each entry, and it is applied once the store has it."""
 
 import asyncio
 import contextlib
-import time
+import functools
 from collections.abc import Callable, Iterator, Sequence
 
-from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
-from swarmpipe.runlog.archive_server import LAB_ROLES, take_page
+from swarmpipe.runlog import stored_log
 from swarmpipe.runlog.decoding import decode_entry
-from swarmpipe.runlog.entries import Entry, Proposal, RunCreated
-from swarmpipe.runlog.messages import CountEntries, GetLogPosition, LogAdvanced, PutBlobs
+from swarmpipe.runlog.entries import Entry, Proposal
+from swarmpipe.runlog.lab_directories import RunDescription
+from swarmpipe.runlog.messages import CountEntries, LogAdvanced
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runtime.coalescing import CoalescedCall
-from swarmpipe.runtime.errors import UnavailableError, UserError
-from swarmpipe.runtime.tasks import complete_despite_cancellation
-from swarmpipe.storage.log import LOST_LOG_HINT, CompactedError, OrderedLog
-from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import Notifier, complete_despite_cancellation
+from swarmpipe.storage.log import CompactedError, OrderedLog
+from swarmpipe.store.base import Store
+from swarmpipe.store.gateway import LAB_ROLES
+from swarmpipe.transport.endpoint import Connection, Endpoint
 
-PUT_TIMEOUT_S = 5.0
-COUNT_TIMEOUT_S = 3.0
-REFEREE_WAIT_S = 10.0  # After a power cut of the lab, a referee starts more slowly than the coordinators.
 RETAINED_ENTRY_COUNT = 1000
+WRITER_WAIT_S = 0.2  # for the writer's word that an entry is stored. SeaweedFS delays two puts of one key by 1 s.
+STORE_PROBE_INTERVAL_S = 2.0
+STORE_PROBE_TIMEOUT_S = 6.0
+_OLD_STORE_HINT = "start the lab on its current disks or bucket, or use `swarmpipe admin restore`"
 
 
 class ReplicatedLog:
-    """A failure of the archive's disk raises UnavailableError, like a failure of the log."""
+    """A failure of the store or of the archive's disk raises UnavailableError, like a failure of the ordered log.
 
-    def __init__(self, log: OrderedLog, replica: LogReplica, endpoint: Endpoint, peers: Sequence[Contact]) -> None:
+    An entry is ordered only after its writer has applied the one before, so the store lacks at most the last entry.
+    """
+
+    def __init__(
+        self, log: OrderedLog, store: Store, replica: LogReplica, endpoint: Endpoint, description: RunDescription
+    ) -> None:
         self.log = log
         self.replica = replica
         self.append_error = ""  # of the latest append
-        self._is_confirmed = False  # whether another disk has shown that the log is no earlier copy
-        self._start_time = time.monotonic()
+        self.store_error = ""  # of the latest probe
+        self.witness_ids: set[int] = set()  # of the referees whose copies of the log this one is known to include
+        self._store = store
         self._endpoint = endpoint
-        self._peers = peers
-        self._majority = (len(peers) + 1) // 2 + 1
+        self._description = description
+        self._peers = [item for item in description.coordinators if item.node_id != endpoint.credentials.peer.node_id]
+        self._is_fenced = False
+        self._stored_count = 0  # of the entries that are known to be in the store, and to have passed the fence
+        self._hints = Notifier()
         self._append_lock = asyncio.Lock()
         self._hinted_read = CoalescedCall(self.catch_up)  # A read for each hint would add to a slow process's load.
         self._compacted_index = 0
-        self._put_tasks: set[asyncio.Task[bool]] = set()
-        endpoint.register(CountEntries, self._handle_count, LAB_ROLES)
-        endpoint.register(PutBlobs, self._handle_put, ["coordinator"])
 
-    async def check_consistency(self) -> None:
-        """Compare the archive's last entry with the log, because those of releases before 0.5.0 have no digest."""
-        count = self.replica.entry_count
+    async def join(self) -> None:
+        """Bring the archive, and an ordered log that is empty or old, up to the store. Refuse a store that is old."""
+        store, replica = self._store, self.replica
+        if await stored_log.read_generation(store) is None:
+            await self._require_stored(replica.position, str(replica.archive.path))
+            await stored_log.write_marker(store, self._description.generation)
+        await stored_log.check_generation(store, self._description.generation)
+        await self._require_stored(replica.position, str(replica.archive.path))
+        while encoded_entries := await stored_log.fetch_entries(store, replica.position):
+            await self._apply_entries(replica.position, encoded_entries)
+        await self.log.skip_entries(position := replica.position)
         with contextlib.suppress(CompactedError):
-            if count and await self.log.read(count - 1, 1) != self.replica.archive.read_entries(count - 1, 1):
-                raise UserError(f"the log lacks entry {count - 1} of this coordinator's archive; {LOST_LOG_HINT}")
+            encoded_entries = await self.log.read(position.entry_count, 2, position.digest)
+            await self._require_stored(_advance_position(position, encoded_entries[:-1]), "the ordered log")
+        await self.catch_up()
         self._endpoint.register(LogAdvanced, self._handle_hint, ["coordinator"])
+        self._endpoint.register(CountEntries, self._handle_count, LAB_ROLES)
 
-    async def confirm_log(self, referees: Sequence[Contact]) -> None:
-        """Return once the log includes each archive that answers, and one of them is on another disk than the log.
-
-        That is a referee's or a serving coordinator's. After REFEREE_WAIT_S, a majority of the coordinators suffices.
-        A finished run saves no step, so it waits for nobody.
-        """
-        answering: list[Contact] = []
-
-        async def compare_archive(contact: Contact) -> bool:
+    async def probe_store(self) -> None:
+        """Notice an outage or a fence even while nothing is appended."""
+        while True:
             try:
-                position = await self._endpoint.call(contact, GetLogPosition(), LogPosition, COUNT_TIMEOUT_S)
-                await self.require_position(position, f"{contact.host}:{contact.port}")
-                if contact not in referees:
-                    answering.append(contact)
-                    await self._endpoint.call(contact, CountEntries(needs_quorum=True), int, COUNT_TIMEOUT_S)
-            except UnavailableError:
-                return False
-            return True
-
-        if not self._is_confirmed and not any(await asyncio.gather(*map(compare_archive, [*self._peers, *referees]))):
-            has_majority = answering and 1 + len(answering) >= self._majority
-            is_finished = self.replica.state is not None and self.replica.state.phase == "finished"
-            if not is_finished and not (has_majority and time.monotonic() >= self._start_time + REFEREE_WAIT_S):
-                addresses = " or ".join(f"{contact.host}:{contact.port}" for contact in referees)
-                raise UnavailableError(
-                    f"waiting for the referee at {addresses} to confirm that this disk has the whole log; start it, "
-                    "or start another that `swarmpipe admin add-referee` has created"
-                )
-        self._is_confirmed = True
+                async with asyncio.timeout(STORE_PROBE_TIMEOUT_S):
+                    await stored_log.check_generation(self._store, self._description.generation)
+                self.store_error = ""
+            except TimeoutError:
+                self.store_error = f"the store has not answered for {STORE_PROBE_TIMEOUT_S:g} s"
+            except UnavailableError as error:
+                self.store_error, self._is_fenced = str(error), isinstance(error, stored_log.FencedError)
+            if self._is_fenced:
+                return
+            await asyncio.sleep(STORE_PROBE_INTERVAL_S)
 
     async def require_position(self, position: LogPosition, holder: str) -> None:
         """Raise DivergedLogError unless the log includes the history of another process's archive."""
@@ -90,58 +94,25 @@ class ReplicatedLog:
         if position != self.replica.position and not await archive.run_in_thread(archive.contains_position, position):
             raise DivergedLogError(
                 f"{holder} has archived {position.entry_count} entries, and the log of {self.replica.entry_count} "
-                "entries lacks some of them, so a step could get two contents. If the coordinators' disks are old "
-                "copies, start the current ones, or use `swarmpipe admin restore` with that archive's directory as "
-                "--log. If that archive is damaged or from before a restore, move it away"
+                f"entries lacks some of them, so a step could get two contents; {_OLD_STORE_HINT}. If that archive "
+                "belongs to another run, move it away"
             )
-
-    async def create_run(self, created: RunCreated, referees: Sequence[Contact], has_log_marker: bool) -> None:
-        """Append the first entry to the empty log, unless the run already has a log that is lost or elsewhere.
-
-        An empty log does not prove a first start, and a process that is offline may have the only copy of the log.
-        So every coordinator and every referee must answer that its archive is empty.
-        """
-
-        async def count_entries(contact: Contact) -> int | None:
-            with contextlib.suppress(UnavailableError):
-                return await self._endpoint.call(contact, CountEntries(), int, COUNT_TIMEOUT_S)
-            return None
-
-        contacts = [*self._peers, *referees]
-        counts = await asyncio.gather(*map(count_entries, contacts))
-        await self.catch_up()  # another coordinator may have just created the run
-        if self.replica.state:
-            return
-        proof = "this coordinator's directory belongs to a started run" if has_log_marker else ""
-        silent_addresses = []
-        for contact, count in zip(contacts, counts, strict=True):
-            if count is None:
-                silent_addresses.append(f"{contact.host}:{contact.port}")
-            elif count:
-                proof = f"{contact.host}:{contact.port} has archived {count} entries"
-        if proof:
-            raise UserError(f"the log is empty, but {proof}; refusing to start again from step 0; {LOST_LOG_HINT}")
-        if silent_addresses:
-            raise UnavailableError(
-                "the log is empty; a new run starts once every coordinator and referee has confirmed that it has no "
-                f"log, so start {' and '.join(silent_addresses)}; if the run has started before, {LOST_LOG_HINT}"
-            )
-        self._is_confirmed = True
-        await self.append(lambda: None if self.replica.state else (created, []))
 
     async def catch_up(self) -> None:
         """Apply every entry that was committed before this call. Raises DivergedLogError if the log lost one."""
+        if self._is_fenced:
+            raise stored_log.FencedError(self.store_error)
         while True:
-            start, digest = self.replica.position
+            position = self.replica.position
             try:
-                encoded_entries = await self.log.read(start, READ_LIMIT, digest)
-            except CompactedError as error:
-                with _translate_disk_errors():
-                    await self.replica.pull_entries(error.first_index)
-                continue
-            with _translate_disk_errors():
-                await self.replica.extend(start, encoded_entries)
-            if len(encoded_entries) < READ_LIMIT:
+                encoded_entries = await self.log.read(position.entry_count, READ_LIMIT, position.digest)
+                is_last = len(encoded_entries) < READ_LIMIT
+            except CompactedError:
+                if not (encoded_entries := await stored_log.fetch_entries(self._store, position)):
+                    raise UnavailableError(f"the store lacks entry {position.entry_count}; {_OLD_STORE_HINT}") from None
+                is_last = False
+            await self._apply_entries(position, encoded_entries, WRITER_WAIT_S if is_last else 0)
+            if is_last:
                 return
 
     async def append(self, propose: Callable[[], Proposal | None]) -> Entry | None:
@@ -152,96 +123,95 @@ class ReplicatedLog:
         async with self._append_lock:
             if (proposal := propose()) is None:
                 return None
-            index, (entry, blobs) = self.replica.entry_count, proposal
+            position, (entry, records) = self.replica.position, proposal
             data = encode(entry)
-            digest = self.replica.position.add_entry(data).digest
             try:
-                if blobs:
-                    await self._replicate_blobs(blobs)
-                is_appended = await self.log.append(index, data, digest)
+                if reason := self.find_missing_witness():
+                    raise UnavailableError(reason)
+                await stored_log.put_records(self._store, records)
+                if is_appended := await self.log.append(position.entry_count, data, position.add_entry(data).digest):
+                    await self._store_last_entry(position, [data])
+                    for peer in self._peers:
+                        self._endpoint.send(peer, LogAdvanced(self._stored_count))
+                    with _translate_disk_errors():
+                        if records:
+                            await self.replica.archive.run_in_thread(self.replica.archive.put_blobs, records)
+                        await self.replica.extend(position.entry_count, [data])
             except UnavailableError as error:
                 self.append_error = str(error)
                 raise
             self.append_error = ""
             if not is_appended:
                 await self.catch_up()
-                raise UnavailableError(f"another coordinator appended entry {index} first")
-            for peer in self._peers:
-                self._endpoint.send(peer, LogAdvanced())
-            with _translate_disk_errors():
-                await self.replica.extend(index, [data])
+                raise UnavailableError(f"another coordinator appended entry {position.entry_count} first")
             for host in self.replica.state.supervisor_hosts if self.replica.state else ():  # they read the archive
                 self._endpoint.send(host, LogAdvanced())
             return entry
+
+    def find_missing_witness(self) -> str:
+        """Return why nothing may be appended yet, or "". A store that is empty, or on one disk, may be an old copy."""
+        description, state = self._description, self.replica.state
+        addresses = [
+            f"{item.host}:{item.port}" for item in description.referees if item.node_id not in self.witness_ids
+        ]
+        if state is None and addresses:
+            return (
+                "the log is empty; a new run starts once every referee has confirmed that it has no log, so start "
+                f"{' and '.join(addresses)}; if the run has started before, {_OLD_STORE_HINT}"
+            )
+        if state and state.phase != "finished" and not (self.witness_ids or self._peers or description.store):
+            return "waiting for a referee to confirm that this disk, the only copy of the store, has the whole log"
+        return ""
 
     def list_entries(self, first_index: int) -> list[Entry]:
         """Return the applied entries from first_index on."""
         count = self.replica.entry_count - first_index
         return list(map(decode_entry, self.replica.archive.read_entries(first_index, count))) if count > 0 else []
 
-    async def compact(self, archived_counts: Sequence[int]) -> None:
-        """Drop the entries that a majority of coordinators has archived."""
-        if len(archived_counts) >= self._majority:
-            index = sorted(archived_counts)[-self._majority] - RETAINED_ENTRY_COUNT
-            if index >= self._compacted_index + RETAINED_ENTRY_COUNT:
-                await self.log.compact(index)
-                self._compacted_index = index
+    async def compact(self) -> None:
+        """Drop old entries from the ordered log, since the store has them."""
+        if (index := self.replica.entry_count - RETAINED_ENTRY_COUNT) >= self._compacted_index + RETAINED_ENTRY_COUNT:
+            await self.log.compact(index)
+            self._compacted_index = index
 
-    async def _replicate_blobs(self, blobs: list[bytes]) -> None:
-        """A leader with a full or blocked disk commits on the others' copies, cannot apply that, and is replaced."""
-        detail = ""
+    async def _apply_entries(self, position: LogPosition, encoded_entries: Sequence[bytes], wait_s: float = 0) -> None:
+        """The writer of the last entry may have crashed before it stored it, or have been fenced."""
+        if encoded_entries:
+            end_count = position.entry_count + len(encoded_entries)
+            if not await self._hints.wait_until(lambda: self._stored_count >= end_count, wait_s):
+                await self._store_last_entry(position, encoded_entries)
+            with _translate_disk_errors():
+                await self.replica.extend(position.entry_count, encoded_entries)
 
-        async def put_locally() -> bool:
-            nonlocal detail
-            try:
-                await self._store_blobs(blobs)
-            except UnavailableError as error:
-                detail = f"; {error}"
-            return not detail
+    async def _store_last_entry(self, position: LogPosition, encoded_entries: Sequence[bytes]) -> None:
+        generation, position = self._description.generation, _advance_position(position, encoded_entries[:-1])
+        await stored_log.put_entry(self._store, generation, position, encoded_entries[-1])
+        await stored_log.check_generation(self._store, generation)
+        self._record_stored_count(position.entry_count + 1)
 
-        async def put_remotely(peer: Contact) -> bool:
-            try:
-                remaining = blobs
-                while remaining:
-                    batch = take_page(remaining)
-                    await self._endpoint.call(peer, PutBlobs(batch), type(None), PUT_TIMEOUT_S, Priority.AVERAGING)
-                    remaining = remaining[len(batch) :]
-            except UnavailableError:
-                return False
-            return True
+    def _record_stored_count(self, entry_count: int) -> None:
+        self._stored_count = max(self._stored_count, entry_count)
+        self._hints.notify()
 
-        tasks = [asyncio.create_task(put) for put in (put_locally(), *map(put_remotely, self._peers))]
-        self._put_tasks.update(tasks)
-        for task in tasks:
-            task.add_done_callback(self._put_tasks.discard)
-        await asyncio.wait(tasks[:1], timeout=PUT_TIMEOUT_S)  # Without a local copy, the leader must download it.
-        copy_count = 0
-        for result in asyncio.as_completed(tasks):
-            copy_count += await result
-            if copy_count >= self._majority:
-                break
-        if copy_count < self._majority:
-            raise UnavailableError(
-                f"the stage records reached {copy_count} coordinators; {self._majority} are required{detail}"
-            )
+    async def _require_stored(self, position: LogPosition, holder: str) -> None:
+        if not await stored_log.contains_position(self._store, position):
+            raise DivergedLogError(f"the store lacks entry {position.entry_count - 1} of {holder}; {_OLD_STORE_HINT}")
 
     async def _handle_count(self, connection: Connection, message: CountEntries) -> int:
         if message.needs_quorum:
-            if not self._is_confirmed:
-                raise UnavailableError("no referee has confirmed yet that this coordinator has the whole log")
+            if reason := self.find_missing_witness():
+                raise UnavailableError(reason)
             await complete_despite_cancellation(self.catch_up())
         return self.replica.entry_count
 
-    async def _handle_put(self, connection: Connection, message: PutBlobs) -> None:
-        await self._store_blobs(message.blobs)
-
     async def _handle_hint(self, connection: Connection, message: LogAdvanced) -> None:
+        self._record_stored_count(message.entry_count)
         with contextlib.suppress(UnavailableError):  # the periodic read reports the failure
             await self._hinted_read.request_call()
 
-    async def _store_blobs(self, blobs: list[bytes]) -> None:
-        with _translate_disk_errors():
-            await self.replica.archive.run_in_thread(self.replica.archive.put_blobs, blobs)
+
+def _advance_position(position: LogPosition, encoded_entries: Sequence[bytes]) -> LogPosition:
+    return functools.reduce(LogPosition.add_entry, encoded_entries, position)
 
 
 @contextlib.contextmanager

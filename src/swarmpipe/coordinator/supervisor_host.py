@@ -69,7 +69,7 @@ class SupervisorHost:
             self._endpoint = Endpoint(self.lab.credentials, link=self._link, max_connections=MAX_CONNECTIONS)
             stack.push_async_callback(self._endpoint.close)
             self.store = GatewayStore(self._endpoint, description.coordinators)
-            self._replica = await self._follower.open_replica(archive, self._endpoint)
+            self._replica = await self._follower.open_replica(archive, self._endpoint, self.store)
             await self._endpoint.listen(settings.listen_host, contact.port)
             tasks = TaskSet()
             tasks.spawn_service(self._follower.run())

@@ -12,12 +12,12 @@ import msgspec
 from swarmpipe.operations.messages import GetSettings, RunSettings
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.log_position import DivergedLogError
-from swarmpipe.runlog.archive_client import ArchiveClient
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import OperatorEntry
 from swarmpipe.runlog.lab_directories import LabDirectory
-from swarmpipe.runlog.messages import CountEntries
-from swarmpipe.runlog.replica import LogReplica
+from swarmpipe.runlog.messages import CountEntries, Page, ReadCurrentLog
+from swarmpipe.runlog.pages import fetch_page
+from swarmpipe.runlog.replica import LogReplica, repair_archive
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.archive import Archive, DamagedArchiveError
@@ -92,10 +92,7 @@ async def update_log_cache(client: AdminClient, path: Path) -> None:
         try:
             await _update_cache(cache, client)
         except DivergedLogError as error:
-            raise DivergedLogError(
-                f"{error}. If the lab was restored since, move {path} away with its -wal file. Otherwise the "
-                "coordinators have lost entries; use `swarmpipe admin restore` with the longest log as --log"
-            ) from error
+            raise DivergedLogError(f"{path} is no copy of the live log: {error}") from error
         except DamagedArchiveError as error:  # The caller takes an UnavailableError for a lab that is down.
             raise UserError(str(error)) from error
 
@@ -104,9 +101,9 @@ async def _update_cache(cache: Archive, client: AdminClient) -> None:
     """Return once cache is a verified copy of the log, with every entry that was committed before this call."""
     while True:
         with suppress(DamagedArchiveError):
-            replica = LogReplica(cache, client)
+            replica = LogReplica(cache, client.store)
             break
-        await ArchiveClient(cache, client).repair_damage()
+        await repair_archive(client.store, cache)
     try:
         entry_count = await client.fetch_entry_count()
     except UnavailableError as error:
@@ -114,6 +111,17 @@ async def _update_cache(cache: Archive, client: AdminClient) -> None:
             f"no coordinator that answers has a quorum, so its log may be out of date: {error}. "
             "To read such a copy anyway, give a coordinator's directory as RUN"
         ) from error
-    if replica.entry_count > entry_count:
-        raise DivergedLogError(f"{cache.path} has {replica.entry_count} entries, but the live log has {entry_count}")
-    await replica.pull_entries(entry_count)
+
+    async def read_page(contact: Contact) -> Page:
+        page = await fetch_page(client.endpoint, contact, ReadCurrentLog(position, is_linearizable=False))
+        if not (page.items or page.rejection or position.entry_count >= entry_count):
+            raise UnavailableError(f"{contact.host}:{contact.port} lacks entry {position.entry_count}")
+        return page
+
+    while True:
+        position = replica.position
+        if (page := await call_first_available(client.contacts, read_page)).rejection:
+            raise DivergedLogError(page.rejection)
+        await replica.extend(position.entry_count, page.items)
+        if replica.entry_count >= entry_count:
+            return

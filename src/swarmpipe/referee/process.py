@@ -44,7 +44,7 @@ from swarmpipe.runlog.divergence import is_loss_elevated
 from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runlog.follower import LogFollower
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AddReferee, AnnounceReferee, GetDiskSpace, OperateReply, ReportLoss
+from swarmpipe.runlog.messages import AddReferee, GetDiskSpace, OperateReply, ReportLoss
 from swarmpipe.runlog.referees import RefereeMonitor, list_referees
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -126,12 +126,11 @@ class Referee:
         self, archive: Archive, verdicts: AccountedThread, scoring: AccountedThread, evaluation: AccountedThread
     ) -> None:
         settings, endpoint = self.settings, self.endpoint
-        self._replica = await self._follower.open_replica(archive, endpoint)
+        self._replica = await self._follower.open_replica(archive, endpoint, self.store)
         self._replica.listeners.append(self._handle_entry)
         await endpoint.listen(settings.listen_host, self.lab.get_own_contact().port)
         self.events.emit("started")
         self._tasks.spawn_service(self._follower.run())
-        self._tasks.spawn_service(self._announce_contact())
         await self._changes.wait_until(lambda: self._replica.state)
         assert self._replica.state is not None
         self._state = state = self._replica.state
@@ -234,13 +233,6 @@ class Referee:
         """Return whether this is the first available referee, which drives the evaluation and computes the scores."""
         node_ids = [contact.node_id for contact in self._monitor.referees]
         return next((i for i in node_ids if i == self._node_id or i in self._monitor.statuses), 0) == self._node_id
-
-    async def _announce_contact(self) -> None:
-        """Only the log names an added referee, and a coordinator may need this one before it can read the log."""
-        while contact := self.lab.description.added_referee:
-            for coordinator in () if self._follower.is_current else self.lab.description.coordinators:
-                self.endpoint.send(coordinator, AnnounceReferee(contact))
-            await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _join_referees(self) -> None:
         """A referee that `admin add-referee` created, or that was removed, enters the log when it starts."""

@@ -8,14 +8,13 @@ from collections.abc import Sequence
 
 from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.runlog.access import follow_access_list
-from swarmpipe.runlog.archive_client import fetch_page
-from swarmpipe.runlog.archive_server import serve_archive
-from swarmpipe.runlog.client import CoordinatorClient
-from swarmpipe.runlog.messages import CountEntries, LogAdvanced, ReadCurrentLog
+from swarmpipe.runlog.messages import LogAdvanced, ReadCurrentLog
+from swarmpipe.runlog.pages import fetch_page
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.storage.archive import Archive
+from swarmpipe.store.base import Store
 from swarmpipe.transport.endpoint import Endpoint
 
 
@@ -36,13 +35,11 @@ class LogFollower:
         """Whether a coordinator with a quorum has confirmed within max_age_s that this copy has every entry."""
         return time.monotonic() < self.read_time + self._max_age_s
 
-    async def open_replica(self, archive: Archive, endpoint: Endpoint) -> LogReplica:
-        """Return the replica of archive once that is intact, and serve it to the lab."""
+    async def open_replica(self, archive: Archive, endpoint: Endpoint, store: Store) -> LogReplica:
+        """Return the replica of archive once that is intact."""
         self._endpoint = endpoint
-        self._replica = await LogReplica.open(archive, CoordinatorClient(endpoint, self._coordinators), self._set_error)
+        self._replica = await LogReplica.open(archive, store, self._set_error)
         follow_access_list(self._replica, endpoint)
-        serve_archive(archive, endpoint)
-        endpoint.register(CountEntries, lambda *_: self._replica.entry_count, COORDINATORS)
         endpoint.register(LogAdvanced, lambda c, _: self.request_read(c.peer.node_id), COORDINATORS)
         return self._replica
 

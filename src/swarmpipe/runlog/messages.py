@@ -8,31 +8,13 @@ from swarmpipe.runlog.entries import AuditsRecorded, DatasetLoss, Flag, Operator
 
 
 class CountEntries(Message, frozen=True):
-    """To a coordinator or the referee. Reply: the number of entries in its archive."""
+    """To a coordinator. Reply: the number of entries in its archive."""
 
     needs_quorum: bool = False  # a coordinator first reads the log, so the number includes every committed entry
 
 
-class GetLogPosition(Message, frozen=True):
-    """To a coordinator or a referee. Reply: the LogPosition at the end of its archive."""
-
-
-class AnnounceReferee(Message, frozen=True):
-    """From an added referee to each coordinator, while it cannot follow the log."""
-
-    contact: Contact
-
-
-class ReadLog(Message, frozen=True):
-    """Any archive with min_count entries answers. Reply: a Page of the entries after position."""
-
-    position: LogPosition
-    min_count: int
-    announced_bytes: int = 0  # of the Page that answered this request without items
-
-
 class ReadCurrentLog(Message, frozen=True):
-    """From a referee or a supervisor host to a coordinator that serves. Reply: a Page of the entries after position."""
+    """From any other process of the lab to a coordinator. Reply: a Page of the entries after position."""
 
     position: LogPosition
     is_linearizable: bool  # the coordinator first reads the log again
@@ -40,7 +22,7 @@ class ReadCurrentLog(Message, frozen=True):
 
 
 class Page(Message, frozen=True):
-    """Encoded entries or stage records."""
+    """Encoded entries."""
 
     items: list[bytes]
     announced_bytes: int = 0  # Instead of large items, their size. The requester asks again, with a timeout that fits.
@@ -62,21 +44,10 @@ class GetDiskSpace(Message, frozen=True):
     """From a coordinator to another or a referee. Reply: the free and the total bytes of its directory's disk."""
 
 
-class GetBlobs(Message, frozen=True):
-    """Reply: a Page of those of the digests that the archive holds."""
-
-    digests: list[bytes]
-    announced_bytes: int = 0
-
-
-class PutBlobs(Message, frozen=True):
-    """Reply: None, once they are durable."""
-
-    blobs: list[bytes]
-
-
 class LogAdvanced(Message, frozen=True):
     """A hint from the leader that new entries can be read."""
+
+    entry_count: int = 0  # of the entries that the store has
 
 
 class ReplicaStatus(Message, frozen=True):

@@ -5,21 +5,22 @@ import bisect
 import contextlib
 import functools
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+import sys
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 from swarmpipe.ledger.transfers import Totals
+from swarmpipe.protocol.log_position import DivergedLogError
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.versions import check_wire_version
-from swarmpipe.runlog.archive_client import ArchiveClient
-from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, RunFinished, StageRecord, StepSaved
 from swarmpipe.runlog.ledger_index import Frame, LedgerIndex, create_frame
 from swarmpipe.runlog.snapshot import SnapshotCodec
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.stored_log import fetch_entries, fetch_records
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive, DamagedArchiveError, TableRow
-from swarmpipe.storage.log import OrderedLog
+from swarmpipe.store.base import Store
 
 READ_LIMIT = 256
 SEARCH_READ_LIMIT = 8
@@ -190,45 +191,74 @@ def load_state(archive: Archive) -> RunState | None:
     return Replay(archive).state
 
 
+async def copy_records(store: Store, archive: Archive, digests: Collection[bytes]) -> None:
+    """Archive those of these stage records that archive lacks."""
+    if missing := await archive.run_in_thread(lambda: [key for key in digests if archive.get_blob(key) is None]):
+        await archive.run_in_thread(archive.put_blobs, await fetch_records(store, missing))
+    archive.missing_digests.difference_update(digests)
+
+
+async def archive_entries(store: Store, archive: Archive, start: int, encoded_entries: Sequence[bytes]) -> list[Entry]:
+    new_entries = [decode_entry(data) for data in encoded_entries]
+    for entry in new_entries:
+        if isinstance(entry, StepSaved):
+            await copy_records(store, archive, entry.record_digests)
+    await archive.run_in_thread(archive.append_entries, start, encoded_entries)
+    return new_entries
+
+
+async def update_archive(archive: Archive, store: Store, stop_count: int | None = None) -> None:
+    """Copy the store's later entries, up to stop_count in all. Raises DivergedLogError if the two logs differ."""
+    while (position := archive.read_position()).entry_count != stop_count:
+        limit = sys.maxsize if stop_count is None else max(0, stop_count - position.entry_count)
+        if not (encoded_entries := await fetch_entries(store, position, limit)):
+            return
+        await archive_entries(store, archive, position.entry_count, encoded_entries)
+
+
+async def repair_archive(store: Store, archive: Archive) -> None:
+    """Replace each entry and stage record that a read of archive has found damaged."""
+    while archive.has_damaged_entry and (index := await archive.run_in_thread(archive.find_damaged_index)) is not None:
+        encoded_entries = await fetch_entries(store, await archive.run_in_thread(archive.read_position, index))
+        if not await archive.run_in_thread(archive.repair_entries, index, encoded_entries):
+            raise DivergedLogError(f"entry {index} of {archive.path} is damaged beyond repair; move that file away")
+    if archive.missing_digests:
+        await copy_records(store, archive, sorted(archive.missing_digests))
+
+
 class LogReplica:
     """Archives each entry with its stage records, then applies it and calls the listeners."""
 
-    def __init__(self, archive: Archive, client: CoordinatorClient) -> None:
+    def __init__(self, archive: Archive, store: Store) -> None:
         self.archive = archive
         self._replay = Replay(archive)
         self.state = self._replay.state
         self.position = archive.read_position(self.entry_count)
         check_wire_version(self.state.config.membership.min_wire_version if self.state else 0)
         self.listeners: list[Listener] = []
-        self._sources = ArchiveClient(archive, client)
+        self._store = store
         self._lock = asyncio.Lock()
 
     @classmethod
-    async def open(
-        cls,
-        archive: Archive,
-        client: CoordinatorClient,
-        report_error: Callable[[str], None],
-        log: OrderedLog | None = None,
-    ) -> "LogReplica":
-        """Verify every entry, and replay the archive. Wait until log or client's contacts have repaired any damage."""
+    async def open(cls, archive: Archive, store: Store, report_error: Callable[[str], None]) -> "LogReplica":
+        """Verify every entry, and replay the archive. Wait until any damage is repaired from store."""
         await archive.run_in_thread(archive.find_damaged_index)
         while True:
             try:
-                await ArchiveClient(archive, client).repair_damage(log)
+                await repair_archive(store, archive)
             except (UnavailableError, OSError) as error:
                 report_error(str(error))
                 await asyncio.sleep(REPAIR_INTERVAL_S)
                 continue
             with contextlib.suppress(DamagedArchiveError):
-                return cls(archive, client)
+                return cls(archive, store)
 
     @property
     def entry_count(self) -> int:
         return self.state.entry_count if self.state else 0
 
     async def extend(self, start: int, encoded_entries: Sequence[bytes]) -> None:
-        """Add committed entries from index start, skipping those already applied.
+        """Add entries that the store has from index start, skipping those already applied.
 
         Their source must have verified that they follow this copy's position at start.
         """
@@ -236,11 +266,7 @@ class LogReplica:
             encoded_entries = encoded_entries[self.entry_count - start :]
             if not encoded_entries:
                 return
-            new_entries = [decode_entry(data) for data in encoded_entries]
-            for entry in new_entries:
-                if isinstance(entry, StepSaved):
-                    await self._sources.fetch_blobs(entry.record_digests)
-            await self.archive.run_in_thread(self.archive.append_entries, self.entry_count, encoded_entries)
+            new_entries = await archive_entries(self._store, self.archive, self.entry_count, encoded_entries)
             for data, entry in zip(encoded_entries, new_entries, strict=True):
                 is_step = isinstance(entry, StepSaved)
                 records = await self.archive.run_in_thread(read_records, self.archive, entry) if is_step else []
@@ -258,17 +284,9 @@ class LogReplica:
                 if self._replay.is_snapshot_due:
                     await self._replay.save_snapshot_in_thread()
 
-    async def pull_entries(self, min_count: int) -> None:
-        """Copy entries from other archives until this one has min_count. Raises DivergedLogError if they differ."""
-        while True:
-            position = self.position
-            await self.extend(position.entry_count, await self._sources.fetch_entries(position, min_count))
-            if self.entry_count >= min_count:
-                return
-
-    async def run_repairs(self, log: OrderedLog | None = None) -> None:
+    async def run_repairs(self) -> None:
         """Fetch again whatever a read of the archive finds damaged."""
         while True:
             await asyncio.sleep(REPAIR_INTERVAL_S)
             with contextlib.suppress(UnavailableError, OSError):
-                await self._sources.repair_damage(log)
+                await repair_archive(self._store, self.archive)

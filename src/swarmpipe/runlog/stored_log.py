@@ -43,6 +43,10 @@ def _get_entry_prefix(entry_index: int) -> str:
     return f"{_get_directory(entry_index)}{entry_index:010}"
 
 
+def create_entry_key(generation: int, position: LogPosition, entry: bytes) -> EntryKey:
+    return EntryKey(position.entry_count, generation, position.digest[:4].hex(), position.add_entry(entry).digest.hex())
+
+
 def get_record_key(digest: bytes) -> str:
     return f"{RECORD_PREFIX}{digest[:1].hex()}/{digest.hex()}"
 
@@ -77,10 +81,8 @@ async def fetch_records(store: Store, digests: Sequence[bytes]) -> list[bytes]:
 
 async def put_entry(store: Store, generation: int, position: LogPosition, entry: bytes) -> LogPosition:
     """Store the entry after position, whose records the store has. It may be acknowledged after check_generation."""
-    end = position.add_entry(entry)
-    key = EntryKey(position.entry_count, generation, position.digest[:4].hex(), end.digest.hex())
-    await store.put(key.format(), entry)
-    return end
+    await store.put(create_entry_key(generation, position, entry).format(), entry)
+    return position.add_entry(entry)
 
 
 async def fetch_entries(store: Store, position: LogPosition, limit: int = DIRECTORY_ENTRY_COUNT) -> list[bytes]:

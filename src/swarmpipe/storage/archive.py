@@ -1,4 +1,4 @@
-"""A coordinator's local copy of the whole log and of the blobs that it names."""
+"""A process's cache of the store's log and of the blobs that it names."""
 
 import asyncio
 import math
@@ -19,10 +19,7 @@ Result = TypeVar("Result")
 THREAD_COUNT = 4
 VERIFY_ENTRY_COUNT = 256  # in each transaction of find_damaged_index
 _DIGESTS_VERSION = 2  # the first version that has the table of digests
-_REMEDY = (
-    "read another node's copy of the log, or stop this file's process and move the file away with its -wal file, "
-    "so that it is copied again"
-)
+_REMEDY = "it is only a cache, so stop its process and move the file away with its -wal file"
 # A damaged header can give a value any type.
 _ENTRIES_QUERY = (
     "SELECT entry_index, CAST(COALESCE(data, '') AS BLOB) FROM entries "

@@ -15,12 +15,14 @@ from unittest import mock
 
 from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.runlog import lab_directories as lab
+from swarmpipe.runlog import stored_log
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import OperatorEntry, StepSaved
 from swarmpipe.runtime import events
 from swarmpipe.storage import files
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.database import Database
+from swarmpipe.store.base import Store
 from swarmpipe.testbed.history import append_history, get_true_time
 from swarmpipe.testbed.layout import ADMIN_NAME, get_node_directory
 from swarmpipe.testbed.node.conditions import Conditions
@@ -56,7 +58,7 @@ class Injector:
         """The hooks stay in place until the returned stack is closed."""
         write_file, sync_file = files.write_file, files.sync_file
         begin_write, emit = Database.begin_write, events.EventLog.emit
-        register, put_blobs, append_entries = Endpoint.register, Archive.put_blobs, Archive.append_entries
+        register, put_records, append_entries = Endpoint.register, stored_log.put_records, Archive.append_entries
 
         def write_marked_file(path: Path, chunks: Iterable[Chunk], *, durable: bool, private: bool) -> None:
             self._start_write(path, durable)
@@ -89,9 +91,10 @@ class Injector:
             is_observed = message_type.__name__ in PHASES_BY_MESSAGE
             register(endpoint, message_type, handle_observed if is_observed else handler, *args, **kwargs)
 
-        def put_observed_blobs(archive: Archive, blobs: Sequence[bytes]) -> None:
-            put_blobs(archive, blobs)
-            self._hold_at_phase("records_stored")
+        async def put_observed_records(store: Store, records: Sequence[bytes]) -> None:
+            await put_records(store, records)
+            if records:
+                self._hold_at_phase("records_stored")
 
         def append_observed_entries(archive: Archive, start: int, entries: Sequence[bytes]) -> None:
             entry_type = ENTRY_TYPES_BY_PHASE.get(phase := self._armed_phase)
@@ -105,7 +108,7 @@ class Injector:
             (Database, "begin_write", begin_checked_write),
             (events.EventLog, "emit", emit_observed),
             (Endpoint, "register", register_observed),
-            (Archive, "put_blobs", put_observed_blobs),
+            (stored_log, "put_records", put_observed_records),
             (Archive, "append_entries", append_observed_entries),
             (time, "time", lambda: get_true_time() + self._clock_offset_s),
             (events, "time", types.SimpleNamespace(time=get_true_time)),

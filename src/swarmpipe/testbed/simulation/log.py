@@ -44,6 +44,11 @@ class ModelLog:
             return CompactedError(start, self.first_index)
         return self.entries[start : start + limit]
 
+    def skip_entries(self, entry_count: int) -> None:
+        if entry_count > len(self.entries):
+            self.entries += [b""] * (entry_count - len(self.entries))
+            self.first_index = entry_count
+
     def compact_entries(self, index: int) -> None:
         self.first_index = max(self.first_index, min(index, len(self.entries)))
 
@@ -77,7 +82,7 @@ class ModelLogClient:
         return result
 
     async def skip_entries(self, position: LogPosition) -> None:
-        raise AssertionError("the simulator does not restore backups")
+        await self._request(self._log.skip_entries, position.entry_count)
 
     async def compact(self, index: int) -> None:
         await self._request(self._log.compact_entries, index)

@@ -2,18 +2,19 @@
 
 from collections import Counter
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from pathlib import Path
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.protocol.blobs import DIGEST_SIZE
+from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import StageRecord
-from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runlog.replica import apply_entry
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.archive import Archive
+from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
+from swarmpipe.store.directory import OBJECTS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
 from swarmpipe.testbed.simulation.world import World
@@ -27,6 +28,7 @@ class Oracle:
         self.save_times: list[float] = []
         self.listeners: list[Callable[[entries.Entry, Sequence[StageRecord]], None]] = []
         self._world = world
+        self._position, self._previous_key = LogPosition(), ""
         world.log.listeners.append(self._handle_commit)
 
     @property
@@ -37,6 +39,7 @@ class Oracle:
         entry, world = decode_entry(data), self._world
         name = type(entry).__name__
         self.entry_counts[name] += 1
+        self._check_previous_entry(data)
         if self.state and not isinstance(entry, entries.RolesAssigned) and writer_index != self.state.leader_index:
             self.findings.add_violation(
                 Promise.PARTITIONS, f"coordinator {writer_index} appended {name} under leader {self.state.leader_index}"
@@ -70,17 +73,20 @@ class Oracle:
             self.findings.add_violation(Promise.DURABILITY, message)
 
     def _read_records(self, entry: entries.StepSaved) -> list[StageRecord]:
-        copies: dict[bytes, dict[str, bytes]] = {digest: {} for digest in entry.record_digests}
-        for machine in self._world.coordinators:
-            if (path := machine.directory / ARCHIVE_FILE_NAME).exists():
-                # A new archive has no schema yet.
-                with suppress(UserError), closing(Archive(path, read_only=True)) as archive:
-                    for digest, blobs in copies.items():
-                        if blob := archive.get_blob(digest):
-                            blobs[machine.name] = blob
-        wiped_names = {machine.name for machine in self._world.coordinators if machine.is_wiped}
-        for blobs in copies.values():
-            if 2 * len(blobs.keys() | wiped_names) <= len(self._world.coordinators):
-                message = f"a record of step {entry.step} is on only {len(blobs)} coordinators"
-                self.findings.add_violation(Promise.DURABILITY, message)
-        return [decode_record(next(iter(blobs.values()))) for blobs in copies.values()]
+        paths = [self._find_copies(get_record_key(digest)) for digest in entry.record_digests]
+        return [decode_record(copies[0].read_bytes()[:-DIGEST_SIZE]) for copies in paths]
+
+    def _check_previous_entry(self, data: bytes) -> None:
+        """The writer of data has acted on the entry before it."""
+        if self._previous_key:
+            self._find_copies(self._previous_key)
+        self._previous_key = create_entry_key(0, self._position, data).format()
+        self._position = self._position.add_entry(data)
+
+    def _find_copies(self, key: str) -> list[Path]:
+        """Require a majority. A wiped machine may have had a copy."""
+        machines, name = self._world.coordinators, f"{STORE_DIRECTORY_NAME}/{OBJECTS_DIRECTORY_NAME}/{key}"
+        paths = {machine: path for machine in machines if (path := machine.directory / name).exists()}
+        if 2 * sum(machine in paths or machine.is_wiped for machine in machines) <= len(machines):
+            self.findings.add_violation(Promise.DURABILITY, f"{key} is on only {len(paths)} machines of the store")
+        return list(paths.values())

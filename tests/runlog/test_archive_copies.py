@@ -18,6 +18,7 @@ from swarmpipe.runlog.replica import LogReplica, Replay, iterate_entries, load_s
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.gateway import GatewayStore, serve_gateway
+from swarmpipe.store.locations import open_store
 from swarmpipe.store.memory import MemoryStore
 from tests.cli.commands import get_error, run_command
 from tests.ledger.run_log import RunLog
@@ -137,6 +138,22 @@ def test_command_refuses_a_directory_with_two_histories(tmp_path):
     create_log(tmp_path / "other", ("eve", "bob")).archive.close()
     shutil.move(tmp_path / "other/coordinator-0", tmp_path / "lab/referee")
     assert "hold different histories" in get_error("ledger", "export", tmp_path / "lab")
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_command_reads_the_entries_that_only_the_store_has(tmp_path, has_archive):
+    log, path = create_log(tmp_path / "source"), tmp_path / "lab/coordinator-0"
+    if has_archive:
+        create_log(path.parent).archive.close()
+    log.save_step(log.create_work(100, [2]))
+
+    async def write_store():
+        async with open_store(path, writable=True) as store:
+            await store_log(log.archive, store)
+
+    asyncio.run(write_store())
+    for run in (path, path.parent, path / "store"):
+        assert run_command("ledger", "export", run) == run_command("ledger", "export", tmp_path / "source")
 
 
 def test_damaged_ledger_index_is_replaced_by_a_replay(tmp_path):

@@ -78,7 +78,7 @@ class CoordinatorSettings:
 
 
 def get_etcd_prefix(lab: LabDirectory) -> str:
-    return f"swarmpipe/{lab.load_authority().fingerprint.hex()[:16]}"
+    return f"swarmpipe/{lab.load_authority().fingerprint.hex()[:16]}-{entries.LOG_FORMAT_VERSION}"
 
 
 def open_log(settings: CoordinatorSettings, lab: LabDirectory) -> OrderedLog:

@@ -11,12 +11,11 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings, open_log
+from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.dashboard.server import PASSWORD_FILE_NAME, is_loopback, serve_dashboard
 from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
 from swarmpipe.operations.former_lab import check_no_successor, check_not_replaced, watch_successors
-from swarmpipe.operations.restored_log import RESTORED_MARKER_NAME, refill_log
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.operations.unlogged_dates import is_date_loggable, read_dates
@@ -27,7 +26,6 @@ from swarmpipe.storage.files import write_durably
 
 STATE_POLL_INTERVAL_S = 1.0
 STATE_LOG_INTERVAL_S = 30.0
-REFILL_RETRY_DELAY_S = 1.0
 
 
 def log_line(text: str) -> None:
@@ -98,8 +96,6 @@ async def run_coordinator(
             log_line(f"public dashboard at http://{format_address(*public_address)}/")
         if settings.etcd_endpoints:
             stack.callback(asyncio.create_task(_watch_etcd_start(directory)).cancel)
-        if (directory / RESTORED_MARKER_NAME).exists():
-            await _refill_restored_log(settings, lab)
         log_task = asyncio.create_task(_log_state(service))
         try:
             await coordinator.run()
@@ -164,19 +160,6 @@ async def _watch_etcd_start(directory: Path) -> None:
         except OSError as error:
             log_line(f"cannot update etcd/etcd.yaml: {error}")
         await asyncio.sleep(STATE_POLL_INTERVAL_S)
-
-
-async def _refill_restored_log(settings: CoordinatorSettings, lab: LabDirectory) -> None:
-    log_line("writing the restored log")
-    async with contextlib.AsyncExitStack() as stack:
-        log = open_log(settings, lab)
-        stack.push_async_callback(log.close)
-        while True:
-            try:
-                return await refill_log(settings.directory, log)
-            except UnavailableError as error:
-                log_line(f"retrying: {error}")
-                await asyncio.sleep(REFILL_RETRY_DELAY_S)
 
 
 async def _log_state(service: OperatorService) -> None:

@@ -4,6 +4,7 @@ import dataclasses
 import secrets
 import shutil
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -45,11 +46,13 @@ from swarmpipe.runlog.lab_directories import (
 )
 from swarmpipe.runlog.replica import load_state
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.stored_log import read_generation
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.runtime.signals import exit_on_hangup
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import LOCK_FILE_NAME, lock_directory, sync_directory, write_durably
+from swarmpipe.store.locations import open_store
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 
 STAGING_SUFFIX = ".swarmpipe-partial"
@@ -94,12 +97,25 @@ def create_output_directory(path: Path) -> Iterator[Path]:
 
 
 def provision_lab(run_file: RunFile, directory: Path) -> None:
-    config = store_initial_weights(run_file.config, directory)
-    write_lab(dataclasses.replace(run_file, config=config), directory)
+    if run_file.store:
+        run_event_loop(_check_bucket(run_file.store))
+    generation = int(time.time()) if run_file.store else 0  # so that two new labs cannot both use one prefix
+    config = store_initial_weights(run_file.config, directory, run_file.store)
+    write_lab(dataclasses.replace(run_file, config=config), directory, generation=generation)
+
+
+async def _check_bucket(url: str) -> None:
+    async with open_store(url) as store:
+        if await read_generation(store) is not None:
+            raise UserError(f"the store {url} already holds a run; choose another prefix, or use `admin restore`")
 
 
 def write_lab(
-    run_file: RunFile, directory: Path, predecessor: CertificateAuthority | None = None, key_generation: int = 0
+    run_file: RunFile,
+    directory: Path,
+    predecessor: CertificateAuthority | None = None,
+    key_generation: int = 0,
+    generation: int = 0,
 ) -> None:
     """Write the keys and descriptions of every process, but no weights."""
     create_lab_directories(
@@ -112,6 +128,8 @@ def write_lab(
         run_file.weights,
         predecessor,
         key_generation,
+        generation,
+        run_file.store,
     )
     contacts = LabDirectory.open(directory / "admin").description.coordinators
     if len(contacts) > 1:
@@ -159,7 +177,7 @@ def issue_credentials(coordinator: LabDirectory, contact: Contact, role: Role, d
     async def reserve_generation(client: AdminClient) -> int:
         roster = await client.query(GetRoster(), Roster)
         generation = get_next_key_generation(roster.max_key_generation, coordinator.description.first_key_generation)
-        await client.commit_uncached_entry(KeyIssued(contact.node_id, generation))
+        await client.commit_entry(KeyIssued(contact.node_id, generation))
         return generation
 
     with open_issuer(coordinator) as live:
@@ -223,7 +241,6 @@ def replace_coordinator(survivor_directory: Path, index: int, output_directory: 
         write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(survivor.description)], private=True)
         secret = (survivor_directory / SECRET_FILE_NAME).read_bytes()
         write_durably(directory / SECRET_FILE_NAME, [secret], private=True)
-        LabDirectory.open(directory).write_log_marker()
         authority = EtcdAuthority.load(survivor_directory)
         member_indices = run_event_loop(replace_etcd_member(contacts, index, tls, running_indices))
         write_etcd_files(directory, authority, contacts, index, "existing", member_indices)

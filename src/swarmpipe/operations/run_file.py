@@ -27,6 +27,7 @@ from swarmpipe.runlog.lab_directories import Address, format_address, parse_addr
 from swarmpipe.runlog.step_numbers import STEP_KEYS
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version
+from swarmpipe.store.s3 import parse_url
 
 RUN_FILE_VERSION = 1
 ETCD_CLIENT_PORT_OFFSET = 1
@@ -41,6 +42,7 @@ class _LabTable(msgspec.Struct, forbid_unknown_fields=True):
     coordinators: list[str]
     referee: str | list[str]
     relays: list[str] = []
+    store: str = ""
 
 
 class _DatasetTable(msgspec.Struct, forbid_unknown_fields=True):
@@ -65,6 +67,7 @@ class RunFile:
     written_keys: frozenset[str]  # of [run]; the others have this release's defaults
     weights: dict[str, float]  # of the training mix, by location; dataset comes first
     step_numbers: dict[str, int]  # the written STEP_KEYS, which update_run validates; a restore can have moved them
+    store: str = ""  # an s3:// URL, or none for the coordinators' directories
 
 
 def read_toml(path: Path) -> dict[str, Any]:
@@ -100,6 +103,8 @@ def parse_run_file(
         raise UserError(str(error)) from error
     check_format_version("the file", document.format_version, RUN_FILE_VERSION)
     lab = document.lab
+    if lab.store:
+        parse_url(lab.store)
     dataset = resolve_dataset(lab.dataset, path.parent)
     weights = {resolve_dataset(table.location, path.parent): table.weight for table in document.datasets}
     if len(weights) < len(document.datasets):
@@ -123,6 +128,7 @@ def parse_run_file(
     run_file = RunFile(
         config=config,
         dataset=dataset,
+        store=lab.store.rstrip("/"),
         written_keys=frozenset(document.run) - {"initial_weights"},  # which matters only for step 0
         weights=weights,
         step_numbers={key: document.run[key] for key in STEP_KEYS if key in document.run},

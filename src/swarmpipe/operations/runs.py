@@ -1,7 +1,13 @@
 """Resolves the RUN argument of a command: a directory that holds a run's state, or a live run."""
 
+import asyncio
+import shutil
 import sys
-from contextlib import closing
+import tempfile
+import weakref
+from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,14 +19,20 @@ from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.runlog.lab_directories import (
     ARCHIVE_FILE_NAME,
+    AUTHORITY_DIRECTORY_NAME,
     DESCRIPTION_FILE_NAME,
     LabDirectory,
     RunDescription,
     parse_address,
 )
 from swarmpipe.runlog.messages import CountEntries
+from swarmpipe.runlog.replica import update_archive
+from swarmpipe.runlog.stored_log import fetch_entries, read_generation
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
+from swarmpipe.store.base import Store
+from swarmpipe.store.locations import list_store_directories, open_store
+from swarmpipe.store.s3 import parse_url
 from swarmpipe.transport.certificates import Credentials
 
 
@@ -30,6 +42,7 @@ class RunLocation:
     live: LiveRun | None
     archive_paths: list[Path]
     node_directories: list[Path]  # those that may hold checkpoints
+    store_location: str = ""  # for open_store, if the store can be read without a coordinator
 
     def require_live(self) -> LiveRun:
         if self.live is None:
@@ -37,11 +50,26 @@ class RunLocation:
         return self.live
 
     def load_description(self) -> RunDescription:
-        path = (self.live.admin.path if self.live else self.archive_paths[0].parent) / DESCRIPTION_FILE_NAME
+        directories = [self.live.admin.path] if self.live else self.node_directories
+        if not (paths := [path for item in directories if (path := item / DESCRIPTION_FILE_NAME).exists()]):
+            raise UserError(f"{self.name} has no {DESCRIPTION_FILE_NAME}")
+        path = paths[0]
         try:
             return decode_json(path.read_bytes(), RunDescription)
         except msgspec.DecodeError as error:
             raise UserError(f"{path} is damaged: {error}") from error
+
+    @asynccontextmanager
+    async def open_store(self) -> AsyncIterator[Store]:
+        """Yield the store of the live run, or that on disk or in the bucket if no coordinator answers."""
+        async with AsyncExitStack() as stack:
+            store: Store | None = None
+            if self.live is not None:
+                client = await stack.enter_async_context(self.live.connect())
+                with suppress(*[UnavailableError] * bool(self.store_location)):
+                    await read_generation(client.store)
+                    store = client.store
+            yield store or await stack.enter_async_context(open_store(self.store_location or self.name))
 
     def open_archive(self) -> Archive:
         """Return the log of the live run, or the longest one on disk if no coordinator answers. It never grows."""
@@ -49,7 +77,7 @@ class RunLocation:
             try:
                 return self.live.execute(self._copy_live_log)
             except UnavailableError:
-                if not self.archive_paths:
+                if not (self.archive_paths or self.store_location):
                     raise
                 notice = f"no coordinator answered; reading the log in {self.name}, which may lack later steps"
                 print(f"swarmpipe: {notice}", file=sys.stderr)
@@ -58,8 +86,30 @@ class RunLocation:
         return self.open_stored_archive()
 
     def open_stored_archive(self) -> Archive:
-        if not self.archive_paths:
+        """Return the longest archive, or a temporary one if the store has more entries."""
+        if not (self.archive_paths or self.store_location):
             raise UserError(f"{self.name} holds no coordinator's log")
+        archive = self._open_longest_archive() if self.archive_paths else None
+        if archive and not self.store_location:
+            return archive
+        with ThreadPoolExecutor(1) as executor:  # The caller may run an event loop.
+            return executor.submit(asyncio.run, self._complete_archive(archive)).result()
+
+    async def _complete_archive(self, archive: Archive | None) -> Archive:
+        async with open_store(self.store_location) as store:
+            if archive and not await fetch_entries(store, archive.read_position(), limit=1):
+                return archive
+            path = Path(directory := tempfile.mkdtemp(prefix="swarmpipe-"), ARCHIVE_FILE_NAME)
+            if archive:
+                with closing(archive):
+                    archive.copy_file(path)
+            weakref.finalize(copy := Archive(path), shutil.rmtree, directory, ignore_errors=True)
+            await update_archive(copy, store)
+        if not copy.count_entries():
+            raise UserError(f"{self.name} holds no log")
+        return copy
+
+    def _open_longest_archive(self) -> Archive:
         positions = {path: _read_position(path) for path in self.archive_paths}
         archive = Archive.open_pinned(max(positions, key=lambda path: positions[path].entry_count))
         for path, position in positions.items():
@@ -85,8 +135,11 @@ class RunLocation:
 
 
 def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocation:
-    """run is the output of `local`, `init` or `admin backup`, one node's directory, or a coordinator's address."""
+    """run is the output of `local`, `init` or `admin backup`, a node's directory, a bucket, or an address."""
     path = Path(run)
+    if "://" in run:
+        parse_url(run)
+        return RunLocation(run, None, [], [], run)
     if not path.is_dir():
         if ":" not in run:
             raise UserError(f"RUN={run!r} is neither a directory nor the HOST:PORT of a coordinator")
@@ -97,13 +150,20 @@ def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocati
     archive_paths = [node / ARCHIVE_FILE_NAME for node in lab_nodes if (node / ARCHIVE_FILE_NAME).exists()]
     admin_directory = path if is_single_node else lab_directory / "admin"
     is_finished = (path / "report.json").exists()
-    live = None
-    if admin_directory.is_dir() and not is_finished and not (is_single_node and archive_paths):
+    store_location = run if list_store_directories(path) else _find_store_url(lab_nodes)
+    has_log, live = archive_paths or store_location, None
+    if admin_directory.is_dir() and not is_finished and not (is_single_node and has_log):
         admin = LabDirectory.open(admin_directory, "admin")
         live = LiveRun(admin, admin.description.coordinators)
-    elif not archive_paths:
+    elif not has_log:
         raise UserError(f"{run} holds no run; expected the output directory of `swarmpipe local` or `swarmpipe init`")
-    return RunLocation(run, live, archive_paths, lab_nodes + sorted(path.glob("workers/*/")))
+    return RunLocation(run, live, archive_paths, lab_nodes + sorted(path.glob("workers/*/")), store_location)
+
+
+def _find_store_url(directories: list[Path]) -> str:
+    """Only a coordinator's machine is expected to have the bucket's credentials."""
+    paths = [directory for directory in directories if (directory / AUTHORITY_DIRECTORY_NAME).is_dir()]
+    return LabDirectory.open(paths[0]).description.store if paths and Credentials.is_stored(paths[0]) else ""
 
 
 def open_archive(run: str) -> Archive:

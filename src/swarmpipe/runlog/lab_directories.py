@@ -24,7 +24,6 @@ DESCRIPTION_FILE_NAME = "run.json"
 SECRET_FILE_NAME = "run.secret"
 ARCHIVE_FILE_NAME = "archive.sqlite"
 AUTHORITY_DIRECTORY_NAME = "authority"
-LOG_MARKER_NAME = "log-exists"
 
 Address = tuple[str, int]
 DirectoryRole = Role | Literal["supervisor"]
@@ -89,14 +88,6 @@ class LabDirectory:
         usage = shutil.disk_usage(self.path)
         return usage.free, usage.total
 
-    def has_log_marker(self) -> bool:
-        return (self.path / LOG_MARKER_NAME).exists()
-
-    def write_log_marker(self) -> None:
-        """Record that the run has a log, so that this coordinator never creates another."""
-        if not self.has_log_marker():
-            write_durably(self.path / LOG_MARKER_NAME, [])
-
 
 def get_referee_name(index: int) -> str:
     """Return the name of a referee's directory."""
@@ -127,6 +118,8 @@ def create_lab_directories(
     weights: Mapping[str, float] | None = None,
     predecessor: CertificateAuthority | None = None,
     key_generation: int = 0,
+    generation: int = 0,
+    store: str = "",
 ) -> None:
     """Write the directory of each process, and admin, under output_directory, each with only the secrets it needs."""
     referee_contacts = [Contact(REFEREE_IDS[index], *address) for index, address in enumerate(referees)]
@@ -139,8 +132,10 @@ def create_lab_directories(
         other_referees=referee_contacts[1:],
         relays=[Contact(FIRST_RELAY_ID + index, *address) for index, address in enumerate(relays)],
         first_key_generation=key_generation,
+        generation=generation,
+        store=store,
     )
-    authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}", predecessor)
+    authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}", predecessor, generation)
     run_secret = secrets.token_bytes(32)
     members: list[tuple[str, int, Role]] = [("admin", ADMIN_ID, "admin")]
     members += [(get_referee_name(i), REFEREE_IDS[i], "referee") for i in range(len(referees))]

@@ -6,6 +6,7 @@ import sqlite3
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -272,6 +273,10 @@ class Archive:
             for index, key, data in connection.execute("SELECT table_index, key, data FROM table_rows ORDER BY rowid"):
                 tables[index][key] = data
         return Snapshot(row[0], row[2], tables)
+
+    def copy_file(self, path: Path) -> None:
+        with self._database.begin_read() as connection, closing(sqlite3.connect(path)) as target:
+            connection.backup(target)
 
     def close(self) -> None:
         self._is_closed = True

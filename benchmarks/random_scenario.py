@@ -81,7 +81,6 @@ def generate_scenario(seed: int) -> str:
         "audit_rate": generator.choice([0.05, 0.2]),
         "holding_steps": 12,
         "rebalance_after_s": generator.choice([4, 20]),
-        "audit_deadline_s": generator.choice([40, 1000]),
         "kept_activation_mib": generator.choice([0, 1, 32]),
     }
     if generator.random() < 0.7:  # the tile formats of 20b

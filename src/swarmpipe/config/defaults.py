@@ -48,6 +48,8 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
     model = values.get("model")
     if not isinstance(model, str) or model not in PRESETS:
         raise UserError(f"model={model!r} is not a preset; expected one of {', '.join(PRESETS)}")
+    if "audit_deadline_s" in values:
+        raise UserError("audits have no deadline since 0.6.0; delete the key audit_deadline_s from [run]")
     for key in values:
         if key not in RUN_KEYS:
             matches = difflib.get_close_matches(key, RUN_KEYS, n=1)

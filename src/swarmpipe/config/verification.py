@@ -2,7 +2,7 @@
 
 import msgspec
 
-from swarmpipe.config.types import Count, Fraction, Positive
+from swarmpipe.config.types import Count, Fraction
 
 HOLDING_S = 72 * 3600.0
 
@@ -14,5 +14,4 @@ class VerificationConfig(msgspec.Struct, frozen=True, kw_only=True):
     screen_interval_hops: Count = 32  # This is the mean number of hops between random screens.
     probe_rate: Fraction = 0.002
     heldout_token_count: Count | None = None  # of each dataset; None follows the model's size
-    audit_deadline_s: Positive = 72 * 3600.0
     holding_steps: Count  # create_config derives it from HOLDING_S

@@ -1,19 +1,22 @@
 """Downloads the evidence of a task across attempts, from the store or from the worker that the supervisor names."""
 
+import contextlib
 from collections.abc import Awaitable
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.protocol.audit_messages import AuditAssignment, ProxyFetch, Verdict
+from swarmpipe.protocol.audit_messages import Attestation, AuditAssignment, ProxyFetch, Verdict
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication.download import Source
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.store.base import Store
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.materials import ChunkFetcher, UnansweredError, create_requester
+from swarmpipe.verification.stored_evidence import open_accusations, put_accusation
 
 REQUEST_TIMEOUT_S = 180.0  # for a few megabytes; a silent subject occupies a slot no longer
 MAX_FETCHER_COUNT = 32  # of undecided checks, between their attempts
@@ -25,20 +28,31 @@ async def call_proxy(endpoint: Endpoint, supervisor_id: int, message: ProxyFetch
     return await connection.call(message, Chunks, timeout_s)
 
 
+def _list_accuser_ids(assignment: AuditAssignment) -> list[int]:
+    return [signed.signer_id for signed in assignment.attestations if not signed.read(Attestation).witness]
+
+
 class SubjectClient:
-    def __init__(self, endpoint: Endpoint, spill_directory: Path) -> None:
+    def __init__(self, endpoint: Endpoint, store: Store, spill_directory: Path) -> None:
         self._endpoint = endpoint
+        self._store = store
         self._spill_directory = spill_directory
         self._fetchers: dict[tuple[bytes, Contact | None, int], ChunkFetcher] = {}  # by task id and route, oldest first
 
-    def take_fetcher(self, assignment: AuditAssignment, config: RunConfig) -> ChunkFetcher:
-        """Return the fetcher of the previous attempt, or a new one."""
+    async def take_fetcher(self, assignment: AuditAssignment, config: RunConfig) -> ChunkFetcher:
+        """Return the fetcher of the previous attempt, or a new one. Raises UnavailableError if the store is down."""
+        if fetcher := self._fetchers.pop((assignment.task_id, assignment.contact, assignment.proxy_id), None):
+            return fetcher
+        request_stored = None
+        if _list_accuser_ids(assignment):
+            request_stored = await open_accusations(self._store, assignment.task_id, self._spill_directory)
 
         async def request_chunks(request: FetchChunks) -> Chunks:
+            if request_stored and (reply := await request_stored(request)).chunks:
+                return reply
             return await self._call_worker(assignment, request, REQUEST_TIMEOUT_S)
 
-        fetcher = self._fetchers.pop((assignment.task_id, assignment.contact, assignment.proxy_id), None)
-        return fetcher or ChunkFetcher(request_chunks, config, self._spill_directory, not assignment.is_urgent)
+        return ChunkFetcher(request_chunks, config, self._spill_directory, not assignment.is_urgent)
 
     async def download_step(self, assignment: AuditAssignment, stage: StageCopy, step: int) -> None:
         """Store a step that the lab no longer retains. A subject keeps the steps of its open checks."""
@@ -61,8 +75,12 @@ class SubjectClient:
     async def observe_attempt(
         self, assignment: AuditAssignment, fetcher: ChunkFetcher, attempt: Awaitable[Verdict]
     ) -> Verdict:
-        """Return the verdict of attempt. If that has no result, the next attempt resumes its downloads."""
+        """Return the verdict of attempt. Without a result, keep its downloads, and an accuser's in the store."""
         verdict = await attempt
+        is_copy = assignment.contact and assignment.contact.node_id in _list_accuser_ids(assignment)
+        if is_copy and fetcher.ranges and verdict.outcome not in ("passed", "failed"):
+            with contextlib.suppress(UnavailableError):  # The accuser keeps its copy for the next attempt.
+                await put_accusation(self._store, assignment.task_id, fetcher)
         if verdict.outcome in ("unanswered", "deferred") and fetcher.byte_count:
             self._fetchers[assignment.task_id, assignment.contact, assignment.proxy_id] = fetcher
             if len(self._fetchers) > MAX_FETCHER_COUNT:

@@ -151,7 +151,7 @@ class VerdictService:
         self._events = events
         slot_count = max(1, MAX_REPLAYED_PARAMETERS // max(stage.layout.parameter_count for stage in stages))
         self._cache = ExecutorCache(device)
-        self._subjects = SubjectClient(client.endpoint, directory / "spill")
+        self._subjects = SubjectClient(client.endpoint, convictions.store, directory / "spill")
         self._task_slots = {is_urgent: asyncio.Semaphore(TASK_SLOT_COUNT) for is_urgent in (True, False)}
         self._replay_slots = {is_urgent: asyncio.Semaphore(slot_count) for is_urgent in (True, False)}
         self._tile_slots = asyncio.Semaphore(TASK_SLOT_COUNT)
@@ -202,7 +202,7 @@ class VerdictService:
         stage = self._stages[assignment.task.stage_index]
         download_step = functools.partial(self._subjects.download_step, assignment, stage)
         replayer = TaskReplayer(self, stage, self._cache, download_step, assignment.max_step, acquire_slot)
-        fetcher = self._subjects.take_fetcher(assignment, self.state.config)
+        fetcher = await self._subjects.take_fetcher(assignment, self.state.config)
         materials = Materials(
             stage.layout,
             fetcher,

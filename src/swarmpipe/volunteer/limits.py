@@ -53,7 +53,7 @@ class Suspension(NamedTuple):
 
     departure: Literal["drain", "stop"]
     reason: str
-    serves_audits: bool = True  # it can outlast audit_deadline_s or the run, so open audits are still answered
+    serves_audits: bool = True  # it can outlast the run, so open audits are still answered
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -7,21 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.protocol.audit_messages import Verdict
-from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.session_messages import Sources
+from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.work import get_checked_steps, get_step_span
-from swarmpipe.referee import subjects as subjects_module
 from swarmpipe.referee.subjects import SubjectClient
 from swarmpipe.referee.verdicts import TaskReplayer
-from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.verification import verifier
-from swarmpipe.protocol.blobs import Blob
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.store.memory import MemoryStore
+from swarmpipe.verification import verifier
 from swarmpipe.verification.materials import UnansweredError, UnsavedStepError
-from tests.verification.audit_harness import SUBJECT_ID, Harness
-
+from tests.verification.audit_harness import Harness
 
 
 def create_assignment():
@@ -29,8 +23,6 @@ def create_assignment():
     harness.save_step(20)
     harness.submit()
     return harness.stage.config, harness.pop_task()[1]
-
-
 
 
 def test_each_step_that_a_statement_may_name_is_pinned_or_refused():
@@ -41,10 +33,6 @@ def test_each_step_that_a_statement_may_name_is_pinned_or_refused():
     assert asyncio.run(replayer.open_step(steps[-1]))
     with pytest.raises(UnsavedStepError):
         asyncio.run(replayer.open_step(steps.stop))
-
-
-
-
 
 
 def test_slow_replay_after_an_earlier_slow_download_is_not_attributed_to_the_subject(monkeypatch):

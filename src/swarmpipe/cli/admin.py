@@ -32,7 +32,7 @@ def add_commands(subparsers: Subparsers) -> None:
         ("update", "apply an edited run file: data, mix, sequence length and schedule", run_update),
         ("steps", "list the steps that a rollback can return to, with their held-out loss", run_steps),
         ("rollback", "save the weights of an earlier step as a new step, and continue from them", run_rollback),
-        ("finish", "end the run: last save, last audits, and all credit final or void", run_finish),
+        ("finish", "end the run: last save, last audits, and all credit final, void or held", run_finish),
         ("flags", "list the flagged nodes", run_flags),
         ("evidence", "download the evidence for a flag and replay it on this machine", run_evidence),
         ("overturn", "remove a flag and restore the credit that it voided", run_overturn),
@@ -50,9 +50,6 @@ def add_commands(subparsers: Subparsers) -> None:
     target = parsers["rollback"].add_mutually_exclusive_group(required=True)
     target.add_argument("--step", metavar="N", type=parse_index, help="`admin steps` lists the choices")
     target.add_argument("--cancel", action="store_true", help="abandon a rollback that is not saved yet")
-    parsers["finish"].add_argument(
-        "--force", action="store_true", help="stop waiting for referees and audits; unaudited credit is unverified"
-    )
     parsers["remove-referee"].add_argument("--index", metavar="N", type=parse_index, required=True)
     parsers["evidence"].add_argument("node_id", metavar="NODE", type=parse_index)
     parsers["evidence"].add_argument("--output", metavar="FILE", type=Path, help="(default: evidence-NODE.bin)")
@@ -182,9 +179,9 @@ def run_finish(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.lifecycle import finish_run
 
     live = get_run_location(arguments).require_live()
-    progress = live.execute(lambda client: finish_run(client, print_progress, arguments.force))
-    condition = " once a referee has that step" if arguments.force else ""
-    print(f"The run finished at step {progress.step}. All credit is final or void, and the workers exit{condition}.")
+    progress = live.execute(lambda client: finish_run(client, print_progress))
+    print(f"The run finished at step {progress.step}. All credit is final, void or held, and the workers exit.")
+    print("While the lab runs, a worker that joins again can still answer its audits, which releases its held credit.")
 
 
 def print_progress(text: str) -> None:

@@ -133,7 +133,7 @@ class Coordinator:
             return [reason]
         if self.log_error:
             return [f"this coordinator cannot follow the log: {self.log_error}"]
-        stop_reason, statuses = self.state.describe_stop(), sorted(self.stage_statuses.items())
+        stop_reason, statuses = self.state.stop_reason, sorted(self.stage_statuses.items())
         reasons = [stop_reason] if stop_reason else []
         if not stop_reason or self.state.rollback:
             ignored = ("", self.state.divergence)  # a status from before the rollback

@@ -142,7 +142,7 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
 
 def _get_notice(state: RunState, observations: Observations, short_indices: Sequence[int]) -> str:
     if state.stop_reason and state.stop_reason != state.divergence:
-        return state.describe_stop()
+        return state.stop_reason
     if observations.stale_stage_indices and not observations.log_error:
         return f"waiting for current figures of {describe_stages(sorted(observations.stale_stage_indices))}"
     if state.step < 0 and short_indices:

@@ -25,7 +25,7 @@ async def roll_back_run(client: AdminClient, step: int, report: Reporter) -> Run
     return progress
 
 
-async def finish_run(client: AdminClient, report: Reporter, is_forced: bool = False) -> RunProgress:
+async def finish_run(client: AdminClient, report: Reporter) -> RunProgress:
     """Return once the connected nodes are checked. The credit behind an unanswered check stays held."""
     await client.commit_entry(FinishRequested())
     return await wait_for_progress(client, lambda progress: progress.phase == "finished", report)

@@ -114,7 +114,6 @@ KEY_DESCRIPTIONS = {
         "screen_interval_hops": "Mean number of hops between two random screens of a replica.",
         "probe_rate": "Share of microbatches that carry held-out data to score paths.",
         "heldout_token_count": "Tokens of each dataset in the held-out loss. The default follows the model's size.",
-        "audit_deadline_s": "Seconds until an unanswered audit voids the node's pending credit.",
         "holding_steps": "Steps after a node's last work until its pending credit becomes final.",
     },
 }

@@ -32,7 +32,7 @@ class ConvictionStore:
     ) -> None:
         self.pending_flags: dict[int, Flag] = {}  # These are stored, and may not be in the log yet.
         self.is_loaded = False  # whether pending_flags has those that an earlier process stored
-        self._store = store
+        self.store = store
         self._state = state
         self._client = client
         self._events = events
@@ -62,10 +62,10 @@ class ConvictionStore:
         state, stage_index = self._state, header.task.stage_index
         weight_steps = tuple((stage_index, step) for step in steps)
         flag = replace(flag, evidence_id=compute_evidence_id(header), weight_steps=weight_steps)
-        await put_verdict(self._store, flag)
+        await put_verdict(self.store, flag)
         if any(step < state.step - state.config.retained_step_count // 2 for step in steps):  # They may be released.
-            await put_evidence_weights(self._store, header, steps)
-        await put_evidence(self._store, header, chunks)
+            await put_evidence_weights(self.store, header, steps)
+        await put_evidence(self.store, header, chunks)
         self.pending_flags[flag.node_id] = flag
         self._events.emit("convicted", flagged_id=flag.node_id, reason=flag.reason, evidence_id=flag.evidence_id)
         return flag
@@ -96,10 +96,10 @@ class ConvictionStore:
     async def scan_verdicts(self) -> None:
         while True:
             with contextlib.suppress(UnavailableError):
-                self._verdicts = await fetch_verdicts(self._store, self._verdicts)
+                self._verdicts = await fetch_verdicts(self.store, self._verdicts)
                 for flag in self._verdicts.values():
                     is_open = flag.node_id in self._state.nodes and self._state.accepts_flag(flag)
-                    if is_open and await has_file(self._store, get_evidence_name(flag.evidence_id)):
+                    if is_open and await has_file(self.store, get_evidence_name(flag.evidence_id)):
                         self.pending_flags.setdefault(flag.node_id, flag)
                 self._send_delays()
                 self.is_loaded = True

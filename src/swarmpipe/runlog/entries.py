@@ -482,8 +482,6 @@ class BackupFinished(BaseEntry, frozen=True):
 class FinishRequested(BaseEntry, frozen=True):
     """The next step is the last."""
 
-    is_forced: bool = False  # It ends a settlement at once, which leaves the credit behind open checks unverified.
-
 
 class TrainingEnded(BaseEntry, frozen=True):
     """No step follows. Supervisors close the checks that are still open."""

@@ -75,7 +75,6 @@ class RunState(msgspec.Struct):
     penalties: PenaltyTable = msgspec.field(default_factory=PenaltyTable)
     phase: RunPhase = "training"
     last_step: int | None = None  # after FinishRequested
-    is_finish_forced: bool = False
     added_referees: list[Contact] = []
     removed_referee_ids: set[int] = set()  # This applies to the referees of run.json.
     baseline_step: int = 0  # only losses from this step on count towards a divergence
@@ -161,11 +160,6 @@ class RunState(msgspec.Struct):
         return self.evaluated_step == self.step
 
     @property
-    def awaits_referees(self) -> bool:
-        """Whether only a verdict that some referee has not delivered could still change any credit."""
-        return self.phase == "settling" and self.is_step_evaluated
-
-    @property
     def stop_reason(self) -> str:
         """Why no batch is leased and no training step is saved, or ""."""
         if self.phase == "finished":
@@ -176,20 +170,10 @@ class RunState(msgspec.Struct):
             task = (
                 "the last audits are in progress"
                 if self.is_step_evaluated
-                else "the referee must copy that step and measure its held-out loss"
+                else "a referee must measure its held-out loss"
             )
             return f"training ended at step {self.step}; {task}"
         return self.divergence or ("the operator paused the run" if self.is_paused else "")
-
-    def describe_stop(self) -> str:
-        """Return stop_reason, with what the operator needs to know about a settlement."""
-        if self.phase != "settling":
-            return self.stop_reason
-        late_ids = sorted({check.opened.node_id for check in self.ledger.iterate_open_checks() if check.state})
-        names = ", ".join(map(str, late_ids[:5])) + (" and others" if late_ids[5:] else "")
-        detail = f"; the audits of node {names} are late" if late_ids else ""
-        cost = "open audits unverified" + ("" if self.is_step_evaluated else " and that step only on the workers")
-        return f"{self.stop_reason}{detail} (admin finish --force ends the wait, and leaves {cost})"
 
     @property
     def step_interval_s(self) -> float:
@@ -450,8 +434,6 @@ class RunState(msgspec.Struct):
                 self.backups.apply_entry(entry, self.step)
                 self.leader_index, self.supervisor_indices, self.supervisor_hosts, self.added_referees = -1, [], [], []
                 self.revoked_invite_ids.update(self.invites if entry.revokes_invites else ())
-            case entries.FinishRequested(is_forced=True):
-                self.is_finish_forced = True
             case entries.FinishRequested() if self.phase == "training":
                 self.phase, self.last_step = "finishing", self.next_step
             case entries.TrainingEnded():

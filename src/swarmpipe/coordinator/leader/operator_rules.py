@@ -29,8 +29,6 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             return find_answer_rejection(state.appeals, entry.node_id, entry.answer)
         case entries.InviteRevoked():
             return "" if entry.invite_id in state.invites else f"no invite has id {entry.invite_id.hex()}"
-        case entries.FinishRequested(is_forced=True) if not state.has_training_ended:
-            return f"--force only ends the wait after the last step, but {state.stop_reason or 'training continues'}"
         case entries.FinishRequested():
             return f"{state.stop_reason}; wait for it, or cancel it with `admin rollback --cancel`" * bool(
                 state.rollback

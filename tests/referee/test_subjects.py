@@ -29,7 +29,7 @@ def test_each_step_that_a_statement_may_name_is_pinned_or_refused():
     config, assignment = create_assignment()
     steps, oldest_version = get_checked_steps(config, 20), 20 - config.pipeline.max_staleness
     assert oldest_version - get_step_span(config) in steps and 20 - config.revertible_step_count in steps
-    replayer = TaskReplayer(mock.AsyncMock(), mock.Mock(), None, [], assignment.max_step, None)
+    replayer = TaskReplayer(mock.AsyncMock(), mock.AsyncMock(), None, [], assignment.max_step, None)
     assert asyncio.run(replayer.open_step(steps[-1]))
     with pytest.raises(UnsavedStepError):
         asyncio.run(replayer.open_step(steps.stop))

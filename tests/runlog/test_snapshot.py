@@ -46,8 +46,9 @@ def test_settlement_in_parts_gives_the_same_balances_and_index(log, monkeypatch)
     asyncio.run(actual.settle_in_parts())
     for replay in (expected, actual):
         replay.apply_entry(entry, [])
-    assert len(expected.state.ledger.previous_totals) == 19 and not actual.state.ledger.previous_totals
-    actual.state.ledger.previous_totals = expected.state.ledger.previous_totals
+    assert len(expected.state.ledger.previous_totals) == 20 and not actual.state.ledger.previous_totals
+    for replay in (expected, actual):
+        replay.state.ledger.clear_entry()
     assert (actual.state, actual.index.recent_frames) == (expected.state, expected.index.recent_frames)
 
 

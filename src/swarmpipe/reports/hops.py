@@ -77,15 +77,16 @@ def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRo
     """
     state: RunState | None = None
     update_states, passes = UpdateStates(), set[tuple[int, int]]()
-    entry_count = None if period == WHOLE_RUN else Statements(archive).find_entries(period).stop
-    for state in islice(iterate_states(archive), entry_count):
-        update_states.apply_transfers(state.ledger.entry_transfers)
+    indices = range(archive.count_entries()) if period == WHOLE_RUN else Statements(archive).find_entries(period)
+    for state in islice(iterate_states(archive), indices.stop):
+        if state.entry_count > indices.start:
+            update_states.apply_transfers(state.ledger.entry_transfers)
         passes.update(state.ledger.entry_passes)
     if state is None:
         return
-    for _, records in islice(iterate_entries(archive), state.entry_count):
+    for _, records in islice(iterate_entries(archive, indices.start), len(indices)):
         for record in records:
-            for work, price in list_hop_prices(record) if record.step >= period.first_step else ():
+            for work, price in list_hop_prices(record):
                 for update in work.updates if is_delivered(work) else ():
                     credit_state, void_reason = update_states.get_state(work.node_id, update.sequence)
                     is_replayed = (work.node_id, update.sequence) in passes

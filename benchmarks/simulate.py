@@ -126,7 +126,7 @@ def trace_seed(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def simulate_scenario(scenario: Scenario, directory: Path) -> None:
+def simulate_scenario(scenario: Scenario, directory: Path, finishes_run: bool = False) -> None:
     def print_step(entry: Entry, records: Sequence[StageRecord]) -> None:
         if records:
             hop_count = min(sum(len(u.batch_ids) for work in record.work for u in work.updates) for record in records)
@@ -142,7 +142,7 @@ def simulate_scenario(scenario: Scenario, directory: Path) -> None:
     if scenario.dataset is None:
         prepare_stdlib_corpus(directory / "dataset")
         scenario = msgspec.structs.replace(scenario, dataset=str(directory / "dataset"))
-    simulation = Simulation(SimulationSettings(scenario=scenario, constants={}), directory)
+    simulation = Simulation(SimulationSettings(scenario=scenario, constants={}, finishes_run=finishes_run), directory)
     simulation.oracle.listeners.append(print_step)
     simulation.run_unchecked()
 

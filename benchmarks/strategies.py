@@ -22,6 +22,7 @@ import msgspec
 
 from benchmarks.simulate import simulate_scenario
 from swarmpipe.reports.statements import require_state
+from swarmpipe.reports.unverified import is_unanswered
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.cheaters.names import STRATEGIES, TWIN_STRATEGIES, get_eligible_stages
 from swarmpipe.testbed.cheaters.waste import VICTIM_STAGE_INDEX
@@ -47,9 +48,9 @@ def summarize_run(directory: Path) -> dict[str, object]:
     credits = {node_id: state.ledger.get_credit(node_id) for node_id in state.nodes}
 
     def sum_credit(node_ids: set[int]) -> int:
-        """The credit behind an overdue check is not paid."""
-        paid_ids = (node_id for node_id in node_ids if not state.ledger.get_balance(node_id).has_overdue_check)
-        return sum(credits[node_id].final for node_id in node_ids) + sum(credits[key].pending for key in paid_ids)
+        """No payout covers the credit behind an overdue check, or behind any check after the finish."""
+        balances = map(state.ledger.get_balance, node_ids)
+        return sum(b.totals.final + b.totals.pending - b.totals.held * is_unanswered(state, b) for b in balances)
 
     def measure_pay_rate(node_ids: set[int]) -> float:
         compute_s = 0.0
@@ -72,6 +73,11 @@ def summarize_run(directory: Path) -> dict[str, object]:
         "cheat_count": sum(cheater["dishonest_operation_count"] for cheater in report["cheaters"]),
         "pay_ratio": round(measure_pay_rate(cheater_ids) / measure_pay_rate(peer_ids), 2) if cheater_ids else None,
         "cheater_credit": sum_credit(cheater_ids) // max(1, len(cheater_ids)),
+        "cheater_states": {name: sum(getattr(credits[key], name) for key in cheater_ids) for name in ("held", "void")},
+        "honest_states": {name: sum(getattr(credits[key], name) for key in honest_ids) for name in ("held", "void")},
+        "is_flagged": bool(cheater_ids & state.flags.keys()),
+        "dishonest_credit_fraction": report["dishonest_credit_fraction"],
+        "falsified_saved_hop_count": report["falsified_saved_hop_count"],
         "median_honest_credit": statistics.median_low(sum_credit({node_id}) for node_id in honest_ids),
         "min_honest_credit": min(sum_credit({node_id}) for node_id in honest_ids),
         "victim_credit": sum_credit({victim_id}),
@@ -100,9 +106,9 @@ def compare_reports(control_path: Path, paths: list[Path]) -> None:
         print(f"{path}: goodput_ratio={ratio:.3f} loss_excess={excess:+.3f}")
 
 
-def simulate_quietly(scenario: Scenario, directory: Path) -> None:
+def simulate_quietly(scenario: Scenario, directory: Path, finishes_run: bool) -> None:
     with contextlib.redirect_stdout(sys.stderr):
-        simulate_scenario(scenario, directory)
+        simulate_scenario(scenario, directory, finishes_run)
 
 
 def simulate_strategy(arguments: argparse.Namespace, strategy: str) -> str:
@@ -116,7 +122,7 @@ def simulate_strategy(arguments: argparse.Namespace, strategy: str) -> str:
     scenario = msgspec.structs.replace(scenario, cheaters=cheaters, seed=scenario.seed + arguments.seed_offset)
     with tempfile.TemporaryDirectory() as name, contextlib.redirect_stdout(sys.stderr):
         with create_pool(1) as pool:  # a simulation freezes its heap, so each needs a new process
-            pool.apply(simulate_quietly, (scenario, Path(name)))
+            pool.apply(simulate_quietly, (scenario, Path(name), arguments.finish))
         report_run(Path(name))
         if arguments.report_path:
             shutil.copy(Path(name) / REPORT_FILE_NAME, arguments.report_path)
@@ -131,6 +137,7 @@ def main() -> None:
     parser.add_argument("--probability", type=float, default=1.0)
     parser.add_argument("--start-s", type=float, default=5.0)
     parser.add_argument("--seed-offset", type=int, default=0)
+    parser.add_argument("--finish", action="store_true", help="end each simulation with `admin finish`")
     parser.add_argument("--run-directory", type=Path)
     parser.add_argument("--report-path", type=Path, help="keeps the report of the last simulation")
     parser.add_argument("--compare", type=Path, nargs="+", metavar="REPORT", help="the first is the control's")

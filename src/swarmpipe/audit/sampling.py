@@ -57,10 +57,6 @@ class Sampler:
     def sample_work(self, statement: Signed, hop_count: int) -> bool:
         return self._draw_number(statement) < self.get_rate(statement.signer_id, hop_count)
 
-    def is_always_sampled(self, statement: Signed) -> bool:
-        """Return whether every call of sample_work selects statement, whatever its signer's rate is at that time."""
-        return self._draw_number(statement) < self._stage.config.verification.audit_rate
-
     def sample_receipt(self, header: Signed, records: Sequence[HopRecord]) -> Signed | None:
         """Draw at most one pass of an unsampled update, so that larger updates do not hide more forged passes.
 

@@ -67,7 +67,8 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     last_work_step: int = 0
     saved_steps: dict[int, tuple[int, int]] = {}  # stage index -> the first and last step with an update of the node
     open_checks: dict[bytes, OpenCheck] = {}  # By check id.
-    closed_checks: dict[bytes, int] = {}  # The closing step by check id, for as long as the checked work can be fresh.
+    # The closing step and CheckOpened.sequence by check id, for as long as the checked work can be fresh.
+    closed_checks: dict[bytes, tuple[int, int]] = {}
     pass_count: int = 0
     last_pass_step: int | None = None
     flag_step: int = 0  # the latest saved step at the flag
@@ -134,6 +135,8 @@ class Ledger(msgspec.Struct):
     changed_ids: set[int] = set()  # since the latest release
     # By node id, the first saved step with a tile of the node, or with an update that used one of its passes.
     first_dependent_steps: Table[int, int] = msgspec.field(default_factory=Table)
+    # By node id, the step of its latest overturned flag. Its work up to that version is neither saved nor checked.
+    overturned_steps: dict[int, int] = {}
     # The next three describe the latest entry.
     entry_transfers: list[Transfer] = []
     entry_passes: list[tuple[int, int]] = []  # the node id and sequence of each update that passed
@@ -202,7 +205,7 @@ class Ledger(msgspec.Struct):
         balance = self._open_balance(flag.node_id)
         balance.flag_step, balance.flag_unix_time, balance.is_flag_late = step, unix_time, is_late
         balance.disputed_sequences = [flag.update_sequence, *(c.opened.sequence for c in balance.open_checks.values())]
-        balance.closed_checks.update(dict.fromkeys(balance.open_checks, step))
+        balance.closed_checks.update({key: (step, c.opened.sequence) for key, c in balance.open_checks.items()})
         balance.open_checks, balance.totals.is_flagged = {}, True
         self.audited_ids.discard(flag.node_id)
         self._apply_transfers(step, balance, balance.escrow.apply_flag())
@@ -210,6 +213,7 @@ class Ledger(msgspec.Struct):
     def apply_overturn(self, step: int, entry_count: int, node_id: int) -> None:
         balance = self._open_balance(node_id)
         balance.totals.is_flagged, balance.overturn_entry_count = False, entry_count
+        self.overturned_steps[node_id] = balance.flag_step
         escrow, disputed_sequences = balance.escrow, balance.disputed_sequences
         unsaved_sequences = itertools.filterfalse(balance.is_resolved, disputed_sequences)  # It could resubmit them.
         escrow.forfeited_sequence = max([escrow.forfeited_sequence, *unsaved_sequences])
@@ -236,7 +240,7 @@ class Ledger(msgspec.Struct):
                 self._apply_transfers(step, balance, transfers)
             if balance.closed_checks:
                 balance.closed_checks = {
-                    key: value for key, value in balance.closed_checks.items() if value >= min_step
+                    key: value for key, value in balance.closed_checks.items() if value[0] >= min_step
                 }
 
     def get_balance(self, node_id: int) -> Balance:
@@ -245,6 +249,10 @@ class Ledger(msgspec.Struct):
     def read_balance(self, node_id: int) -> Balance:
         """Like get_balance, but a scan of all nodes leaves their balances encoded."""
         return self.balances.read_value(node_id) if node_id in self.balances else Balance(Escrow(node_id))
+
+    def list_overturned_ids(self, version: int) -> set[int]:
+        """Return the nodes whose work of this version can precede their overturned flag."""
+        return {node_id for node_id, step in self.overturned_steps.items() if version <= step}
 
     def get_credit(self, node_id: int) -> Credit:
         balance = self.get_balance(node_id)
@@ -298,7 +306,7 @@ class Ledger(msgspec.Struct):
     def _close_check(self, step: int, balance: Balance, closed: CheckClosed) -> None:
         sequence = balance.open_checks.pop(closed.check_id).opened.sequence
         del balance.escrow.holds[closed.check_id]
-        balance.closed_checks[closed.check_id] = step
+        balance.closed_checks[closed.check_id] = step, sequence
         if not balance.open_checks:
             self.audited_ids.discard(closed.node_id)
         if closed.outcome == "forfeited":

@@ -25,7 +25,7 @@ from swarmpipe.protocol.audit_messages import (
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import UpdateHeader, get_checked_steps
+from swarmpipe.protocol.work import Receipt, UpdateHeader, get_checked_steps
 from swarmpipe.runlog.credit import OpenCheck
 from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckProgress
 from swarmpipe.runtime.errors import ProtocolError
@@ -188,6 +188,8 @@ class CheckLog:
 
         The check of an absent node opens when it returns, unless it is disputed or is_certain to reveal an offense.
         """
+        if _precedes_overturned_flag(self.stage, origin.task):
+            return None
         origin = replace(origin, update_sequence=self.edges.find_sequence(origin.task))
         check_id, node_id = origin.task.statement.compute_id(), origin.task.node_id
         if check := self.checks.get(check_id):
@@ -223,6 +225,13 @@ class CheckLog:
         """Return whether statement has an open or a closed check."""
         check_id = statement.compute_id()
         return check_id in self.checks or self._has_result(statement.signer_id, check_id)
+
+    def find_sequence(self, statement: Signed) -> int | None:
+        """Return CheckOpened.sequence of the open or closed check of statement."""
+        check_id, node_id = statement.compute_id(), statement.signer_id
+        checks = {check.task_id: check.opened.sequence for check in self.list_retained_checks(node_id)}
+        closed = self.stage.state.ledger.get_balance(node_id).closed_checks.get(check_id)
+        return checks.get(check_id, closed[1] if closed else None)
 
     def add_attestation(self, signed: Signed) -> None:
         """Add the result of a replay that was not an attempt of this check, if its statement has an open one."""
@@ -352,6 +361,16 @@ class CheckLog:
     def _is_closed_in_log(self, node_id: int, check_id: bytes) -> bool:
         state = self.stage.state
         return node_id in state.flags or check_id in state.ledger.get_balance(node_id).closed_checks
+
+
+def _precedes_overturned_flag(stage: StageContext, task: CheckTask) -> bool:
+    """An overturn is final, so the node's earlier work gets no new check. Admission refuses what depends on it."""
+    if task.node_id not in stage.state.ledger.overturned_steps or not isinstance(task, UpdateTask | ReceiptTask):
+        return False
+    version = (
+        task.statement.read(UpdateHeader) if isinstance(task, UpdateTask) else task.statement.read(Receipt)
+    ).version
+    return task.node_id in stage.state.ledger.list_overturned_ids(version)
 
 
 def _read_progress(logged: OpenCheck | None) -> Progress:

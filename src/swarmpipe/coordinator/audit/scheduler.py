@@ -155,10 +155,10 @@ class AuditScheduler:
         stage, sequence = self._stage, update.header.sequence
         if earlier:
             update.is_sampled = earlier.is_sampled
-        elif check := self._log.checks.get(update.update_id):  # A resubmission can omit its admission.
-            update.is_sampled = check.opened.sequence >= 0
-        elif self._log.has_check(signed):
-            update.is_sampled = self.sampler.is_always_sampled(signed)
+        elif (
+            checked_sequence := self._log.find_sequence(signed)
+        ) is not None:  # A resubmission can omit its admission.
+            update.is_sampled = checked_sequence >= 0
         else:
             update.is_sampled = self.sampler.sample_work(signed, len(records))
         update.admission = stage.secret.grant_signer.sign(

@@ -72,6 +72,8 @@ class Simulation:
         self.oracle.listeners.remove(self.boundary.check_entry)
         with self.enter_environment():
             start_time, stop_time = self._run_scenario()
+            if self.settings.finishes_run:
+                self._finish_run()
             history.append_history(self.world.directory, "stopped", seconds=stop_time - start_time)
 
     @contextlib.contextmanager

@@ -101,6 +101,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [account-suspension](account-suspension.md): what a flag costs an account, and the way back
 - [log-migration](log-migration.md): opening the logs of earlier releases
 - [log-growth](log-growth.md): a lab whose run is five months old
+- [held-credit](held-credit.md): transfers, and why cheating still loses money when silence only holds credit
+- [payouts](payouts.md): paying each credit once, through interruptions, restores and upgrades
 - [credit-loss](credit-loss.md): honest credit under crashes and failures of the lab
 
 ## Network

@@ -1,0 +1,42 @@
+# Paying each credit once
+
+## Problem
+
+Up to 0.5.0 the operator paid from period exports, and the lab kept no record of payments. Whether a credit was paid twice therefore depended on
+the operator's choice of periods. A restore could not know what the lost lab had paid, so it voided all pending credit, and marked more as `uncertain`.
+Five of the restore's known issues came from that guess.
+
+## Where a payout's rows live
+
+A payout has up to 50,000 rows, about 2 to 3 MB, and a log entry has at most 1 MiB.
+
+| Option | Outcome |
+|---|---|
+| Log only the budget, and let every coordinator derive the rows | Not built. Each follower would decode 50,000 accounts on its event loop, and the division would become a stored format. A restore still needs explicit totals |
+| A blob in the store, named by one entry | Not built. Backups, retention and the operator's access would each need a further kind of object |
+| A table of paid totals in the run's state | Not built. It adds 50,000 rows to a snapshot, for a command that runs monthly |
+| The rows in several entries, of which the last one commits | Chosen. The state keeps a header and the entries' indices, so a follower's work is constant |
+
+Each payout has a row for every account that was ever paid. The latest payout alone then says what is covered, and so does its file.
+That is what makes a restore without the latest entries safe. It costs rows with the amount 0.
+
+## Concurrency and interruption
+
+A payout names the length of the log that it was computed from. The leader refuses it if another payout or a lossy restore has followed that
+point. Final credit never decreases, so an outdated log can only underpay. The first part of a second command replaces the partial first one, which then fails.
+
+The file is written only after the last part has committed. My first design kept a temporary file as the sign of an interrupted command.
+It fails when the operator repeats the command on another machine or with another `--output`: a second budget is divided over the few new credits, and the first file is
+never written. Printing the latest payout again whenever the output is missing is worse, since a monthly script that moves its file away would pay it twice.
+So a second entry confirms the file. Until then, the same command writes the same payout, and any other is refused.
+
+## Division
+
+Amounts are integers of the minor unit, `budget * credit // total`. Giving the remainder to the largest fractions would spend the whole budget, but pay equal credit
+unequally. The remainder is under one minor unit for each account. The share of an account below the minimum stays unspent: dividing it among
+the others would pay that credit's money now, and the credit itself again from the next budget.
+
+## A file that comes back
+
+`--last-payout` reads a file that a spreadsheet may have saved. A user who filters out the rows with the amount 0 would make those accounts look unpaid, so each row carries a
+hash of all totals and of the time of step 0. Order, delimiter, decimal comma and byte order mark do not affect it. A missing row, a changed total or another run's file does.

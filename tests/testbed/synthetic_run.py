@@ -1,5 +1,8 @@
 """Writes the directory of a made-up, correct run. A test edits one part before write_files, to plant a violation."""
 
+import contextlib
+import shutil
+
 import msgspec
 import numpy as np
 from msgspec.structs import replace
@@ -8,12 +11,15 @@ from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.encoding import encode, pack_ids
+from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.blob_directory import BlobDirectory
+from swarmpipe.store.directory import ObjectDirectory
 from swarmpipe.testbed.layout import Manifest, get_node_directory, save_manifest
 from swarmpipe.testbed.plan import create_plan
 from swarmpipe.testbed.scenario import Scenario
@@ -203,6 +209,14 @@ class SyntheticRun:
         archive.append_entries(0, encoded_entries)
         archive.put_blobs(list(blobs.values()) if has_records else [])
         archive.close()
+        shutil.rmtree(directory / "store", ignore_errors=True)
+        with contextlib.closing(ObjectDirectory(directory / "store")) as store:
+            position = LogPosition()
+            for data in encoded_entries:
+                store.write_object(create_entry_key(0, position, data).format(), 1, data)
+                position = position.add_entry(data)
+            for data in blobs.values() if has_records else ():
+                store.write_object(get_record_key(hash_bytes(data)), 1, data)
 
     def write_files(self):
         save_manifest(self.directory, self.manifest)

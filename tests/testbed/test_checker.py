@@ -142,7 +142,7 @@ def test_record_on_a_minority_of_coordinators(run):
         for name in COORDINATOR_NAMES[1:]:
             run.write_archive(name, run.log[:3], has_records=False)
 
-    assert_violation(run, Promise.DURABILITY, "is on 1 of 3 coordinators", remove_records)
+    assert_violation(run, Promise.DURABILITY, "is on 1 of the store's 3 machines", remove_records)
 
 
 def test_saved_step_that_the_log_lost(run):

@@ -57,7 +57,7 @@ def test_record_that_was_damaged_after_a_check_is_found_by_the_next(run, monkeyp
     for path in (location := locate_run(str(run.directory))).archive_paths:
         with contextlib.closing(sqlite3.connect(path)) as connection, connection:
             connection.execute("UPDATE blobs SET data = x'00' WHERE rowid = 1")
-    assert "in step 0 is on 0 of" in examine_log(location).list_violations()[0]
+    assert "no archive has the record of stage 0 in step 0" in examine_log(location).list_violations()[0]
 
 
 def test_truncated_state_file_is_ignored(run):

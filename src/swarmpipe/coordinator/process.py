@@ -195,7 +195,7 @@ class Coordinator:
         while True:
             try:
                 await self.log.join()
-                self.endpoint.register(ReadCurrentLog, self._record_witness, ["referee"])
+                self.endpoint.register(ReadCurrentLog, self._record_witness, LAB_ROLES)
                 if self.replica.state is None:
                     check_vocabulary(config, dataset)
                     weights = self.lab.description.weights
@@ -220,7 +220,12 @@ class Coordinator:
     async def _record_witness(self, connection: Connection, message: ReadCurrentLog) -> Page:
         """A process that has entries which the log lacks proves that the lab's disks are old, and ends this one."""
         peer = connection.peer
-        await self.log.require_position(message.position, f"{peer.role} {peer.node_id} at {connection.remote_host}")
+        try:
+            await self.log.require_position(message.position, f"{peer.role} {peer.node_id} at {connection.remote_host}")
+        except DivergedLogError as error:
+            if peer.role == "admin":  # A file that the operator has misplaced must not stop the lab.
+                return Page([], rejection=str(error))
+            raise
         if peer.role == "referee":
             self.log.witness_ids.add(peer.node_id)
         return Page([])
@@ -266,12 +271,8 @@ class Coordinator:
         peer, start, archive = connection.peer, message.position.entry_count, self.replica.archive
         if rejection := self.links.find_rejection(peer.node_id, peer.generation):
             return Page([], rejection=rejection)
-        try:
-            await self._record_witness(connection, message)
-        except DivergedLogError as error:
-            if peer.role == "admin":  # A file that the operator has misplaced must not stop the lab.
-                return Page([], rejection=str(error))
-            raise
+        if (page := await self._record_witness(connection, message)).rejection:
+            return page
         is_current = (log_age_s := time.monotonic() - self.log_read_time) <= MAX_CURRENT_LOG_AGE_S
         if is_current or start == self.replica.entry_count:
             if message.is_linearizable:

@@ -14,6 +14,7 @@ from swarmpipe.testbed.layout import HISTORY_FILE_NAME
 Record = dict[str, Any]
 
 get_true_time = time.time  # bound at import, so clock_skew does not affect it
+STORE_ACTION_PREFIX = "store_"  # of a recorded action that has the target "store"
 
 
 def append_history(directory: Path, event: str, **fields: object) -> None:

@@ -1,5 +1,6 @@
 """A SeaweedFS server on loopback, for runs whose store is a bucket."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -9,12 +10,15 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
+from unittest import mock
 
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.runtime.tasks import map_concurrently
+from swarmpipe.store.base import Store
+from swarmpipe.store.locations import list_store_directories, open_store
 from swarmpipe.store.s3 import S3Store
 
 BUCKET = "swarmpipe"
@@ -102,3 +106,45 @@ class S3Server:
             self.send_signal(signal.SIGKILL)
             process.communicate()
             self._process = None
+
+
+@contextlib.asynccontextmanager
+async def serve_bucket(run_directory: Path, ports: Sequence[int]) -> AsyncIterator[S3Server]:
+    """Serve the store of a local run, to this process and its later children.
+
+    While no server runs, the store is a directory, so that every command can read the stopped run.
+    """
+    server = S3Server(run_directory / "s3", ports)
+    with contextlib.ExitStack() as stack:
+        environment = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
+        stack.enter_context(mock.patch.dict(os.environ, environment | server.environment, clear=True))
+        stack.callback(server.kill_process)
+        server.start_process()
+        await asyncio.to_thread(server.wait_until_ready)
+        bucket = S3Store(STORE_URL, server.environment)
+        if list_store_directories(run_directory):  # with initial weights, or from before a resumption
+            async with open_store(run_directory) as directory:
+                await _copy_objects(directory, bucket)
+        try:
+            yield server
+        finally:
+            server.send_signal(signal.SIGCONT)
+            server.start_process()
+            await asyncio.to_thread(server.wait_until_ready)
+            async with open_store(run_directory / "lab/coordinator-0", writable=True) as directory:
+                await _copy_objects(bucket, directory)
+                await map_concurrently(directory.delete, await _list_extra_keys(directory, bucket))
+            server.kill_process()
+            shutil.rmtree(run_directory / "s3")
+
+
+async def _list_extra_keys(store: Store, other: Store) -> list[str]:
+    return sorted(set(await store.list_keys("")).difference(await other.list_keys("")))
+
+
+async def _copy_objects(source: Store, target: Store) -> None:
+    async def copy_object(key: str) -> None:
+        if (data := await source.get(key)) is not None:
+            await target.put(key, data)
+
+    await map_concurrently(copy_object, await _list_extra_keys(source, target))

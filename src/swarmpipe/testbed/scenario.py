@@ -75,7 +75,10 @@ REQUIRED_KEYS = {
     "slow_disk": "delay_s",
     "update": "values",
 }
-Target = Literal["workers", "hosts", "leader", "coordinators", "supervisors", "checkpoint_holders", "referee", "all"]
+Target = Literal[
+    "workers", "hosts", "leader", "coordinators", "supervisors", "checkpoint_holders", "referee", "store", "all"
+]
+STORE_ACTIONS = ("kill", "pause", "restart", "restart_empty", "partition", "fill_disk", "slow_disk", "power_cut")
 Direction = Literal["both", "inbound", "outbound"]
 Phase = Literal[
     "update_lodged",
@@ -103,6 +106,7 @@ class SwarmTable(Table, frozen=True, kw_only=True):
     coordinator_count: Literal[1, 3, 5] = 1
     supervisor_count: Annotated[int, Meta(ge=0, le=MAX_SUPERVISOR_HOST_COUNT)] = 0  # supervisor hosts
     referee_count: Annotated[int, Meta(ge=1, le=len(REFEREE_IDS))] = 1
+    store: Literal["directories", "s3"] = "directories"  # "s3" starts SeaweedFS on loopback
     churn_per_hour: NonNegative = 0.0
     pin_cores: bool | None = None  # None pins if every initial worker can have a core
     thread_count: Annotated[int, Meta(ge=1, le=1024)] = 1  # of each worker and the referee; above 1, none is pinned
@@ -181,7 +185,9 @@ class Event(Table, frozen=True, kw_only=True):
             raise ValueError(f"action={self.action!r} needs {key}")
         if self.action == "join" and self.target != "workers":
             raise ValueError(f"action='join' needs target='workers', got target={self.target!r}")
-        if self.stage is not None and self.target in ("leader", "coordinators", "supervisors", "referee", "all"):
+        if self.peer_target == "store" or (self.target == "store" and self.action not in STORE_ACTIONS):
+            raise ValueError(f"action={self.action!r} cannot act on the store; use one of {', '.join(STORE_ACTIONS)}")
+        if self.stage is not None and self.target not in ("workers", "hosts", "checkpoint_holders"):
             raise ValueError(f"stage={self.stage} cannot filter target={self.target!r}")
 
 
@@ -285,6 +291,13 @@ def _validate_relations(scenario: Scenario) -> None:
             raise ValueError(f"events[{index}].action={event.action!r} needs swarm.shape_links=true")
         if event.target == "supervisors" and not swarm.supervisor_count:
             raise ValueError(f"events[{index}].target='supervisors' needs swarm.supervisor_count above 0")
-        has_coordinators = event.target in ("leader", "coordinators", "all")
-        if event.action == "restart_empty" and has_coordinators and swarm.coordinator_count == 1:
+        has_coordinators = event.target in ("leader", "coordinators", "store", "all")
+        if (event.action, event.target, swarm.store) == ("restart_empty", "store", "s3"):
+            raise ValueError(f"events[{index}] would erase the bucket, which is the only copy of the store")
+        if (
+            event.action == "restart_empty"
+            and has_coordinators
+            and swarm.coordinator_count == 1
+            and swarm.store != "s3"
+        ):
             raise ValueError(f"events[{index}] would erase the only copy of the log; set swarm.coordinator_count=3")

@@ -1,6 +1,6 @@
 """Reads the log from the archives of all coordinators at once, and compares them."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from itertools import count, islice
 
 import msgspec
@@ -32,14 +32,9 @@ def iterate_log(
     archives: Mapping[str, Archive],
     findings: Findings,
     primary_name: str | None = None,
-    coordinator_names: Collection[str] = (),
-    exempt_names: Collection[str] = (),
     first_index: int = 0,
 ) -> Log:
-    """Yield the entries of the primary archive, by default the longest, with the stage records that any archive has.
-
-    A majority of coordinator_names must have each record. Those in exempt_names count without it.
-    """
+    """Yield the entries of the primary archive, by default the longest, with the stage records that any archive has."""
     primary_name = primary_name or find_longest_archive(archives)
     for start in count(first_index, READ_LIMIT):
         batches = {name: archive.read_entries(start, READ_LIMIT) for name, archive in archives.items()}
@@ -54,27 +49,18 @@ def iterate_log(
                     )
             entry = decode_entry(data)
             if isinstance(entry, StepSaved):
-                yield entry, _read_records(entry, archives, coordinator_names, exempt_names, findings)
+                yield entry, _read_records(entry, archives, findings)
             else:
                 yield entry, []
 
 
-def _read_records(
-    entry: StepSaved,
-    archives: Mapping[str, Archive],
-    names: Collection[str],
-    exempt_names: Collection[str],
-    findings: Findings,
-) -> list[StageRecord]:
+def _read_records(entry: StepSaved, archives: Mapping[str, Archive], findings: Findings) -> list[StageRecord]:
     records: list[StageRecord] = []
     for stage_index, digest in enumerate(entry.record_digests):
         copies = {name: data for name, archive in archives.items() if (data := archive.get_blob(digest))}
-        if not copies or 2 * len({*copies, *exempt_names}) <= len(names):
-            findings.add_violation(
-                Promise.DURABILITY,
-                f"the record of stage {stage_index} in step {entry.step} is on {len(copies)} of "
-                f"{len(names)} coordinators",
-            )
+        if not copies:
+            message = f"no archive has the record of stage {stage_index} in step {entry.step}"
+            findings.add_violation(Promise.DURABILITY, message)
         try:
             records += map(decode_record, islice(copies.values(), 1))
         except (ProtocolError, msgspec.ValidationError) as error:

@@ -29,6 +29,7 @@ from swarmpipe.testbed.checker.log_rules import LogRules
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.outcome_rules import OutcomeRules
 from swarmpipe.testbed.checker.progress import ProgressRules
+from swarmpipe.testbed.checker.stored_log import check_stored_log
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import LAB_DIRECTORY_NAME, get_node_directory, load_manifest
 from swarmpipe.testbed.parallel import map_in_parallel
@@ -75,9 +76,8 @@ def check_ledger(credit: CreditRules, archive: Archive, findings: Findings) -> N
 def _examine_steps(directory: Path) -> Findings:
     findings, truth = Findings(), GroundTruth(directory, load_manifest(directory))
     with _open_archives(directory, truth) as archives:
-        names = truth.coordinator_names
-        exempt_names = [name for name in names if truth.wipe_times[name] or not truth.is_recorded(name)]
-        log_entries = iterate_log(archives, findings, coordinator_names=names, exempt_names=exempt_names)
+        check_stored_log(directory, archives[find_longest_archive(archives)], truth, findings)
+        log_entries = iterate_log(archives, findings)
         creation, observations = require_creation(directory, log_entries), Observations(directory, truth)
         config, log = creation.config, LogRules(creation, truth.host_ids, findings)
         rule_sets = (

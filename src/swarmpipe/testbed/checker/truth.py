@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.runlog.entries import Entry, NodesAdmitted
-from swarmpipe.testbed.history import Record, read_history
+from swarmpipe.testbed.history import STORE_ACTION_PREFIX, Record, read_history
 from swarmpipe.testbed.layout import Manifest
 from swarmpipe.testbed.plan import create_plan
 
@@ -141,7 +141,8 @@ class GroundTruth:
         for name in record.get("names", [record["name"]] if "name" in record else []):
             cause = "killed" if event in ("exited", "leaving") else action or event
             if event in ("killed", "exited", "leaving", "paused") or (
-                event == "event_started" and action in CONDITION_ACTIONS
+                event == "event_started"
+                and (action in CONDITION_ACTIONS or record["action"].startswith(STORE_ACTION_PREFIX))
             ):
                 self.faults.append(Fault(time, name=name, cause=cause))
                 self._faults_by_name[name].append(self.faults[-1])

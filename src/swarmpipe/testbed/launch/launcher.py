@@ -22,12 +22,13 @@ from swarmpipe.testbed.history import ScenarioClock, append_history, read_histor
 from swarmpipe.testbed.launch.dashboard_source import RemoteStatusSource
 from swarmpipe.testbed.launch.display import Display
 from swarmpipe.testbed.launch.machine import Machine
-from swarmpipe.testbed.launch.preparation import LOOPBACK, check_port, get_listen_host, read_invite
+from swarmpipe.testbed.launch.preparation import LOOPBACK, check_port, find_free_ports, get_listen_host, read_invite
 from swarmpipe.testbed.launch.resources import SAMPLE_INTERVAL_S, ResourceMonitor
 from swarmpipe.testbed.launch.timeline import MEMBERSHIP_ACTIONS, Timeline
 from swarmpipe.testbed.node.processes import open_forkserver
 from swarmpipe.testbed.node.run_view import INVITE_ACCOUNT, RunObserver, RunView
 from swarmpipe.testbed.plan import create_plan
+from swarmpipe.testbed.s3_server import PORT_COUNT, serve_bucket
 from swarmpipe.transport.endpoint import Endpoint
 
 DISPLAY_INTERVAL_S = 0.5
@@ -71,9 +72,15 @@ class Launcher:
                 port = await stack.enter_async_context(serve_dashboard(source, LOOPBACK, 0))
                 stack.push_async_callback(source.announce_end)  # after the coordinators are killed
                 self._display.print_notice(f"dashboard at http://{LOOPBACK}:{port}/")
+            s3_server = None
+            if self._plan.scenario.swarm.store == "s3":
+                self._display.print_notice("starting SeaweedFS")
+                ports = find_free_ports(PORT_COUNT)
+                s3_server = await stack.enter_async_context(serve_bucket(self._directory, ports))
             etcd_stack = stack.enter_context(contextlib.ExitStack())  # closed after the coordinators are killed
             forkserver = await stack.enter_async_context(open_forkserver(self._directory))
             machine = Machine(self._directory, self._manifest, self._plan, forkserver, self._display.print_notice)
+            machine.s3_server = s3_server
             etcd_stack.enter_context(machine.open_etcd_members())
             try:
                 async with asyncio.TaskGroup() as tasks:

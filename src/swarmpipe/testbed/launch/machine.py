@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import signal
 import socket
 from collections import Counter
@@ -10,14 +11,17 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.store.directory import STORE_DIRECTORY_NAME
 from swarmpipe.testbed.etcd.cluster import EtcdCluster, MemberAddress
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.preparation import get_listen_host, read_invite
 from swarmpipe.testbed.layout import Manifest, get_dataset_location, get_node_directory
-from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL, Conditions, save_conditions
+from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL, Conditions, Fault, save_conditions
 from swarmpipe.testbed.node.injection import drop_unsynced_writes, wipe_disk
 from swarmpipe.testbed.node.processes import USER_ERROR_EXIT_CODE, Forkserver, NodeLaunch, NodeProcess, describe_log
 from swarmpipe.testbed.plan import NodePlan, Plan
+from swarmpipe.testbed.s3_server import S3Server
+from swarmpipe.testbed.scenario import Event
 
 ETCD_REPLACEMENT_TIMEOUT_S = 10.0
 START_POLL_INTERVAL_S = 0.01
@@ -61,6 +65,7 @@ class Machine:
         self.processes: dict[str, NodeProcess] = {}
         self.conditions = Conditions()
         self.etcd_members: dict[str, EtcdCluster] = {}
+        self.s3_server: S3Server | None = None
         self.print_notice = print_notice
         self._manifest = manifest
         self._coordinators = [plan.nodes[name] for name in plan.get_names("coordinator")]
@@ -180,6 +185,24 @@ class Machine:
         for name in filter(self.nodes.__contains__, names):
             file_count = drop_unsynced_writes(get_node_directory(self.directory, name))
             append_history(self.directory, "power_cut", name=name, truncated_file_count=file_count)
+
+    async def set_store_fault(self, index: int, event: Event, names: list[str], is_active: bool) -> None:
+        """Act on the S3 server's process, or else on the store's part in these coordinators, which keep running."""
+        if event.action == "restart_empty" and is_active:  # A disk is replaced while its process is down.
+            await self.kill_nodes(names)
+            for name in filter(self.nodes.__contains__, names):
+                shutil.rmtree(get_node_directory(self.directory, name) / STORE_DIRECTORY_NAME, ignore_errors=True)
+                append_history(self.directory, "wiped", name=name)
+        elif event.action == "restart_empty":
+            await asyncio.gather(*map(self.start_node, names))
+        elif self.s3_server and event.action == "pause":
+            self.s3_server.send_signal(signal.SIGSTOP if is_active else signal.SIGCONT)
+        elif self.s3_server and event.action in ("kill", "restart", "power_cut"):
+            self.s3_server.kill_process() if is_active else self.s3_server.start_process()
+        else:
+            fault = self.conditions.faults.setdefault(index, Fault(event, set()))
+            fault.names = fault.names | set(names) if is_active else fault.names - set(names)
+            self.publish_conditions(names)
 
     def publish_conditions(self, names: Iterable[str] | None = None) -> None:
         """Make the nodes with these names, by default all, apply self.conditions."""

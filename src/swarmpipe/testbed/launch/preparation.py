@@ -23,6 +23,7 @@ from swarmpipe.storage.files import create_directory, sync_directory, write_dura
 from swarmpipe.testbed import layout
 from swarmpipe.testbed.layout import Manifest
 from swarmpipe.testbed.plan import NodePlan, create_plan, get_coordinator_name
+from swarmpipe.testbed.s3_server import STORE_URL, find_executable
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.transport.certificates import CertificateAuthority
 
@@ -91,6 +92,10 @@ def prepare_lab(
     ports = find_free_ports(lab_port_count) if base_port is None else range(base_port, base_port + lab_port_count)
     if base_port is not None and not 1024 <= base_port <= 65535 - lab_port_count - len(plan.nodes):
         raise UserError(f"base_port={base_port} must be from 1024 to {65535 - lab_port_count - len(plan.nodes)}")
+    if scenario.swarm.store == "s3":
+        find_executable()
+        if len(addresses) > 1:
+            raise UserError("swarm.store='s3' starts a server on loopback, so it needs a run on one machine")
     vocabulary_size = 256 if scenario.dataset is None else Dataset.open(scenario.dataset).vocabulary_size
     config = scenario.create_run_config(vocabulary_size)
     if len(addresses) == 1:
@@ -109,6 +114,7 @@ def prepare_lab(
         lab_addresses[:count],
         lab_addresses[count : count + referee_count],
         relays,
+        store=STORE_URL if scenario.swarm.store == "s3" else "",
     )
     for node in map(plan.nodes.__getitem__, plan.get_names("supervisor")):
         create_supervisor_directory(directory, node, (addresses[node.machine_index], ports[-1 - node.index]))

@@ -63,7 +63,7 @@ def select_targets(plan: Plan, planned: PlannedEvent, present_names: Collection[
             groups = [names_by_host[host_id] for host_id in sort_names(names_by_host)]
         case "leader":
             groups = [[leader_name]]
-        case "coordinators":
+        case "coordinators" | "store":
             groups = [[name] for name in coordinator_names]
         case "supervisors":
             groups = [[name] for name in sort_names(plan.get_names("supervisor")) if name in present_names]
@@ -72,7 +72,7 @@ def select_targets(plan: Plan, planned: PlannedEvent, present_names: Collection[
         case "all":
             groups = [[name] for name in sort_names(present_names)]
     groups = groups[: count_selected(event, len(groups))]
-    if event.action == "partition":
+    if event.action == "partition" and event.target != "store":
         coordinator_names.sort(key=lambda name: name != leader_name)
         groups += [[name] for name in coordinator_names[: event.coordinator_count] if [name] not in groups]
     return groups

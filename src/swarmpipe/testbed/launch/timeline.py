@@ -7,7 +7,7 @@ import time
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.testbed.history import append_history
+from swarmpipe.testbed.history import STORE_ACTION_PREFIX, append_history
 from swarmpipe.testbed.launch.machine import Machine
 from swarmpipe.testbed.launch.targets import needs_view, select_peers, select_targets
 from swarmpipe.testbed.node.conditions import Fault
@@ -72,13 +72,14 @@ class Timeline:
             view = await self._fetch_event_view(event) if needs_view(event) else RunView()
         groups = select_targets(self._plan, planned, self._present_names, view)
         names = [name for group in groups for name in group]
-        if event.action in ("kill", "leave"):
+        if event.action in ("kill", "leave") and event.target != "store":
             self._present_names.difference_update(names)
         if event.action == "cut_links":
             peer_names = select_peers(self._plan, planned, self._present_names.difference(names), view)
             self._machine.conditions.faults[planned.index] = Fault(event, set(), peer_names)
         if planned.index < len(self._plan.scenario.events):
-            self._machine.print_notice(f"{event.action}: {_describe_names(names)}")
+            subject = "the store of " * (event.target == "store") + _describe_names(names)
+            self._machine.print_notice(f"{event.action}: {subject}")
         start_s = self.get_seconds()
 
         async def inject_batch(batch: list[str], delay_s: float) -> None:
@@ -127,7 +128,9 @@ class Timeline:
 
     async def _inject_fault(self, planned: PlannedEvent, names: list[str]) -> None:
         machine, event = self._machine, planned.event
-        if event.action == "join":
+        if event.target == "store":
+            await machine.set_store_fault(planned.index, event, names, is_active=True)
+        elif event.action == "join":
             self._present_names.update(names)
             self._start_nodes(names)
         elif event.action == "leave":
@@ -154,7 +157,9 @@ class Timeline:
             return
         await asyncio.sleep(duration_s)
         self._record_event("event_ended", planned, names)
-        if event.action in RESTART_ACTIONS:
+        if event.target == "store":
+            await machine.set_store_fault(planned.index, event, names, is_active=False)
+        elif event.action in RESTART_ACTIONS:
             self._start_nodes([name for name in names if name in self._present_names])
         elif event.action == "pause":
             machine.resume_nodes(names)
@@ -168,7 +173,8 @@ class Timeline:
 
     def _record_event(self, kind: str, planned: PlannedEvent, names: list[str]) -> None:
         local_names = [name for name in names if name in self._machine.nodes]
-        fields = {"event_index": planned.index, "action": planned.event.action, "names": local_names}
+        action = STORE_ACTION_PREFIX * (planned.event.target == "store") + planned.event.action
+        fields = {"event_index": planned.index, "action": action, "names": local_names}
         append_history(self._machine.directory, kind, **fields, seconds=self.get_seconds())
 
 

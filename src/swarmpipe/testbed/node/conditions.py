@@ -26,14 +26,19 @@ class Conditions(msgspec.Struct):
     coalition_ids: dict[str, int] = {}  # node ids by name
 
     def find_events(self, action: str, name: str) -> list[Event]:
-        return [fault.event for fault in self.faults.values() if fault.event.action == action and name in fault.names]
+        events = [fault.event for fault in self.faults.values() if name in fault.names]
+        return [event for event in events if event.action == action and event.target != "store"]
+
+    def find_store_events(self, name: str) -> list[Event]:
+        """Return the faults of this coordinator's directory of the store, or of its access to the bucket."""
+        return [fault.event for fault in self.faults.values() if name in fault.names and fault.event.target == "store"]
 
     def find_blocked_names(self, name: str, all_names: Collection[str]) -> tuple[set[str], set[str]]:
         """Return the names that this node cannot receive from, and those that it cannot send to."""
         inbound: set[str] = set()
         outbound: set[str] = set()
         for fault in self.faults.values():
-            if fault.event.action in LINK_ACTIONS:
+            if fault.event.action in LINK_ACTIONS and fault.event.target != "store":
                 is_target = name in fault.names
                 peer_names = set(all_names if fault.peer_names is None else fault.peer_names) - fault.names
                 other_side = peer_names if is_target else fault.names if name in peer_names else set()

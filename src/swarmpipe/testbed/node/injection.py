@@ -1,5 +1,6 @@
 """Disk faults, clock skew and phase triggers inside a node process. Production code has no switch for them."""
 
+import asyncio
 import contextlib
 import errno
 import os
@@ -19,10 +20,13 @@ from swarmpipe.runlog import stored_log
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import OperatorEntry, StepSaved
 from swarmpipe.runtime import events
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage import files
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.database import Database
 from swarmpipe.store.base import Store
+from swarmpipe.store.members import LocalMember
+from swarmpipe.store.s3 import S3Store
 from swarmpipe.testbed.history import append_history, get_true_time
 from swarmpipe.testbed.layout import ADMIN_NAME, get_node_directory
 from swarmpipe.testbed.node.conditions import Conditions
@@ -31,6 +35,7 @@ from swarmpipe.transport.endpoint import Endpoint
 
 # The sticky bit has no effect on a regular file, and a later durable write replaces it together with the file.
 UNSYNCED_MODE_BIT = stat.S_ISVTX
+STORE_POLL_INTERVAL_S = 0.25
 PHASES_BY_MESSAGE = {"TilesAggregated": "aggregated", "StorageProof": "storage_proven"}
 ENTRY_TYPES_BY_PHASE: dict[str | None, Any] = {"committed": StepSaved, "operation_committed": OperatorEntry}
 
@@ -59,6 +64,19 @@ class Injector:
         write_file, sync_file = files.write_file, files.sync_file
         begin_write, emit = Database.begin_write, events.EventLog.emit
         register, put_records, append_entries = Endpoint.register, stored_log.put_records, Archive.append_entries
+
+        run_in_thread = LocalMember.run_in_thread
+
+        async def run_store_call(member: LocalMember, function: Any, *arguments: object, **options: int) -> object:
+            await self._apply_store_faults(is_write=function.__name__ == "write_object")
+            return await run_in_thread(member, function, *arguments, **options)
+
+        def wrap_bucket_call(method: Any) -> Any:
+            async def call_bucket(*arguments: object) -> object:
+                await self._apply_store_faults(is_write=method.__name__ == "put")
+                return await method(*arguments)
+
+            return call_bucket
 
         def write_marked_file(path: Path, chunks: Iterable[Chunk], *, durable: bool, private: bool) -> None:
             self._start_write(path, durable)
@@ -110,6 +128,11 @@ class Injector:
             (Endpoint, "register", register_observed),
             (stored_log, "put_records", put_observed_records),
             (Archive, "append_entries", append_observed_entries),
+            (LocalMember, "run_in_thread", run_store_call),
+            *(
+                (S3Store, name, wrap_bucket_call(getattr(S3Store, name)))
+                for name in ("put", "get", "list_keys", "delete")
+            ),
             (time, "time", lambda: get_true_time() + self._clock_offset_s),
             (events, "time", types.SimpleNamespace(time=get_true_time)),
         ]
@@ -117,6 +140,16 @@ class Injector:
         for owner, attribute, replacement in replacements:
             stack.enter_context(mock.patch.object(owner, attribute, replacement))
         return stack
+
+    async def _apply_store_faults(self, is_write: bool) -> None:
+        while any(event.action in ("pause", "partition") for event in self.conditions.find_store_events(self._name)):
+            await asyncio.sleep(STORE_POLL_INTERVAL_S)
+        for event in self.conditions.find_store_events(self._name):
+            if event.action == "slow_disk":
+                await asyncio.sleep(is_write * (event.delay_s or 0))
+            elif is_write or event.action != "fill_disk":
+                code = errno.ENOSPC if event.action == "fill_disk" else errno.EIO
+                raise UnavailableError(f"the store's disk failed: {os.strerror(code)}")
 
     def _start_write(self, path: Path, is_durable: bool) -> None:
         if self._is_disk_full:

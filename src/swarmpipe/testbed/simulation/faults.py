@@ -3,13 +3,15 @@
 import asyncio
 import functools
 import itertools
+import shutil
 from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.runlog.entries import Entry, OperatorEntry, PauseChanged, RollbackRequested, SettingsChanged
-from swarmpipe.testbed.history import append_history
+from swarmpipe.store.directory import OBJECTS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
+from swarmpipe.testbed.history import STORE_ACTION_PREFIX, append_history
 from swarmpipe.testbed.node.conditions import Fault
 from swarmpipe.testbed.node.injection import drop_unsynced_writes
 from swarmpipe.testbed.plan import PlannedEvent
@@ -67,6 +69,10 @@ SETTINGS_CHANGES: list[dict[str, Any]] = [{"microbatch_size": 2}, {"arithmetic":
 DURATIONS_S = (0.2, 1.0, 2.0, 4.0, 10.0)
 PHASE_TIMEOUT_S = 4.0  # a fault whose phase does not occur is then injected anyway
 SYNC_DELAYS_S = (0.1, 1.0, 4.0)
+STORE_EVENTS = [
+    *(Event(action=action, target="store") for action in ("restart", "pause", "fill_disk")),
+    *(Event(action="slow_disk", target="store", delay_s=delay_s) for delay_s in (0.3, 3.0)),
+]
 MAX_CLOCK_JUMP_S = 1e7
 DIRECTIONS: tuple[Direction, ...] = ("both", "both", "inbound", "outbound")
 
@@ -116,6 +122,8 @@ class FaultInjector:
             "cut_leader_link": lambda machine: self._cut_link(self._get_leader(), lab_machines),
             "partition_workers": self._partition_workers,
             "partition_lab": lambda machine: self._schedule_recovery(self.cut_links(lab_machines, world.workers)),
+            "store_outage": lambda machine: self._fail_store(self._random.choice(STORE_EVENTS)),
+            "store_data_loss": lambda machine: self._lose_store_data(),
             "stop_worker": self._stop_worker,
             "change_settings": self._change_settings,
             "rollback": self._request_rollback,
@@ -281,12 +289,13 @@ class FaultInjector:
         self._schedule_recovery(self.set_condition(target, event))
 
     def set_condition(self, target: NodeMachine, event: Event) -> Recovery:
-        """Give target a full disk, a slow disk or a wrong clock, until the returned function is called."""
+        """Give target a full or slow disk, a wrong clock or a fault of its store, until the result is called."""
         conditions, index = self._world.conditions, next(self._fault_indices)
 
         def apply_conditions(kind: str) -> None:
             target.injector.apply_conditions(conditions)
-            append_history(self._world.directory, kind, event_index=index, action=event.action, names=[target.name])
+            action = STORE_ACTION_PREFIX * (event.target == "store") + event.action
+            append_history(self._world.directory, kind, event_index=index, action=action, names=[target.name])
 
         def remove_condition() -> None:
             del conditions.faults[index]
@@ -338,6 +347,37 @@ class FaultInjector:
                 world.network.partitions.remove(cut)
 
         return restore_links
+
+    def _fail_store(self, event: Event) -> None:
+        coordinators = self._world.coordinators
+        for target in self._random.sample(coordinators, self._random.randint(1, len(coordinators))):
+            self._schedule_recovery(self.set_condition(target, event))
+
+    def _lose_store_data(self) -> None:
+        """One machine's directory of the store becomes empty or damaged, or later returns to its present state."""
+        world = self._world
+        if len(world.coordinators) == 1:
+            return
+        target = next((item for item in world.coordinators if item.is_wiped), self._random.choice(world.coordinators))
+        path, image = target.directory / STORE_DIRECTORY_NAME, world.directory / f"image-{self._fault_count}"
+        target.is_wiped, loss = True, self._random.choice(["empty", "old", "damaged"])
+        append_history(world.directory, "wiped", name=target.name)
+
+        def replace_directory() -> None:
+            self._crash_machines([target])
+            shutil.rmtree(path, ignore_errors=True)
+            if image.exists():
+                image.rename(path)
+
+        if loss == "damaged":
+            for file_path in sorted((path / OBJECTS_DIRECTORY_NAME).rglob("*")):
+                if file_path.is_file() and self._random.random() < 0.3:
+                    file_path.write_bytes(file_path.read_bytes()[1:])
+        elif loss == "old" and path.exists():
+            shutil.copytree(path, image)
+            self._schedule_recovery(replace_directory)
+        else:
+            replace_directory()
 
     def _wipe_disk(self, machine: NodeMachine) -> None:
         coordinators, target = self._world.coordinators, self._choose_target(machine)

@@ -1,0 +1,87 @@
+"""Simulates 24 stages with or without gross forgers, and prints the final held-out loss as a line of JSON.
+
+journal/suspect-waits.md has the results. The variants are release 0.5.0 and its patches in benchmarks/alternatives.
+Set TMPDIR to a RAM disk, PYTHONHASHSEED=0 and OMP_NUM_THREADS=1.
+"""
+
+import argparse
+import gc
+import json
+import random
+import resource
+import sys
+import tempfile
+import time
+from pathlib import Path
+from unittest import mock
+
+import msgspec
+
+from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from swarmpipe.testbed.completion import report_run
+from swarmpipe.testbed.scenario import Scenario
+from swarmpipe.testbed.simulation.run import Simulation
+from swarmpipe.testbed.simulation.settings import SimulationSettings, get_polling_constants
+
+STAGE_COUNT = 24
+STRATEGIES = ("noise_activation", "flip_gradient", "zero_activation", "noise_activation", "flip_gradient")
+REPORT_KEYS = ("saved_step_count", "goodput_tokens_per_s", "falsified_saved_hop_count", "honest_unpaid_fraction")
+
+
+def create_scenario(seed: int, duration_s: float, probability: float, dataset: Path) -> Scenario:
+    """The forgers are 5% of the workers, and start one after another. At probability=0 they are honest."""
+    stage_indices = random.Random(seed).sample(range(1, STAGE_COUNT - 1), len(STRATEGIES))
+    cheaters = [
+        {
+            "strategy": strategy,
+            "stage": stage,
+            "start_s": duration_s * (0.25 + 0.13 * index),
+            "probability": probability,
+        }
+        for index, (strategy, stage) in enumerate(zip(STRATEGIES, stage_indices, strict=True))
+    ]
+    model = {"model": "tiny", "width": 32, "feed_forward_width": 32, "head_width": 16, "sequence_length": 64}
+    run = {"stage_count": STAGE_COUNT, "microbatch_size": 1, "max_window_size": 16, "probation_audit_rate": 0.1}
+    values = {
+        "seed": seed,
+        "duration_s": duration_s,
+        "dataset": str(dataset),
+        "run": model | run | {"step_interval_s": 2.0, "heartbeat_timeout_s": 30.0, "rebalance_after_s": 1e6},
+        "emulation": {"model": "tiny", "vocabulary_size": 256, "hop_s": 0.1},
+        "swarm": {"replicas_per_stage": [4 + (index in stage_indices) for index in range(STAGE_COUNT)]},
+        "profiles": [{"rtt_ms": [10, 30]}],
+        "cheaters": cheaters,
+    }
+    return msgspec.convert(values, Scenario)
+
+
+def main() -> None:
+    def print_progress(entry, records) -> None:
+        if records:
+            hop_count = min(sum(len(u.batch_ids) for work in item.work for u in work.updates) for item in records)
+            now = simulation.world.scheduler.now
+            print(entry.step, f"{now:.1f} s, {hop_count} hops, {time.process_time():.0f} s of CPU", file=sys.stderr)
+            gc.freeze()
+
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration-s", type=float, default=300.0)
+    parser.add_argument("--probability", type=float, default=1.0, help="0 is the control")
+    arguments = parser.parse_args()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        prepare_stdlib_corpus(directory / "dataset")
+        scenario = create_scenario(arguments.seed, arguments.duration_s, arguments.probability, directory / "dataset")
+        simulation = Simulation(SimulationSettings(scenario=scenario, constants=get_polling_constants(0.1)), directory)
+        simulation.oracle.listeners.append(print_progress)
+        simulation.run_unchecked()
+        with mock.patch("swarmpipe.model.evaluation_size.MAX_EVALUATED_SEQUENCES", 1024):
+            report = report_run(directory)
+    result = {key: report[key] for key in (*REPORT_KEYS, "refused_hops", "promise_violations")}
+    flag_delays = [item["flagged_s"] and item["flagged_s"] - item["first_cheat_s"] for item in report["cheaters"]]
+    print(json.dumps(vars(arguments) | result | {"flag_delays_s": flag_delays, **report["heldout_loss"][-1]}))
+
+
+if __name__ == "__main__":
+    main()

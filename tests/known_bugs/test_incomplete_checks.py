@@ -14,14 +14,6 @@ from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_routine_checks import RARE_SAMPLES, move_subject
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="route-2: no record waits for an unavailable screener")
-def test_update_is_not_saved_unscreened_while_its_only_screener_is_unavailable():
-    harness = Harness(node_count=3, screening=True, screen_interval_hops=1, audit_rate=0.0)
-    harness.admission.on_round_started({SUBJECT_ID: [harness.submit()]})
-    harness.stage.is_referee_available = False
-    assert harness.admission.awaits_screen()
-
-
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="move-1: a move drops its node's open screens")
 def test_alarm_of_a_screen_opens_a_check_after_a_move_of_its_subject():
     harness = Harness(screening=True, screen_interval_hops=1, **RARE_SAMPLES)

@@ -77,7 +77,7 @@ class Harness:
         self.sent.clear()
         self.stage.offenses = OffenseTracker(self.stage.state, self.stage.emit, self.stage.stage_index)
         self.audits = AuditScheduler(self.stage)
-        self.admission = AdmissionControl(self.stage, GrantTable(self.stage, {}), self.audits, self.statuses)
+        self.admission = AdmissionControl(self.stage, GrantTable(self.stage, {}), self.audits)
         for node_id, member in self.stage.members.items():
             member.submitted = {}
             self.register_member(node_id)
@@ -205,8 +205,8 @@ class Harness:
                     entries.SavedUpdate(u.header.sequence, u.update_id, 0, u.header.batch_ids, u.is_sampled)
                     for u in admission.admitted
                 ]
-                last, deferred, member = admission.resolved_sequence, admission.deferred_sequences, members[node_id]
-                work.append(entries.NodeWork(node_id, last, updates, 1.0, {}, deferred_sequences=deferred))
+                last, member = admission.resolved_sequence, members[node_id]
+                work.append(entries.NodeWork(node_id, last, updates, 1.0, {}))
                 member.submitted = {key: u for key, u in member.submitted.items() if key > last or key in deferred}
             for member in members.values():
                 member.step = state.step + 1

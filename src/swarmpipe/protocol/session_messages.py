@@ -86,7 +86,6 @@ class StageView(Message, frozen=True):
     first_aggregators: list[Contact] = []  # until the run's first round with contributions
     settings_count: int = 0  # of applied changes; when it rises, the receiver registers again to get the configuration
     save_receipt: SaveReceipt | None = None  # of the latest saved step
-    deferred_sequences: list[int] = []  # These updates are below resolved_sequence, but still unresolved.
 
 
 class Welcome(Message, frozen=True):

@@ -256,9 +256,7 @@ class Replica:
     async def _rebase(self, view: StageView, step: int) -> None:
         context, was_able = self.context, self._is_able()
         self._applied_view = view
-        await self.compute.run(
-            Urgency.UPDATE, "update", self.trainer.rebase, step, view.resolved_sequence, view.deferred_sequences
-        )
+        await self.compute.run(Urgency.UPDATE, "update", self.trainer.rebase, step, view.resolved_sequence)
         if self.base_step < 0:
             context.events.emit("synced", step=step, stage_index=context.stage_index)
         self.base_step = step

@@ -259,8 +259,7 @@ class Round:
             share, refused_hops = shares.get(node_id, 0.0), dict(admission.refused_hops)
             excused_share = self._measure_excused_share(node_id) if 0 < share < FULLY_PAID_RATIO else 0.0
             sequence, is_slow = admission.resolved_sequence, node_id in slow_ids
-            deferred = admission.deferred_sequences
-            work.append(NodeWork(node_id, sequence, updates, share, refused_hops, excused_share, is_slow, deferred))
+            work.append(NodeWork(node_id, sequence, updates, share, refused_hops, excused_share, is_slow))
         return StageRecord(
             self.stage.stage_index,
             self.step,

@@ -50,8 +50,6 @@ REDO_DELAY_S = 0.2
 SUBJECT_TIMEOUT_S = 30.0  # A node without a session repeats its registration several times meanwhile.
 SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 FIRST_CUTOFF_WAIT_STEPS = 20
-SCREEN_WAIT_STEPS = 1.0  # A cutoff waits this long for the verdicts on updates that no later one can admit.
-MIN_SCREEN_WAIT_S = 1.0
 MIN_LATE_INTERVAL_STEPS = 0.5  # The cutoff after a late one leaves the replicas this long for new updates.
 RECENT_STEP_COUNT = 2
 MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with a few contributors is repeated without them
@@ -90,7 +88,7 @@ class Supervisor:
         self.stage, stage.statuses = stage, statuses
         self.audits = self.audits_class(stage)
         self.claims = GrantTable(stage, statuses)
-        self.admission = AdmissionControl(stage, self.claims, self.audits, statuses)
+        self.admission = AdmissionControl(stage, self.claims, self.audits)
         self.flow = FlowController(stage)
         self.round: Round | None = None
         self._repetition = Repetition(stage)
@@ -214,7 +212,6 @@ class Supervisor:
             self._cutoff_time = max(self._scheduled_time, self._min_next_cutoff_time)
             self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
             self.claims.handle_step_saved()
-            self.admission.delays.handle_step_saved()
             stage.offenses.handle_step_saved()
         self._is_roster_changed |= isinstance(entry, entries.NodesDraining)
         if isinstance(
@@ -251,9 +248,6 @@ class Supervisor:
         if stage.now >= self._audit_time:  # it reads every open task
             self._audit_time = stage.now + AUDIT_INTERVAL_PER_MEMBER_S * len(stage.members)
             self.audits.tick()
-            self.admission.track_delays(self._cutoff_time, self._get_screen_wait_s())
-            published = self._statuses.get(stage.stage_index)
-            self._is_roster_changed |= published is not None and set(published.suspect_ids) != self.audits.suspect_ids
         if self._repetition.awaits_leader and (published := self._statuses.get(stage.stage_index)):
             self._is_roster_changed |= published.is_salvaging != self._is_salvaging()
         if stage.now < self._settle_time:
@@ -314,10 +308,7 @@ class Supervisor:
         delay_s = max(stage.state.step_interval_s, status.traffic.round_trip_s if status else 0.0)
         self._cutoff_time = self._scheduled_time = stage.now + delay_s
 
-    def _get_screen_wait_s(self) -> float:
-        return max(MIN_SCREEN_WAIT_S, SCREEN_WAIT_STEPS * self.stage.state.step_interval_s)
-
-    def _has_deferred_update(self) -> bool:
+    def _has_waiting_update(self) -> bool:
         admissions = self.admission.select_updates(members := self._list_replicas())
         return any(has_unresolved_update(member, admissions) for member in members)
 
@@ -419,10 +410,8 @@ class Supervisor:
         stage = self.stage
         if stage.now < self._cutoff_time or self._repetition.awaits_leader:
             return False
-        if stage.now < self._cutoff_time + self._get_screen_wait_s() and (
-            self.admission.has_expiring_update(self._cutoff_time)
-            or (stage.state.pause_entry_count and self._has_deferred_update())
-        ):
+        is_early = stage.now < self._cutoff_time + stage.state.step_interval_s
+        if stage.state.pause_entry_count and is_early and self._has_waiting_update():  # No later step can save it.
             return False
         is_waiting = (
             stage.layout.is_first
@@ -479,7 +468,6 @@ class Supervisor:
         self._min_next_cutoff_time = stage.now + min(late_s, MIN_LATE_INTERVAL_STEPS * stage.state.step_interval_s)
         stage.emit("round_started", step=self.round.step, round_id=self.round.round_id)
         self._abandoned.handle_round_started()
-        self.admission.on_round_started(self.round.admitted)
         self.audits.follow_replays(self.round.replays)
 
     def _advance_round(self, current: Round) -> None:
@@ -490,9 +478,7 @@ class Supervisor:
             self._failed_contributors.append(set(current.admitted))
             self.partitions.handle_unsaved_round(current.unreachable)
             return self._abandon_round(self._failure)
-        if self._record is None and self.admission.take_screen_failure(current.deadline):
-            return self._abandon_round("an update of the round has not passed its screen")
-        if not isinstance(current.phase, Prepared) or self.admission.awaits_screen():
+        if not isinstance(current.phase, Prepared):
             return None
         if self._record is None:
             record = current.create_record(self.audits.get_outcomes())
@@ -541,7 +527,6 @@ class Supervisor:
             replica_count=len(stage.members),
             first_aggregators=[member.contact for member in self._custody.first_aggregators],
             round_trip_s=status.traffic.round_trip_s if status else 0.0,
-            deferred_sequences=state.ledger.get_balance(node_id).deferred_sequences,
         )
 
     def _create_status(self) -> StageStatus:
@@ -560,8 +545,6 @@ class Supervisor:
             get_median_return_s(members),
             self._training_loss.compute_median(self.stage.state.step, len(members)),
             empty_step=self.stage.state.next_step if self._is_record_empty() else -1,
-            suspect_ids=sorted(self.audits.suspect_ids),
-            blocking_ids=sorted(self.admission.list_blocking_suspects()) if self._is_record_empty() else [],
             wait_reason=self.round.describe_wait() if self.round else "",
             prepared_step=self._record.step if self._record else -1,
             abandoned_step=self.stage.state.next_step if self._repetition.awaits_leader else -1,

@@ -53,7 +53,7 @@ class LifecycleRules:
         if self._requested_step is not None:
             self._check_rollback(self._requested_step, records)
         elif step:
-            self._check_training_step(records, entry.suspect_ids)
+            self._check_training_step(records)
 
     def _check_rollback(self, requested_step: int, records: Sequence[StageRecord]) -> None:
         self._findings.coverage["rollbacks"] += 1
@@ -67,10 +67,10 @@ class LifecycleRules:
                     f"the rollback in step {self.step} keeps work or optimizer state of stage {record.stage_index}"
                 )
 
-    def _check_training_step(self, records: Sequence[StageRecord], suspect_ids: Sequence[int]) -> None:
+    def _check_training_step(self, records: Sequence[StageRecord]) -> None:
         if not all(record.update_root for record in records):
             self._report(f"step {self.step} replaces the weights without a request for a rollback")
-        if not (suspect_ids or any(record.has_work for record in records)):
+        if not any(record.has_work for record in records):
             self._report(f"step {self.step} has no work")
         if 0 < self._total_steps < self.step - self._skipped_count:
             self._report(f"step {self.step} is saved after total_steps={self._total_steps}")

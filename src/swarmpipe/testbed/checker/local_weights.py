@@ -11,11 +11,10 @@ from swarmpipe.testbed.checker.observations import Event
 
 
 class Resolution(NamedTuple):
-    """After step, a node's updates up to sequence are resolved, except for deferred_sequences."""
+    """After step, a node's updates up to sequence are resolved."""
 
     step: int
     sequence: int
-    deferred_sequences: list[int]
 
 
 class LocalWeightRules:
@@ -28,10 +27,8 @@ class LocalWeightRules:
     def add_step(self, step: int, records: Sequence[StageRecord], flagged_ids: set[int]) -> None:
         self._flagged_ids[step] = frozenset(flagged_ids)
         for work in (work for record in records for work in record.work + record.abandoned_work):
-            resolutions = self._resolutions.setdefault(work.node_id, [Resolution(-1, -1, [])])
-            _, sequence, deferred = resolutions[-1]
-            deferred = work.deferred_sequences + [item for item in deferred if item > work.resolved_sequence]
-            resolutions.append(Resolution(step, max(sequence, work.resolved_sequence), deferred))
+            resolutions = self._resolutions.setdefault(work.node_id, [Resolution(-1, -1)])
+            resolutions.append(Resolution(step, max(resolutions[-1].sequence, work.resolved_sequence)))
 
     def check_worker(self, events: Iterable[Event]) -> None:
         """Verify the held updates at the first pass with the weights of each step. Call it after the last step."""
@@ -47,8 +44,7 @@ class LocalWeightRules:
             elif event.weights_step in self._flagged_ids:
                 resolutions = reversed(self._resolutions.get(event.node_id, ()))
                 if latest := next((item for item in resolutions if item.step <= event.weights_step), None):
-                    _, resolved, deferred = latest
-                    held = {key: item for key, item in held.items() if key > resolved or key in deferred}
+                    held = {key: item for key, item in held.items() if key > latest.sequence}
                 held = {key: item for key, item in held.items() if key not in dropped_sequences}
                 self._check_updates(event, list(held.values()))
 

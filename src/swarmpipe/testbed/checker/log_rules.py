@@ -37,7 +37,7 @@ class LogRules(LogPosition):
         super().__init__(config := creation.config, findings)
         self.worker_ids: dict[int, list[int]] = {}  # by stage, of its latest step with work
         self.is_finished = False
-        self.voids = VoidRules(config, self.flagged_ids, findings)
+        self.voids = VoidRules(self.flagged_ids)
         self._host_ids = host_ids
         self._reported_indices: set[int] = set()  # of the datasets whose failure has caused a warning
         self._lifecycle = LifecycleRules(config.optimizer.total_steps, findings)

@@ -243,7 +243,7 @@ class Trainer:
             self.executor.arithmetic,
         )
 
-    def rebase(self, step: int, resolved_sequence: int, deferred_sequences: Sequence[int] = ()) -> None:
+    def rebase(self, step: int, resolved_sequence: int) -> None:
         """Move to a saved step, keeping only the work that can still enter the next one.
 
         A sum cannot be split, so the valid hops of a dropped update wait in salvaged_hops for repeat_backward.
@@ -257,7 +257,7 @@ class Trainer:
 
         kept_updates, dropped_hops = [], list(self.salvaged_hops)
         for update in self.updates:
-            if update.header.sequence <= resolved_sequence and update.header.sequence not in deferred_sequences:
+            if update.header.sequence <= resolved_sequence:
                 continue
             if reason := find_refusal(update.header.version, update.header.dependencies):
                 self.context.events.emit("updates_dropped", sequences=[update.header.sequence], reason=reason)

@@ -207,7 +207,7 @@ class Harness:
                 ]
                 last, member = admission.resolved_sequence, members[node_id]
                 work.append(entries.NodeWork(node_id, last, updates, 1.0, {}))
-                member.submitted = {key: u for key, u in member.submitted.items() if key > last or key in deferred}
+                member.submitted = {key: u for key, u in member.submitted.items() if key > last}
             for member in members.values():
                 member.step = state.step + 1
             holders = [entries.Holder(node_id, str(node_id)) for node_id in list(self.signers)[:3]]

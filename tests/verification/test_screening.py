@@ -187,3 +187,14 @@ def test_alarm_holds_the_escrow_of_a_node_that_has_just_left(harness):
     harness.report("failed")
     harness.record_outcomes()
     assert harness.get_credit().open_audit_count == 1
+
+
+@pytest.mark.parametrize("outcome", [None, "failed"])
+def test_only_the_updates_of_a_disputed_node_wait(outcome):
+    """None leaves the subject's screen open."""
+    harness = Harness(screening=True, screen_interval_hops=1, audit_rate=0.0)
+    update = harness.submit()
+    if outcome:
+        harness.report(outcome)
+    consumer_update = harness.submit(103, upstream_id=SUBJECT_ID)
+    assert harness.list_admitted() == ([consumer_update] if outcome else [update, consumer_update])

@@ -63,7 +63,6 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     notices: list[Notice] = []  # the latest
     refused_hops: dict[str, int] = {}  # by reason
     resolved_sequence: int = -1
-    deferred_sequences: list[int] = []  # These updates are below resolved_sequence, but unresolved.
     last_work_step: int = 0
     saved_steps: dict[int, tuple[int, int]] = {}  # stage index -> the first and last step with an update of the node
     open_checks: dict[bytes, OpenCheck] = {}  # By check id.
@@ -94,11 +93,9 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
 
     def is_resolved(self, sequence: int) -> bool:
         """Return whether a saved step has admitted or refused the update, or it can no longer be submitted."""
-        return sequence <= self.resolved_sequence and sequence not in self.deferred_sequences
+        return sequence <= self.resolved_sequence
 
     def resolve_updates(self, work: NodeWork) -> None:
-        later_sequences = [sequence for sequence in self.deferred_sequences if sequence > work.resolved_sequence]
-        self.deferred_sequences = work.deferred_sequences + later_sequences
         self.resolved_sequence = max(self.resolved_sequence, work.resolved_sequence)
 
     def sum_compensable_credit(self, includes_forfeited: bool) -> int:

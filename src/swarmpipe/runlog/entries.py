@@ -24,7 +24,6 @@ RefusalReason = Literal[
     "flagged_dependency",
     "wrong_arithmetic",
     "forfeited",
-    "unverified_input",
 ]
 CheckOutcome = Literal["passed", "cancelled", "forfeited"]
 Segment = tuple[int, int]  # A step whose snapshot is in the store, and the last one that its updates rebuild.
@@ -53,7 +52,6 @@ class NodeWork(Record, frozen=True):
     refused_hops: dict[str, int]  # by RefusalReason
     excused_share: float = 0.0  # It is missing at so few aggregators that they may be at fault, so it is paid.
     has_slow_uplink: bool = False  # Its delivered_share is then paid however small it is.
-    deferred_sequences: list[int] = []  # These are below resolved_sequence, but still await a verdict on a suspect.
 
 
 class TileRecord(Record, frozen=True):
@@ -250,7 +248,6 @@ class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}
     worker_count: int = 0  # connected; for the dashboard, like round_trip_s
     round_trip_s: float = 0.0  # of a microbatch
     training_loss: float = 0.0  # as the last stage reports it, smoothed; 0 if unknown
-    suspect_ids: list[int] = []  # The step has no work, and is saved so that the values of these nodes become stale.
     late_flags: list[Flag] = []  # Those of each NodesConvicted since the previous step. They apply after this one.
 
 

@@ -199,9 +199,6 @@ class AuditScheduler:
             if signed.signer_id in self._stage.state.nodes and self._is_authentic(signed):
                 self._edges.report_receipt(signed)
 
-    def is_screen_open(self, update: SubmittedUpdate) -> bool:
-        return update.update_id in self._screens.list_evidence_ids(update.node_id)
-
     def follow_replays(self, replays: TileReplays) -> None:
         """A round has started. Release the tiles of an unsaved one, or their evidence would grow without a save."""
         if self._replays:
@@ -377,10 +374,9 @@ class AuditScheduler:
             for check in checks
             if isinstance(check.task, ContributionTask)
         }
-        deferred_sequences = state.ledger.get_balance(node_id).deferred_sequences
         message = RetainEvidence(
             state.step,
-            min(deferred_sequences) - 1 if deferred_sequences else state.get_resolved_sequence(node_id),
+            state.get_resolved_sequence(node_id),
             [check.evidence_id for check in checks],
             self._screens.list_evidence_ids(node_id) + ([header.compute_id()] if header else []),
             {terms_id: statement.tile_index for terms_id, statement in contributions.items()},

@@ -169,9 +169,7 @@ class Leader:
             return None
         records = [record for _, item in sorted(prepared.items()) if (record := item.record)]
         is_training_step = state.step >= 0 and not state.rollback
-        is_empty = is_training_step and not any(record.has_work for record in records)
-        suspect_ids = self._list_blocking_suspects(now) if is_empty else []
-        if is_empty and not suspect_ids:
+        if is_training_step and not any(record.has_work for record, _ in self._prepared.values()):
             return None
         blobs = list(map(encode, records))
         interval_s, cutoff_delay_s = self._schedule_cutoff(now, records[0].has_work)
@@ -187,15 +185,7 @@ class Leader:
         last_status = self._statuses.get(config.model.stage_count - 1)
         figures = worker_count, round_trip_s, last_status.training_loss if last_status else 0.0
         late_flags = list(state.convictions.values())
-        return entries.StepSaved(state.next_step, digests, *schedule, *figures, suspect_ids, late_flags), blobs
-
-    def _list_blocking_suspects(self, now: float) -> list[int]:
-        """Only saved steps make deferred updates stale, so an empty one is saved if no verdict comes in an interval."""
-        state = self.state
-        if state.stop_reason or now < self._cutoff_time + state.step_interval_s:
-            return []
-        statuses = (status for status in self._statuses.values() if status.empty_step == state.next_step)
-        return sorted({node_id for status in statuses for node_id in status.blocking_ids})
+        return entries.StepSaved(state.next_step, digests, *schedule, *figures, late_flags), blobs
 
     def _schedule_cutoff(self, now: float, has_returned_work: bool) -> tuple[float, float]:
         """Return the smoothed step interval, and the delay from a commit at now to the next cutoff.

@@ -136,9 +136,9 @@ def test_screener_whose_timeouts_the_referee_refutes_loses_its_duty():
 
 def test_subject_keeps_the_evidence_of_a_screen_until_it_passes(harness):
     update = harness.submit()
-    assert harness.audits.is_screen_open(update) and update.update_id in harness.get_retention().screened_ids
+    assert is_screen_open(harness, update) and update.update_id in harness.get_retention().screened_ids
     assert isinstance(harness.report("passed")[1], ScreenTask)
-    assert not (harness.audits.is_screen_open(update) or harness.audits.get_outcomes().checks)
+    assert not (is_screen_open(harness, update) or harness.audits.get_outcomes().checks)
 
 
 def test_alarm_on_a_consumed_receipt_pauses_its_signer_until_the_referee_has_replayed_it(harness):
@@ -167,7 +167,7 @@ def test_screen_waits_for_a_referee_that_is_unavailable_and_pauses_nobody(harnes
     for _ in range(10):
         assert isinstance(harness.report("deferred")[1], ScreenTask)
         harness.advance(100)
-    assert harness.audits.is_screen_open(update) and not harness.audits.excluded_ids
+    assert is_screen_open(harness, update) and not harness.audits.excluded_ids
 
 
 def test_screen_of_an_absent_node_holds_nothing_and_becomes_a_check_when_it_returns(harness):
@@ -175,7 +175,7 @@ def test_screen_of_an_absent_node_holds_nothing_and_becomes_a_check_when_it_retu
     harness.remove_member()
     harness.report("unanswered")
     harness.advance(100)
-    assert not (harness.audits.is_screen_open(update) or harness.audits.get_outcomes().checks)
+    assert not (is_screen_open(harness, update) or harness.audits.get_outcomes().checks)
     harness.return_member()
     verifier_id, assignment = harness.pop_task()
     assert (verifier_id, assignment.task_id) == (REFEREE_ID, update.update_id)
@@ -198,3 +198,7 @@ def test_only_the_updates_of_a_disputed_node_wait(outcome):
         harness.report(outcome)
     consumer_update = harness.submit(103, upstream_id=SUBJECT_ID)
     assert harness.list_admitted() == ([consumer_update] if outcome else [update, consumer_update])
+
+
+def is_screen_open(harness, update):
+    return update.update_id in harness.audits._screens.list_evidence_ids(update.node_id)

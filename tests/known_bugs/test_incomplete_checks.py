@@ -10,7 +10,7 @@ from swarmpipe.replication.initial_step import store_initial_weights
 from swarmpipe.runtime.errors import UserError
 from tests.model.test_pretrained import resolve_config
 from tests.model.test_source_tokenizer import GENERIC, create_byte_level_tokenizer, save_source
-from tests.verification.audit_harness import SUBJECT_ID, Harness
+from tests.verification.audit_harness import Harness
 from tests.verification.test_routine_checks import RARE_SAMPLES, move_subject
 
 

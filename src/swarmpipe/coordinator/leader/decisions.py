@@ -169,7 +169,7 @@ class Leader:
             return None
         records = [record for _, item in sorted(prepared.items()) if (record := item.record)]
         is_training_step = state.step >= 0 and not state.rollback
-        if is_training_step and not any(record.has_work for record, _ in self._prepared.values()):
+        if is_training_step and not any(record.has_work for record in records):
             return None
         blobs = list(map(encode, records))
         interval_s, cutoff_delay_s = self._schedule_cutoff(now, records[0].has_work)

@@ -1,0 +1,192 @@
+"""Upgrades the directories of a stopped run, so that an interruption at any point loses nothing.
+
+1. Each directory gets its new files in STAGING_NAME, which no release reads.
+2. Each moves its run.json into BACKUP_NAME. Then no release starts there, so the converted log stays the latest.
+3. Each moves its other old files there, and then its new ones into place, run.json last.
+
+A repeated command starts again from 1 while a coordinator still has its old run.json, and otherwise continues.
+"""
+
+import contextlib
+import shutil
+import socket
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from swarmpipe.config.migration import migrate_values
+from swarmpipe.operations.upgrade.converter import LogConverter
+from swarmpipe.operations.upgrade.source_log import LOG_FILE_NAMES, SourceLog
+from swarmpipe.operations.upgrade.stored_run import Report, write_evidence, write_log, write_weights
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
+from swarmpipe.protocol.encoding import decode_json, encode_json
+from swarmpipe.protocol.secret import RunSecret
+from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LAB_FORMAT_VERSION, SECRET_FILE_NAME, RunDescription
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.files import check_format_version, create_directory, lock_directory, sync_directory, write_durably
+from swarmpipe.store.directory import STORE_DIRECTORY_NAME, ObjectDirectory
+from swarmpipe.store.majority import MajorityStore
+from swarmpipe.store.members import LocalMember
+from swarmpipe.transport.certificates import AUTHORITY_FILE, Credentials
+from swarmpipe.transport.stream import MAGIC
+
+STAGING_NAME = ".upgrade"
+BACKUP_NAME = "before-upgrade"
+OLD_PATTERNS = (*(f"{name}*" for name in LOG_FILE_NAMES), "stage-*", "evidence", "restored")
+PROBE_TIMEOUT_S = 3.0
+
+
+@dataclass(frozen=True)
+class Node:
+    """The directory of a lab's process or of its operator, or a backup."""
+
+    path: Path
+    description: RunDescription
+    is_current: bool
+    is_fenced: bool  # Step 2 is done.
+    coordinator_index: int | None
+    is_backup: bool
+
+    @classmethod
+    def open(cls, path: Path) -> "Node":
+        is_fenced = not (path / DESCRIPTION_FILE_NAME).exists()
+        description_path = path / (BACKUP_NAME if is_fenced else "") / DESCRIPTION_FILE_NAME
+        try:
+            fields = decode_json(description_path.read_bytes(), dict[str, Any])
+            check_format_version(path, version := fields["format_version"], LAB_FORMAT_VERSION)
+            fields |= {"format_version": LAB_FORMAT_VERSION, "config": migrate_values(fields["config"])}
+            description = decode_json(encode_json(fields), RunDescription)
+        except (msgspec.DecodeError, KeyError, TypeError) as error:
+            raise UserError(f"{description_path} is damaged: {error}") from error
+        peer = Credentials.load(path).peer if Credentials.is_stored(path) else None
+        is_coordinator = peer and peer.role == "coordinator" and not description.supervisor_host
+        index = peer.node_id - FIRST_COORDINATOR_ID if peer and is_coordinator else None
+        return cls(path, description, version == LAB_FORMAT_VERSION, is_fenced, index, is_backup=not peer)
+
+    @property
+    def has_store(self) -> bool:
+        return self.is_backup or self.coordinator_index is not None
+
+    def list_logs(self) -> list[Path]:
+        """A referee that was upgraded alone still has its old files."""
+        directory = self.path / (BACKUP_NAME if self.is_current else "")
+        return [directory / name for name in LOG_FILE_NAMES if (directory / name).exists()]
+
+
+def upgrade_directory(directory: Path, report: Report) -> None:
+    """directory is a lab, a backup, the output of `local`, or that of one node other than a coordinator."""
+    paths = _list_node_paths(directory)
+    with contextlib.ExitStack() as stack:
+        for path in paths:
+            stack.enter_context(lock_directory(path))
+        nodes = [Node.open(path) for path in paths]
+        if not (old_nodes := [node for node in nodes if not node.is_current]):
+            return report(f"{directory} is already in the current format.")
+        holders = [node for node in nodes if node.has_store]
+        needs_store = not all(node.is_fenced for node in holders) and not any(node.is_current for node in holders)
+        if needs_store:
+            _check_lab(directory, nodes, holders)
+        staged_nodes = [node for node in old_nodes if not node.is_fenced or (needs_store and node.has_store)]
+        with contextlib.ExitStack() as staging:
+            for node in staged_nodes:
+                _remove_staging(node)
+                staging.callback(_remove_staging, node)
+                create_directory(node.path / STAGING_NAME)
+            if needs_store:
+                state = run_event_loop(_stage_store(directory, nodes, holders, report))
+                report(_describe_run(state))
+            for node in staged_nodes:
+                write_durably(node.path / STAGING_NAME / DESCRIPTION_FILE_NAME, [encode_json(node.description)])
+            staging.pop_all()
+        for node in old_nodes:
+            create_directory(node.path / BACKUP_NAME)
+            _move_files([] if node.is_fenced else [node.path / DESCRIPTION_FILE_NAME], node.path / BACKUP_NAME)
+        for node in old_nodes:
+            _switch_node(node)
+    report(f"Upgraded {', '.join(str(node.path) for node in old_nodes)}.")
+    report(f"The earlier release's files are in {BACKUP_NAME}/ of each. Delete those once the upgraded run works.")
+
+
+def _list_node_paths(directory: Path) -> list[Path]:
+    for candidates in ([directory], directory.glob("lab/*/"), directory.glob("*/")):
+        names = DESCRIPTION_FILE_NAME, f"{BACKUP_NAME}/{DESCRIPTION_FILE_NAME}"
+        if paths := [path for path in sorted(candidates) if any((path / name).exists() for name in names)]:
+            return paths
+    raise UserError(f"{directory} holds no run; expected a lab, one of its directories, a backup or the output of `local`")
+
+
+def _check_lab(directory: Path, nodes: Sequence[Node], holders: Sequence[Node]) -> None:
+    if any(node.is_backup for node in nodes):
+        if len(nodes) > 1:
+            raise UserError(f"{directory} holds a backup among other directories; upgrade the backup by itself first")
+        return
+    contacts = holders[0].description.coordinators
+    indices = sorted(node.coordinator_index or 0 for node in holders if node.list_logs())
+    if indices != list(range(len(contacts))) or nodes[0].path == directory:
+        raise UserError(
+            f"DIR must hold the referees' directories and, with its log, that of each of the {len(contacts)} "
+            "coordinators once: any of them can have the latest entries. Copy or mount them side by side, and give "
+            "their parent. Replace a lost coordinator with the earlier release first"
+        )
+    if len({(node.path / AUTHORITY_FILE).read_bytes() for node in nodes}) > 1:
+        raise UserError(f"{directory} holds the directories of several labs, since their {AUTHORITY_FILE} differ")
+    for node in holders:
+        if (path := node.path / "replaced").exists() and path.read_bytes() == (node.path / AUTHORITY_FILE).read_bytes():
+            raise UserError(f"`admin restore` has replaced the lab of {node.path}; upgrade the restored lab instead")
+    for contact in contacts:  # The directories may be copies, whose locks prove nothing.
+        with contextlib.suppress(OSError), socket.create_connection((contact.host, contact.port), PROBE_TIMEOUT_S) as peer:
+            if peer.recv(len(MAGIC), socket.MSG_WAITALL) == MAGIC:
+                raise UserError(f"a coordinator is running at {contact.host}:{contact.port}; stop the lab first")
+
+
+async def _stage_store(directory: Path, nodes: Sequence[Node], holders: Sequence[Node], report: Report) -> RunState:
+    sources = [node.path / (BACKUP_NAME if node.is_current else "") for node in nodes]
+    sources += sorted(directory.glob("workers/*/"))
+    secret_path = holders[0].path / SECRET_FILE_NAME
+    grant_key = RunSecret(secret_path.read_bytes()).grant_signer.public_key if secret_path.exists() else b""
+    async with contextlib.AsyncExitStack() as stack:
+        source = stack.enter_context(contextlib.closing(SourceLog([path for n in nodes for path in n.list_logs()])))
+        if not source.entry_count:
+            raise UserError(f"the run in {directory} has never started; create it again with `swarmpipe init`")
+        report(f"Converting {source.entry_count:,} entries.")
+        copies = [ObjectDirectory(node.path / STAGING_NAME / STORE_DIRECTORY_NAME) for node in holders]
+        stack.push_async_callback((store := MajorityStore(list(map(LocalMember, copies)), len(copies))).close)
+        archive_path = holders[0].path / STAGING_NAME / "verification" / "archive.sqlite"
+        archive = stack.enter_context(contextlib.closing(Archive(archive_path)))
+        await write_log(store, converter := LogConverter(source, grant_key), archive)
+        report("Copying the weights and the evidence.")
+        await write_weights(store, archive, converter.state, sources, report)
+        await write_evidence(store, archive, converter.state, sources, report)
+        for copy in copies:
+            copy.set_complete(True)
+    return converter.state
+
+
+def _describe_run(state: RunState) -> str:
+    held_credit = sum(state.ledger.read_balance(node_id).totals.held for node_id in state.nodes)
+    return f"Verified step {state.step} and the credit of {len(state.nodes):,} nodes; open audits hold {held_credit:,}."
+
+
+def _switch_node(node: Node) -> None:
+    _move_files([path for pattern in OLD_PATTERNS for path in node.path.glob(pattern)], node.path / BACKUP_NAME)
+    for name in (STORE_DIRECTORY_NAME, DESCRIPTION_FILE_NAME):
+        _move_files(list((node.path / STAGING_NAME).glob(name)), node.path)
+    _remove_staging(node)
+
+
+def _move_files(paths: Sequence[Path], target_directory: Path) -> None:
+    for path in paths:
+        path.rename(target_directory / path.name)
+    for directory in {target_directory, *(path.parent for path in paths)}:
+        sync_directory(directory)
+
+
+def _remove_staging(node: Node) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(node.path / STAGING_NAME)

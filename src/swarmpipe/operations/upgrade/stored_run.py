@@ -1,0 +1,119 @@
+"""Writes an earlier release's log, weights and evidence into a new store."""
+
+import contextlib
+import itertools
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+
+from swarmpipe.model.layout import create_layout
+from swarmpipe.operations.upgrade.converter import LogConverter
+from swarmpipe.protocol.log_position import LogPosition
+from swarmpipe.replication.checkpoints import Checkpoints
+from swarmpipe.replication.stored_steps import MissingStepError, load_step, put_snapshot, put_update
+from swarmpipe.runlog.decoding import decode_entry
+from swarmpipe.runlog.entries import list_flags
+from swarmpipe.runlog.replica import READ_LIMIT, read_summaries
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.stored_log import fetch_entries, put_entry, put_records, write_marker
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.tasks import map_concurrently
+from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.blob_directory import BlobDirectory, delete_blob_files
+from swarmpipe.storage.checked_blobs import DamagedFileError
+from swarmpipe.store.base import Store
+from swarmpipe.verification.evidence_format import is_evidence_intact, read_evidence_id
+from swarmpipe.verification.stored_evidence import put_evidence_file
+
+MAX_BATCH_BYTES = 32 << 20
+Report = Callable[[str], None]
+
+
+async def write_log(store: Store, converter: LogConverter, archive: Archive) -> None:
+    """Also write it to archive, which is empty."""
+    await write_marker(store, 0)
+    position, batch, records, byte_count = LogPosition(), list[tuple[LogPosition, bytes]](), list[bytes](), 0
+
+    async def write_batch() -> None:
+        await put_records(store, records)
+        await map_concurrently(lambda item: put_entry(store, 0, *item), batch)
+        archive.put_blobs(records)
+        archive.append_entries(position.entry_count - len(batch), [entry for _, entry in batch])
+
+    for entry, entry_records in converter.iterate_entries():
+        batch.append((position, entry))
+        records += entry_records
+        position, byte_count = position.add_entry(entry), byte_count + len(entry) + sum(map(len, entry_records))
+        if len(batch) == READ_LIMIT or byte_count > MAX_BATCH_BYTES:
+            await write_batch()
+            batch, records, byte_count = [], [], 0
+    await write_batch()
+    stored_position = LogPosition()
+    while stored_entries := await fetch_entries(store, stored_position, READ_LIMIT):
+        for entry in stored_entries:
+            stored_position = stored_position.add_entry(entry)
+    if stored_position != position:
+        raise UserError(f"the new store returns {stored_position.entry_count} of {position.entry_count} entries")
+
+
+async def write_weights(store: Store, archive: Archive, state: RunState, sources: Sequence[Path], report: Report) -> None:
+    """Store every intact file in sources that the log names. Raises UserError unless training can continue."""
+    interval = state.config.membership.snapshot_steps
+    for stage_index in range(state.config.model.stage_count):
+        layout, paths = create_layout(state.config, stage_index), defaultdict[tuple[int, str], list[Path]](list)
+        for source in sources:
+            for path in source.glob(f"stage-{stage_index}/checkpoints/[0-9]*/*.blob"):
+                paths[int(path.parent.name), path.stem].append(path)
+
+        async def put_file(step: int, root: bytes, is_update: bool) -> None:
+            for path in paths.get(((step - is_update) // interval * interval, root.hex()), ()):  # noqa: B023
+                with contextlib.suppress(DamagedFileError):
+                    if blob := BlobDirectory(path.parent).get(root):
+                        put = put_update(store, stage_index, step, blob) if is_update else put_snapshot(store, layout, step, blob)  # noqa: B023
+                        return await put
+
+        for segment in sorted({segment for segment, _ in paths}):
+            for summary in read_summaries(archive, stage_index, range(segment, segment + interval + 1)):
+                if summary.step < segment + interval:
+                    await put_file(summary.step, summary.weights_root, is_update=False)
+                if summary.step > segment:
+                    await put_file(summary.step, summary.update_root, is_update=True)
+        if state.step < 0:
+            for root in state.imposed_roots[stage_index : stage_index + 1]:
+                await put_file(0, root, is_update=False)
+        elif not await _can_rebuild(store, archive, Checkpoints(archive.path.with_name("cache"), layout), state):
+            message = f"no directory has an intact copy of stage {stage_index} at step {state.step}"
+            if not state.has_training_ended:
+                raise UserError(
+                    f"{message}. Add the directory of every referee; or start the lab with its release until `status` "
+                    "shows that the referees have the latest step; or copy a worker's directory into DIR/workers/"
+                )
+            report(f"warning: {message}, so this run's last weights cannot be exported")
+
+
+async def write_evidence(store: Store, archive: Archive, state: RunState, sources: Iterable[Path], report: Report) -> None:
+    paths = defaultdict[bytes, list[Path]](list)
+    for path in itertools.chain.from_iterable(source.glob("evidence/*.evidence") for source in sources):
+        paths[read_evidence_id(path)].append(path)
+    missing_ids = []
+    for start in range(0, archive.count_entries(), READ_LIMIT):
+        for flag in (flag for data in archive.read_entries(start, READ_LIMIT) for flag in list_flags(decode_entry(data))):
+            if path := next((path for path in paths[flag.evidence_id] if is_evidence_intact(path, flag.evidence_id)), None):
+                await put_evidence_file(store, flag.evidence_id, path)
+            elif state.flags.get(flag.node_id) == flag:
+                missing_ids.append(flag.node_id)
+    if missing_ids:
+        report(f"warning: no directory has the evidence of {len(missing_ids)} flags, such as that of node {missing_ids[-1]}")
+
+
+async def _can_rebuild(store: Store, archive: Archive, cache: Checkpoints, state: RunState) -> bool:
+    """A lab that was restored and has not saved since has only the target of its rollback."""
+    for step in [state.step, *([state.rollback.step] if state.rollback else [])]:
+        try:
+            await load_step(store, archive, cache, step)
+            return True
+        except (MissingStepError, DamagedFileError):
+            continue
+        finally:
+            delete_blob_files(cache.directory)
+    return False

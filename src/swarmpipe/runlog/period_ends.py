@@ -23,6 +23,7 @@ class PeriodEnds(msgspec.Struct):
                 self.date_steps[entry.unix_time] = entry.first_step
             case entries.ImportFinished():
                 self.items = list(entry.period_ends)
+                self.is_step_open &= all(end.step < step for end in self.items)
         self.is_step_open = has_last_step and (self.is_step_open or isinstance(entry, entries.StepSaved))
 
     def add_late_entry(self, entry_index: int, unix_time: float) -> None:

@@ -120,7 +120,9 @@ class Balance:
 
     def void_update(self, sequence: int, reason: str) -> None:
         if lot := self.find_lot(sequence):
-            self.add_lots([Lot(sequence, lot.hop_count, lot.hop_credit)], "void" if self.is_flagged else "pending", reason)
+            self.add_lots(
+                [Lot(sequence, lot.hop_count, lot.hop_credit)], "void" if self.is_flagged else "pending", reason
+            )
             lot.hop_count = lot.hop_credit = 0
 
     def void_dismissed_updates(self, needs_review: bool) -> None:

@@ -54,7 +54,9 @@ class LogConverter:
                 imports = [entries.CreditImported(part, []) for part in _split_items(ledger.transfers)]
                 imports += [entries.CreditImported([], part) for part in _split_items(ledger.passes)]
                 yield from map(self._apply_entry, [*imports, *converted])
-                self._period_ends.apply_entry(fields, range(start, self.state.entry_count), *steps, self.state.has_last_step)
+                self._period_ends.apply_entry(
+                    fields, range(start, self.state.entry_count), *steps, self.state.has_last_step
+                )
                 self._verify_totals({transfer.node_id for transfer in ledger.transfers})
                 ledger.transfers.clear()
                 ledger.passes.clear()
@@ -114,12 +116,14 @@ class LogConverter:
                 fields["audits"] = _convert_outcomes(audits)
             case "NodesFlagged":
                 fields["flags"] = [self._convert_flag(*flag) for flag in fields["flags"]]
-                fields["unix_time"] = fields.get("unix_time") or (state.last_saved.unix_time if state.last_saved else 0.0)
+                fields["unix_time"] = fields.get("unix_time") or (
+                    state.last_saved.unix_time if state.last_saved else 0.0
+                )
             case "FlagOverturned":
                 ledger.apply_overturn(fields["node_id"], is_dated=bool(fields.get("unix_time")))
             case "CreditCompensated":
                 ledger.apply_compensation(fields["totals"], fields.get("omits_uncertain", False))
-                fields["node_ids"] = list(fields["totals"])
+                fields = {"unix_time": 0.0, "node_ids": list(fields["totals"]), "includes_forfeited": False} | fields
             case "RunFinished":
                 ledger.apply_settlement()
         yield decode(encode(fields), Entry)  # type: ignore[arg-type]
@@ -139,7 +143,7 @@ class LogConverter:
 
     def _finish_import(self) -> Iterator[Entry]:
         yield from map(entries.EscrowsImported, _split_items(list(map(convert_escrow, self._ledger.balances.values()))))
-        yield entries.ImportFinished(self._period_ends.items, self._period_ends.is_step_open)
+        yield entries.ImportFinished(self._period_ends.items)
         checks = () if self.state.phase == "finished" else self._ledger.iterate_open_checks()
         for stage_index, events in convert_checks(checks).items():
             for part in _split_items(events):
@@ -156,7 +160,11 @@ class LogConverter:
             if balance := self._ledger.balances.get(node_id):
                 void_credit = balance.void_credits.total() + sum_credit(balance.flagged_lots)
                 expected = (
-                    *(balance.final_hops + balance.final_audits, balance.final_audits, sum_credit(balance.pending_lots)),
+                    *(
+                        balance.final_hops + balance.final_audits,
+                        balance.final_audits,
+                        sum_credit(balance.pending_lots),
+                    ),
                     *(void_credit, balance.unverified_credit, balance.compensation, balance.is_flagged),
                 )
             if actual != expected:
@@ -172,7 +180,9 @@ def _convert_record(record: stored.StageRecord[Any]) -> entries.StageRecord:
     is_early = isinstance(record.audits, stored.AuditOutcomes)
 
     def convert_work(work: stored.Work) -> entries.NodeWork:
-        updates = [entries.SavedUpdate(u.sequence, u.update_id, u.version, u.batch_ids) for u in work.updates]
+        updates = [
+            entries.SavedUpdate(u.sequence, u.update_id, u.version, u.batch_ids, u.is_sampled) for u in work.updates
+        ]
         excused_share = 1 - work.delivered_share if is_early else work.excused_share  # Any share had the full price.
         shares = work.delivered_share, work.refused_hops, excused_share, work.has_slow_uplink
         return entries.NodeWork(work.node_id, work.resolved_sequence, updates, *shares)

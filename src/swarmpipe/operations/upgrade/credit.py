@@ -146,7 +146,9 @@ class CheckLedger:
     def _drop_routine_checks(self) -> None:
         for check in self.iterate_open_checks():
             if (opened := check.opened).is_routine and not check.state:
-                closed = CheckClosed(opened.check_id, opened.node_id, "cancelled", void_sequence=opened.sampled_sequence)
+                closed = CheckClosed(
+                    opened.check_id, opened.node_id, "cancelled", void_sequence=opened.sampled_sequence
+                )
                 self._close_check(self._open_balance(opened.node_id), closed)
 
     def _dismiss_checks(self, balance: Balance, update_sequence: int = -1) -> None:
@@ -291,5 +293,7 @@ class AuditLedger(CheckLedger):
         lots = balance.pending_lots
         kept_count = 0 if self._is_escrow_free(balance) else math.ceil(DETERRENCE_FACTOR / self._audit_rate)
         first_sequence = min((check.opened.sequence for check in balance.open_checks.values()), default=math.inf)
-        free_lots = itertools.takewhile(lambda lot: lot.sequence < first_sequence, lots[: max(0, len(lots) - kept_count)])
+        free_lots = itertools.takewhile(
+            lambda lot: lot.sequence < first_sequence, lots[: max(0, len(lots) - kept_count)]
+        )
         balance.release_lots(len(list(free_lots)))

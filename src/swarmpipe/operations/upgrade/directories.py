@@ -29,7 +29,13 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.archive import Archive
-from swarmpipe.storage.files import check_format_version, create_directory, lock_directory, sync_directory, write_durably
+from swarmpipe.storage.files import (
+    check_format_version,
+    create_directory,
+    lock_directory,
+    sync_directory,
+    write_durably,
+)
 from swarmpipe.store.directory import STORE_DIRECTORY_NAME, ObjectDirectory
 from swarmpipe.store.majority import MajorityStore
 from swarmpipe.store.members import LocalMember
@@ -51,7 +57,7 @@ class Node:
     is_current: bool
     is_fenced: bool  # Step 2 is done.
     coordinator_index: int | None
-    is_backup: bool
+    role: str  # "" for a backup
 
     @classmethod
     def open(cls, path: Path) -> "Node":
@@ -67,7 +73,11 @@ class Node:
         peer = Credentials.load(path).peer if Credentials.is_stored(path) else None
         is_coordinator = peer and peer.role == "coordinator" and not description.supervisor_host
         index = peer.node_id - FIRST_COORDINATOR_ID if peer and is_coordinator else None
-        return cls(path, description, version == LAB_FORMAT_VERSION, is_fenced, index, is_backup=not peer)
+        return cls(path, description, version == LAB_FORMAT_VERSION, is_fenced, index, peer.role if peer else "")
+
+    @property
+    def is_backup(self) -> bool:
+        return not self.role
 
     @property
     def has_store(self) -> bool:
@@ -89,9 +99,16 @@ def upgrade_directory(directory: Path, report: Report) -> None:
         if not (old_nodes := [node for node in nodes if not node.is_current]):
             return report(f"{directory} is already in the current format.")
         holders = [node for node in nodes if node.has_store]
-        needs_store = not all(node.is_fenced for node in holders) and not any(node.is_current for node in holders)
+        needs_store = not all(node.is_fenced or node.is_current for node in holders)
+        if not all(node.is_current for node in holders):
+            _check_completeness(directory, nodes, holders)
         if needs_store:
             _check_lab(directory, nodes, holders)
+        for path in (
+            n.path / name for n in old_nodes if not n.is_fenced for name in (BACKUP_NAME, STORE_DIRECTORY_NAME)
+        ):
+            if path.exists() and any(path.iterdir()):
+                raise UserError(f"the upgrade writes {path}, which is not empty; move it away")
         staged_nodes = [node for node in old_nodes if not node.is_fenced or (needs_store and node.has_store)]
         with contextlib.ExitStack() as staging:
             for node in staged_nodes:
@@ -118,29 +135,46 @@ def _list_node_paths(directory: Path) -> list[Path]:
         names = DESCRIPTION_FILE_NAME, f"{BACKUP_NAME}/{DESCRIPTION_FILE_NAME}"
         if paths := [path for path in sorted(candidates) if any((path / name).exists() for name in names)]:
             return paths
-    raise UserError(f"{directory} holds no run; expected a lab, one of its directories, a backup or the output of `local`")
+    raise UserError(
+        f"{directory} holds no run; expected a lab, one of its directories, a backup or the output of `local`"
+    )
+
+
+def _check_completeness(directory: Path, nodes: Sequence[Node], holders: Sequence[Node]) -> None:
+    count = len(holders[0].description.coordinators)
+    if any(node.is_backup for node in nodes):
+        if len(nodes) > 1:
+            raise UserError(f"{directory} holds a backup among other directories; give each backup or lab by itself")
+    elif sorted(node.coordinator_index or 0 for node in holders) != list(range(count)) or nodes[0].path == directory:
+        raise UserError(
+            f"DIR must hold the referees' directories and that of each of the run's {count} coordinators once, because "
+            "any can have the latest entries. Copy or mount them side by side, and give their parent"
+        )
 
 
 def _check_lab(directory: Path, nodes: Sequence[Node], holders: Sequence[Node]) -> None:
-    if any(node.is_backup for node in nodes):
-        if len(nodes) > 1:
-            raise UserError(f"{directory} holds a backup among other directories; upgrade the backup by itself first")
+    """Raise UserError unless holders have the latest log, and no coordinator can extend it."""
+    if holders[0].is_backup:
         return
-    contacts = holders[0].description.coordinators
-    indices = sorted(node.coordinator_index or 0 for node in holders if node.list_logs())
-    if indices != list(range(len(contacts))) or nodes[0].path == directory:
-        raise UserError(
-            f"DIR must hold the referees' directories and, with its log, that of each of the {len(contacts)} "
-            "coordinators once: any of them can have the latest entries. Copy or mount them side by side, and give "
-            "their parent. Replace a lost coordinator with the earlier release first"
-        )
+    for node in holders:
+        if node.is_current:
+            raise UserError(
+                f"{node.path} is upgraded already; create the other coordinators with `admin replace-coordinator`"
+            )
+        if not node.list_logs() and any(item.list_logs() for item in nodes):
+            raise UserError(
+                f"{node.path} has no log; start the lab with its release until this coordinator has caught up"
+            )
     if len({(node.path / AUTHORITY_FILE).read_bytes() for node in nodes}) > 1:
         raise UserError(f"{directory} holds the directories of several labs, since their {AUTHORITY_FILE} differ")
     for node in holders:
         if (path := node.path / "replaced").exists() and path.read_bytes() == (node.path / AUTHORITY_FILE).read_bytes():
             raise UserError(f"`admin restore` has replaced the lab of {node.path}; upgrade the restored lab instead")
-    for contact in contacts:  # The directories may be copies, whose locks prove nothing.
-        with contextlib.suppress(OSError), socket.create_connection((contact.host, contact.port), PROBE_TIMEOUT_S) as peer:
+    for contact in holders[0].description.coordinators:  # The directories may be copies, whose locks prove nothing.
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection((contact.host, contact.port), PROBE_TIMEOUT_S) as peer,
+        ):
             if peer.recv(len(MAGIC), socket.MSG_WAITALL) == MAGIC:
                 raise UserError(f"a coordinator is running at {contact.host}:{contact.port}; stop the lab first")
 
@@ -162,6 +196,11 @@ async def _stage_store(directory: Path, nodes: Sequence[Node], holders: Sequence
         await write_log(store, converter := LogConverter(source, grant_key), archive)
         report("Copying the weights and the evidence.")
         await write_weights(store, archive, converter.state, sources, report)
+        referee_count = len(holders[0].description.referees) + len(converter.state.added_referees)
+        if not holders[0].is_backup and (count := sum(node.role == "referee" for node in nodes)) < referee_count:
+            report(
+                f"warning: DIR has {count} of {referee_count} referees, so earlier steps and evidence may be omitted"
+            )
         await write_evidence(store, archive, converter.state, sources, report)
         for copy in copies:
             copy.set_complete(True)

@@ -18,7 +18,9 @@ class SourceLog:
 
     def __init__(self, paths: Sequence[Path]) -> None:
         self._connections = {path: sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True) for path in paths}
-        self._tables = {path: {name for (name,) in self._query(path, "SELECT name FROM sqlite_master")} for path in paths}
+        self._tables = {
+            path: {name for (name,) in self._query(path, "SELECT name FROM sqlite_master")} for path in paths
+        }
         ends = [row[0] for _, row in self._query_all("entries", "SELECT MAX(entry_index) + 1 FROM entries")]
         ends += [row[0] for _, row in self._query_all("digests", "SELECT MAX(entry_index) + 1 FROM digests")]
         self.entry_count: int = max(filter(None, ends), default=0)
@@ -30,7 +32,9 @@ class SourceLog:
             bounds = start, min(start + READ_LIMIT, self.entry_count)
             rows = self._query_all("digests", f"SELECT entry_index, digest FROM digests {condition}", *bounds)
             digests = {(path, index): digest for path, (index, digest) in rows}
-            rows = self._query_all("entries", f"SELECT entry_index, CAST(data AS BLOB) FROM entries {condition}", *bounds)
+            rows = self._query_all(
+                "entries", f"SELECT entry_index, CAST(data AS BLOB) FROM entries {condition}", *bounds
+            )
             contents = {(path, index): data or b"" for path, (index, data) in rows}
             for index in range(*bounds):
                 copies = {
@@ -53,7 +57,9 @@ class SourceLog:
         for _, (data,) in self._query_all("blobs", "SELECT CAST(data AS BLOB) FROM blobs WHERE digest = ?", digest):
             if data and hash_bytes(data) == digest:
                 return bytes(data)
-        raise UserError(f"no copy of the log has stage record {digest.hex()[:16]} intact; add the directory of another node")
+        raise UserError(
+            f"no copy of the log has stage record {digest.hex()[:16]} intact; add the directory of another node"
+        )
 
     def close(self) -> None:
         for connection in self._connections.values():

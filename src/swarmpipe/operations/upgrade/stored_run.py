@@ -3,11 +3,13 @@
 import contextlib
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import partial
 from pathlib import Path
 
-from swarmpipe.model.layout import create_layout
+from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.operations.upgrade.converter import LogConverter
+from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.stored_steps import MissingStepError, load_step, put_snapshot, put_update
@@ -56,32 +58,15 @@ async def write_log(store: Store, converter: LogConverter, archive: Archive) -> 
         raise UserError(f"the new store returns {stored_position.entry_count} of {position.entry_count} entries")
 
 
-async def write_weights(store: Store, archive: Archive, state: RunState, sources: Sequence[Path], report: Report) -> None:
+async def write_weights(
+    store: Store, archive: Archive, state: RunState, sources: Sequence[Path], report: Report
+) -> None:
     """Store every intact file in sources that the log names. Raises UserError unless training can continue."""
-    interval = state.config.membership.snapshot_steps
     for stage_index in range(state.config.model.stage_count):
-        layout, paths = create_layout(state.config, stage_index), defaultdict[tuple[int, str], list[Path]](list)
-        for source in sources:
-            for path in source.glob(f"stage-{stage_index}/checkpoints/[0-9]*/*.blob"):
-                paths[int(path.parent.name), path.stem].append(path)
-
-        async def put_file(step: int, root: bytes, is_update: bool) -> None:
-            for path in paths.get(((step - is_update) // interval * interval, root.hex()), ()):  # noqa: B023
-                with contextlib.suppress(DamagedFileError):
-                    if blob := BlobDirectory(path.parent).get(root):
-                        put = put_update(store, stage_index, step, blob) if is_update else put_snapshot(store, layout, step, blob)  # noqa: B023
-                        return await put
-
-        for segment in sorted({segment for segment, _ in paths}):
-            for summary in read_summaries(archive, stage_index, range(segment, segment + interval + 1)):
-                if summary.step < segment + interval:
-                    await put_file(summary.step, summary.weights_root, is_update=False)
-                if summary.step > segment:
-                    await put_file(summary.step, summary.update_root, is_update=True)
-        if state.step < 0:
-            for root in state.imposed_roots[stage_index : stage_index + 1]:
-                await put_file(0, root, is_update=False)
-        elif not await _can_rebuild(store, archive, Checkpoints(archive.path.with_name("cache"), layout), state):
+        layout = create_layout(state.config, stage_index)
+        await _write_stage(store, archive, layout, sources, state.imposed_roots if state.step < 0 else [])
+        cache = Checkpoints(archive.path.with_name("cache"), layout)
+        if state.step >= 0 and not await _can_rebuild(store, archive, cache, state):
             message = f"no directory has an intact copy of stage {stage_index} at step {state.step}"
             if not state.has_training_ended:
                 raise UserError(
@@ -91,19 +76,46 @@ async def write_weights(store: Store, archive: Archive, state: RunState, sources
             report(f"warning: {message}, so this run's last weights cannot be exported")
 
 
-async def write_evidence(store: Store, archive: Archive, state: RunState, sources: Iterable[Path], report: Report) -> None:
-    paths = defaultdict[bytes, list[Path]](list)
+async def write_evidence(
+    store: Store, archive: Archive, state: RunState, sources: Iterable[Path], report: Report
+) -> None:
+    paths, missing_ids = defaultdict[bytes, list[Path]](list), []
     for path in itertools.chain.from_iterable(source.glob("evidence/*.evidence") for source in sources):
         paths[read_evidence_id(path)].append(path)
-    missing_ids = []
-    for start in range(0, archive.count_entries(), READ_LIMIT):
-        for flag in (flag for data in archive.read_entries(start, READ_LIMIT) for flag in list_flags(decode_entry(data))):
-            if path := next((path for path in paths[flag.evidence_id] if is_evidence_intact(path, flag.evidence_id)), None):
+    batches = (archive.read_entries(start, READ_LIMIT) for start in range(0, archive.count_entries(), READ_LIMIT))
+    for flag in (flag for batch in batches for data in batch for flag in list_flags(decode_entry(data))):
+        for path in paths[flag.evidence_id]:
+            if is_evidence_intact(path, flag.evidence_id):
                 await put_evidence_file(store, flag.evidence_id, path)
-            elif state.flags.get(flag.node_id) == flag:
-                missing_ids.append(flag.node_id)
+                break
+        else:
+            missing_ids += [flag.node_id] * (state.flags.get(flag.node_id) == flag)
     if missing_ids:
-        report(f"warning: no directory has the evidence of {len(missing_ids)} flags, such as that of node {missing_ids[-1]}")
+        report(f"warning: no directory has the evidence of {len(missing_ids)} flags, as of node {missing_ids[-1]}")
+
+
+async def _write_stage(
+    store: Store, archive: Archive, layout: StageLayout, sources: Sequence[Path], initial_roots: Sequence[bytes]
+) -> None:
+    """The directory of step S has the snapshots from S on and the updates after S, for snapshot_steps steps."""
+    stage_index, interval = layout.stage_index, layout.config.membership.snapshot_steps
+    directories = defaultdict[int, list[BlobDirectory]](list)
+    for path in (path for source in sources for path in source.glob(f"stage-{stage_index}/checkpoints/[0-9]*/")):
+        directories[int(path.name)].append(BlobDirectory(path))
+
+    async def put_first_intact(segment: int, root: bytes, put_blob: Callable[[Blob], Awaitable[None]]) -> None:
+        for blob in filter(None, (directory.get(root) for directory in directories[segment])):
+            with contextlib.suppress(DamagedFileError):
+                return await put_blob(blob)
+
+    for root in initial_roots[stage_index : stage_index + 1]:
+        await put_first_intact(0, root, partial(put_snapshot, store, layout, 0))
+    for segment in sorted(directories):
+        for summary in read_summaries(archive, stage_index, range(segment, segment + interval + 1)):
+            if (step := summary.step) < segment + interval:
+                await put_first_intact(segment, summary.weights_root, partial(put_snapshot, store, layout, step))
+            if step > segment:
+                await put_first_intact(segment, summary.update_root, partial(put_update, store, stage_index, step))
 
 
 async def _can_rebuild(store: Store, archive: Archive, cache: Checkpoints, state: RunState) -> bool:

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from swarmpipe.cli import appeals
+from swarmpipe.cli import appeals, upgrade
 from swarmpipe.cli.arguments import (
     Subparsers,
     add_command,
@@ -70,6 +70,7 @@ def add_commands(subparsers: Subparsers) -> None:
         )
 
     appeals.add_admin_commands(commands)
+    upgrade.add_admin_commands(commands)
 
     parser = add_command(commands, "replay", "replay an evidence file; needs no credentials")
     parser.add_argument("path", metavar="FILE", type=Path)

@@ -5,8 +5,8 @@ from blake3 import blake3
 from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.config.defaults import create_config
-from swarmpipe.config.migration import migrate_values
 from swarmpipe.config.run import RunConfig
+from swarmpipe.operations.upgrade.run_keys import migrate_values
 from tests.compression.tensors import create_gaussian, create_irregular
 
 CONFIG = create_config({"model": "small", "stage_count": 4, "activation_bits": 3, "noise_gradient_gain": 1})

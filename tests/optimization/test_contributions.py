@@ -9,9 +9,9 @@ from swarmpipe.compression.factors import decode_factor, encode_factor, find_pri
 from swarmpipe.compression.norms import measure_rms
 from swarmpipe.compression.tiles import encode_tile, get_tile_size
 from swarmpipe.config.defaults import create_config
-from swarmpipe.config.migration import migrate_values
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
+from swarmpipe.operations.upgrade.run_keys import migrate_values
 from swarmpipe.optimization.contribution_format import get_code_size, get_contribution_size, parse_contribution
 from swarmpipe.optimization.contributions import (
     decode_contribution,

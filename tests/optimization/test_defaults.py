@@ -2,10 +2,10 @@ import pytest
 
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.config.defaults import create_config
-from swarmpipe.config.migration import migrate_values
 from swarmpipe.config.rates import TOTAL_DECAY
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_initial_weights, create_layout, get_quantized_size
+from swarmpipe.operations.upgrade.run_keys import migrate_values
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.schedule import get_outer_rate_ratio, get_tile_rate_ratio
 from swarmpipe.runtime.errors import UserError

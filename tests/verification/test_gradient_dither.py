@@ -7,8 +7,8 @@ import pytest
 
 from swarmpipe.compression.dither import add_gradient_dither
 from swarmpipe.config.defaults import create_config
-from swarmpipe.config.migration import migrate_values
 from swarmpipe.config.run import RunConfig
+from swarmpipe.operations.upgrade.run_keys import migrate_values
 from tests.verification.miniature import Miniature
 
 CONFIG = create_config({"model": "tiny", "stage_count": 3})

@@ -18,6 +18,7 @@ from swarmpipe.runtime.errors import UserError
 PLACEHOLDER_VALUES = {"activation_bits": 8, "holding_steps": 1} | {
     field.name: 1 for field in msgspec.structs.fields(OptimizerConfig) if field.required
 }
+GRADIENT_DITHER = 1 / 64  # The configuration in a flag's evidence may lack this key, and then means 0.
 LONG_RUN_WIDTH = 2048
 LONG_RUN_STEP_COUNT = 500
 WIDE_BITS = {"activation_bits": 7.0, "gradient_bits": 6.0, "published_bits": 8, "offset_bits": 4}
@@ -54,7 +55,7 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
         if key not in RUN_KEYS:
             matches = difflib.get_close_matches(key, RUN_KEYS, n=1)
             raise UserError(f"[run] has unknown key {key!r}" + (f"; did you mean {matches[0]!r}?" if matches else ""))
-    preset = dict(PRESETS[model])
+    preset = {"gradient_dither": GRADIENT_DITHER, **PRESETS[model]}
     try:
         base_values = {**PLACEHOLDER_VALUES, **preset}
         config = RunConfig({**base_values, **values})

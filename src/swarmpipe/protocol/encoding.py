@@ -7,7 +7,6 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from swarmpipe.config.migration import migrate_values
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.blobs import Blob, Chunk
 from swarmpipe.runtime.errors import ProtocolError
@@ -22,7 +21,7 @@ def _encode_config(value: object) -> dict[str, Any]:
 
 
 def _decode_config(_: type[RunConfig], values: object) -> RunConfig:
-    return RunConfig(migrate_values(msgspec.convert(values, dict[str, Any])))
+    return RunConfig(msgspec.convert(values, dict[str, Any]))
 
 
 encode = msgspec.msgpack.Encoder(enc_hook=_encode_config).encode

@@ -5,7 +5,6 @@ may release those steps, evidence/ID-weights has them. A file that an earlier re
 accusations/CHECK_ID/DIGEST has the chunks from which an auditor failed a check.
 """
 
-import functools
 import itertools
 import mmap
 import secrets
@@ -21,7 +20,7 @@ from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.storage.files import delete_file
 from swarmpipe.storage.mapped_chunks import split_buffer
 from swarmpipe.store.base import Store
-from swarmpipe.store.blobs import PART_BYTES, download_file, list_files, put_file
+from swarmpipe.store.blobs import download_file, list_files, put_file
 from swarmpipe.verification.evidence_format import MAGIC, PREFIX, EvidenceHeader
 from swarmpipe.verification.evidence_keys import get_accusations_prefix, get_evidence_name, get_weights_name
 from swarmpipe.verification.materials import ChunkFetcher, RequestChunks, TileReader
@@ -51,12 +50,6 @@ async def put_evidence(store: Store, header: EvidenceHeader, chunks: Mapping[tup
     name = get_evidence_name(evidence_id := hash_bytes(encoded))
     await put_file(store, name, itertools.chain([PREFIX.pack(MAGIC, len(encoded)), encoded], data))
     return evidence_id
-
-
-async def put_evidence_file(store: Store, evidence_id: bytes, path: Path) -> None:
-    """Store the whole file of an earlier release, whose steps the store may lack. The caller has verified it."""
-    with path.open("rb") as file:
-        await put_file(store, get_evidence_name(evidence_id), iter(functools.partial(file.read, PART_BYTES), b""))
 
 
 def collect_chunks(fetcher: ChunkFetcher) -> dict[tuple[bytes, int], Chunk]:

@@ -5,13 +5,13 @@ from typing import Any, TypeVar, get_args
 
 import msgspec
 
-from swarmpipe.config.migration import migrate_values
 from swarmpipe.ledger.transfers import Totals
 from swarmpipe.operations.upgrade import records as stored
 from swarmpipe.operations.upgrade.balance import sum_credit
 from swarmpipe.operations.upgrade.credit import AuditLedger, CheckLedger
 from swarmpipe.operations.upgrade.open_credit import convert_checks, convert_escrow
 from swarmpipe.operations.upgrade.period_ends import StoredPeriodEnds
+from swarmpipe.operations.upgrade.run_keys import migrate_values
 from swarmpipe.operations.upgrade.source_log import SourceLog
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode, encode

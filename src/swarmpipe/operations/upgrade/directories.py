@@ -17,14 +17,21 @@ from typing import Any
 
 import msgspec
 
-from swarmpipe.config.migration import migrate_values
+from swarmpipe.config.run import RUN_KEYS
 from swarmpipe.operations.upgrade.converter import LogConverter
+from swarmpipe.operations.upgrade.run_keys import migrate_values
 from swarmpipe.operations.upgrade.source_log import LOG_FILE_NAMES, SourceLog
 from swarmpipe.operations.upgrade.stored_run import Report, write_evidence, write_log, write_weights
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.encoding import decode_json, encode_json
 from swarmpipe.protocol.secret import RunSecret
-from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LAB_FORMAT_VERSION, SECRET_FILE_NAME, RunDescription
+from swarmpipe.runlog.lab_directories import (
+    ARCHIVE_FILE_NAME,
+    DESCRIPTION_FILE_NAME,
+    LAB_FORMAT_VERSION,
+    SECRET_FILE_NAME,
+    RunDescription,
+)
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.event_loop import run_event_loop
@@ -34,6 +41,7 @@ from swarmpipe.storage.files import (
     create_directory,
     lock_directory,
     sync_directory,
+    sync_file,
     write_durably,
 )
 from swarmpipe.store.directory import STORE_DIRECTORY_NAME, ObjectDirectory
@@ -107,8 +115,8 @@ def upgrade_directory(directory: Path, report: Report) -> None:
         for path in (
             n.path / name for n in old_nodes if not n.is_fenced for name in (BACKUP_NAME, STORE_DIRECTORY_NAME)
         ):
-            if path.exists() and any(path.iterdir()):
-                raise UserError(f"the upgrade writes {path}, which is not empty; move it away")
+            if path.exists() and (path.name == STORE_DIRECTORY_NAME or any(path.iterdir())):
+                raise UserError(f"the upgrade writes {path}, which exists; move it away")
         staged_nodes = [node for node in old_nodes if not node.is_fenced or (needs_store and node.has_store)]
         with contextlib.ExitStack() as staging:
             for node in staged_nodes:
@@ -124,6 +132,7 @@ def upgrade_directory(directory: Path, report: Report) -> None:
         for node in old_nodes:
             create_directory(node.path / BACKUP_NAME)
             _move_files([] if node.is_fenced else [node.path / DESCRIPTION_FILE_NAME], node.path / BACKUP_NAME)
+        _upgrade_scenario(directory / "testbed.json")
         for node in old_nodes:
             _switch_node(node)
     report(f"Upgraded {', '.join(str(node.path) for node in old_nodes)}.")
@@ -169,7 +178,10 @@ def _check_lab(directory: Path, nodes: Sequence[Node], holders: Sequence[Node]) 
         raise UserError(f"{directory} holds the directories of several labs, since their {AUTHORITY_FILE} differ")
     for node in holders:
         if (path := node.path / "replaced").exists() and path.read_bytes() == (node.path / AUTHORITY_FILE).read_bytes():
-            raise UserError(f"`admin restore` has replaced the lab of {node.path}; upgrade the restored lab instead")
+            raise UserError(
+                f"`admin restore` has replaced the lab of {node.path}; upgrade the restored lab instead. "
+                f"If that lab has never run and never will, delete {path}"
+            )
     for contact in holders[0].description.coordinators:  # The directories may be copies, whose locks prove nothing.
         with (
             contextlib.suppress(OSError),
@@ -191,7 +203,7 @@ async def _stage_store(directory: Path, nodes: Sequence[Node], holders: Sequence
         report(f"Converting {source.entry_count:,} entries.")
         copies = [ObjectDirectory(node.path / STAGING_NAME / STORE_DIRECTORY_NAME) for node in holders]
         stack.push_async_callback((store := MajorityStore(list(map(LocalMember, copies)), len(copies))).close)
-        archive_path = holders[0].path / STAGING_NAME / "verification" / "archive.sqlite"
+        archive_path = holders[0].path / STAGING_NAME / ARCHIVE_FILE_NAME
         archive = stack.enter_context(contextlib.closing(Archive(archive_path)))
         await write_log(store, converter := LogConverter(source, grant_key), archive)
         report("Copying the weights and the evidence.")
@@ -202,6 +214,9 @@ async def _stage_store(directory: Path, nodes: Sequence[Node], holders: Sequence
                 f"warning: DIR has {count} of {referee_count} referees, so earlier steps and evidence may be omitted"
             )
         await write_evidence(store, archive, converter.state, sources, report)
+        for node in holders[1:]:
+            archive.copy_file(node.path / STAGING_NAME / ARCHIVE_FILE_NAME)
+            sync_file(node.path / STAGING_NAME / ARCHIVE_FILE_NAME)
         for copy in copies:
             copy.set_complete(True)
     return converter.state
@@ -213,10 +228,21 @@ def _describe_run(state: RunState) -> str:
 
 
 def _switch_node(node: Node) -> None:
-    _move_files([path for pattern in OLD_PATTERNS for path in node.path.glob(pattern)], node.path / BACKUP_NAME)
-    for name in (STORE_DIRECTORY_NAME, DESCRIPTION_FILE_NAME):
+    """The store moves first, so that a repetition does not take the new archive for the old one."""
+    if not (node.path / STORE_DIRECTORY_NAME).exists():
+        _move_files([path for pattern in OLD_PATTERNS for path in node.path.glob(pattern)], node.path / BACKUP_NAME)
+    for name in (STORE_DIRECTORY_NAME, *[ARCHIVE_FILE_NAME] * (not node.is_backup), DESCRIPTION_FILE_NAME):
         _move_files(list((node.path / STAGING_NAME).glob(name)), node.path)
     _remove_staging(node)
+
+
+def _upgrade_scenario(path: Path) -> None:
+    """Drop the run keys that no longer exist from the manifest of `local`."""
+    if path.exists():
+        manifest = decode_json(path.read_bytes(), dict[str, Any])
+        values = manifest["scenario"]["run"]
+        manifest["scenario"]["run"] = {key: value for key, value in values.items() if key in RUN_KEYS}
+        write_durably(path, [encode_json(manifest)])
 
 
 def _move_files(paths: Sequence[Path], target_directory: Path) -> None:

@@ -24,8 +24,9 @@ from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.blob_directory import BlobDirectory, delete_blob_files
 from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.store.base import Store
+from swarmpipe.store.blobs import PART_BYTES, put_file
 from swarmpipe.verification.evidence_format import is_evidence_intact, read_evidence_id
-from swarmpipe.verification.stored_evidence import put_evidence_file
+from swarmpipe.verification.evidence_keys import get_evidence_name
 
 MAX_BATCH_BYTES = 32 << 20
 Report = Callable[[str], None]
@@ -86,7 +87,10 @@ async def write_evidence(
     for flag in (flag for batch in batches for data in batch for flag in list_flags(decode_entry(data))):
         for path in paths[flag.evidence_id]:
             if is_evidence_intact(path, flag.evidence_id):
-                await put_evidence_file(store, flag.evidence_id, path)
+                with path.open("rb") as file:  # whole, since the store may lack the steps that it has
+                    await put_file(
+                        store, get_evidence_name(flag.evidence_id), iter(partial(file.read, PART_BYTES), b"")
+                    )
                 break
         else:
             missing_ids += [flag.node_id] * (state.flags.get(flag.node_id) == flag)

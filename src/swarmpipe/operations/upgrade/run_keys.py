@@ -12,12 +12,10 @@ IMPLIED_VALUES: dict[str, Any] = {
     "arithmetic": "inexact",
     "gradient_bits": 8.0,
     "noise_gradient_gain": 0.0,
-    "gradient_dither": 0.0,
     "residual_rate_ratio": 1.0,
     "depth_rate_ratio": 1.0,
 }
 
 
 def migrate_values(values: Mapping[str, Any]) -> dict[str, Any]:
-    """The values of this release pass unchanged."""
     return {**IMPLIED_VALUES, **values}

@@ -11,6 +11,7 @@ from swarmpipe.dashboard.status import Alert, StageRow
 from swarmpipe.model.layout import count_parameters
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.hosts import count_independent
+from swarmpipe.runlog.backups import DEFAULT_MAX_AGE_S
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.formatting import format_bytes, format_duration
 
@@ -50,6 +51,7 @@ HELDOUT_ACTION = (
     "Repair its copy of the dataset, or restart it with `--dataset`. Unless other referees have its stages, no "
     "held-out loss is measured, and the run cannot finish."
 )
+BACKUP_ACTION = "Run `swarmpipe admin backup`, or read the output of the scheduled one."
 ROUND_ACTION = "The stage retries by itself. If this lasts, read events.jsonl of the coordinator that supervises it."
 
 
@@ -81,7 +83,16 @@ def list_alerts(
         if disk.free_bytes < AMPLE_BYTES + AMPLE_BYTES_PER_PARAMETER * count_parameters(state.config):
             summary = f"The disk of {disk.name} has {format_bytes(disk.free_bytes)} free"
             alerts.append(Alert("disk", summary, "Enlarge it or free some space. `swarmpipe plan` gives the sizes."))
-    return alerts
+    return [*alerts, *_iterate_backup_alerts(state)]
+
+
+def _iterate_backup_alerts(state: RunState) -> Iterator[Alert]:
+    """The age ends at the latest step, so a run that saves nothing needs no further backup."""
+    latest, points = state.backups.latest, state.progress.steps
+    start_time, max_age_s = (latest.step_unix_time, latest.max_age_s) if latest else (None, DEFAULT_MAX_AGE_S)
+    if points and (age_s := points[-1].unix_time - (start_time or points[0].unix_time)) > max_age_s:
+        subject = f"The latest backup has step {latest.step}, and lacks" if latest else "No backup has"
+        yield Alert("backup", f"{subject} the last {format_duration(age_s)} of training", BACKUP_ACTION)
 
 
 def describe_stages(indices: Sequence[int]) -> str:

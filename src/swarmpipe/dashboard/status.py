@@ -20,6 +20,7 @@ AlertKind = Literal[
     "clock",
     "disk",
     "dataset",
+    "backup",
 ]
 
 

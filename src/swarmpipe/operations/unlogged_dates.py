@@ -12,17 +12,23 @@ from swarmpipe.runlog.period_ends import PeriodEnds
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_durably
 
+DATE_FILE_PATTERN = "period-end-*.json"
+
+
+def get_date_file_name(entry: PeriodClosed) -> str:
+    return DATE_FILE_PATTERN.replace("*", str(entry.unix_time))
+
 
 def write_date(directories: Iterable[Path], entry: PeriodClosed) -> None:
     """Store entry in each of directories that is writable."""
     for directory in directories:
         with contextlib.suppress(OSError):
-            write_durably(directory / f"period-end-{entry.unix_time}.json", [encode_json(entry)])
+            write_durably(directory / get_date_file_name(entry), [encode_json(entry)])
 
 
 def read_dates(directories: Iterable[Path]) -> list[PeriodClosed]:
     entries = []
-    for path in (path for directory in directories for path in sorted(directory.glob("period-end-*.json"))):
+    for path in (path for directory in directories for path in sorted(directory.glob(DATE_FILE_PATTERN))):
         try:
             entries.append(decode_json(path.read_bytes(), PeriodClosed))
         except (OSError, msgspec.DecodeError) as error:

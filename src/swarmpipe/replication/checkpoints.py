@@ -27,8 +27,6 @@ from swarmpipe.storage.checked_blobs import CheckedBlobDirectory, DamagedFileErr
 from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.storage.files import delete_file
 
-SERVED_SEGMENT_COUNT = 3
-
 HashedFiles = Literal["none", "changed", "all"]  # "changed": since their latest hash
 
 
@@ -57,11 +55,9 @@ class Checkpoints:
         self._served_steps: deque[tuple[list[StepSummary], bytes]] = deque(maxlen=self._interval)
 
     def get_blob(self, root: bytes) -> Blob | None:
-        """Return a recent or pinned step or update, unverified: the peer that asked for it verifies it."""
-        pinned_steps = set(map(self._get_segment_step, self.pinned_steps))
-        for index, (step, segment) in enumerate(sorted(self._segments.copy().items(), reverse=True)):
-            is_served = index < SERVED_SEGMENT_COUNT or step in pinned_steps
-            if is_served and (blob := segment.read_unverified(root)):
+        """Return a step or an update, unverified: the peer that asked for it verifies it."""
+        for _, segment in sorted(self._segments.copy().items(), reverse=True):
+            if blob := segment.read_unverified(root):
                 return blob
         for history, tile_roots in self._served_steps.copy():
             if tile_roots and history[-1].weights_root == root:

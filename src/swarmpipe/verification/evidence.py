@@ -67,6 +67,7 @@ def create_header(
         dict(fetcher.digests),
         [(root, index, len(chunk)) for (root, index), chunk in chunks.items()],
         digests,
+        list(materials.former_grant_keys),
     )
     return header, weights_roots
 
@@ -140,7 +141,16 @@ def replay_evidence(path: Path) -> EvidenceReplay:
     async def verify(directory: Path) -> Verdict:
         fetcher, replayer = ChunkFetcher(request_chunks, header.config, directory), LocalReplayer(layout, steps)
         keys = header.public_keys
-        materials = Materials(layout, fetcher, replayer, keys, header.grant_public_key, "fp32", True)
+        materials = Materials(
+            layout,
+            fetcher,
+            replayer,
+            keys,
+            header.grant_public_key,
+            "fp32",
+            True,
+            former_grant_keys=header.former_grant_keys,
+        )
         return await verify_task(header.task, header.seed, materials)
 
     with tempfile.TemporaryDirectory() as directory:

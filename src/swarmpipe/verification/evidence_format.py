@@ -46,6 +46,7 @@ class EvidenceHeader(msgspec.Struct, frozen=True):
     digests: dict[bytes, bytes]  # by root
     chunks: list[tuple[bytes, int, int]]  # root, index, size
     weights_digests: dict[int, bytes]  # by step: the hash of its tiles' hashes
+    former_grant_keys: list[bytes] = []
 
 
 @dataclass(frozen=True)

@@ -280,6 +280,7 @@ class Worker:
             contact=welcome.contact,
             signer=self._signer,
             grant_public_key=welcome.grant_public_key,
+            former_grant_keys=welcome.former_grant_keys,
             events=self.events,
             session=self.session,
             compute=self._compute,

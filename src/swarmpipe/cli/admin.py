@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from swarmpipe.cli import appeals, upgrade
+from swarmpipe.cli import appeals, backup, upgrade
 from swarmpipe.cli.arguments import (
     Subparsers,
     add_command,
@@ -38,7 +38,6 @@ def add_commands(subparsers: Subparsers) -> None:
         ("overturn", "remove a flag and restore the credit that it voided", run_overturn),
         ("retire-keys", "refuse every issued key of a lab node except the one that it runs with", run_retire_keys),
         ("remove-referee", "stop asking a referee that is gone for good", run_remove_referee),
-        ("backup", "copy the log, the evidence and the latest saved step to a directory", run_backup),
     ]:
         parsers[name] = add_command(commands, name, summary)
         add_run_arguments(parsers[name])
@@ -54,7 +53,6 @@ def add_commands(subparsers: Subparsers) -> None:
     parsers["evidence"].add_argument("node_id", metavar="NODE", type=parse_index)
     parsers["evidence"].add_argument("--output", metavar="FILE", type=Path, help="(default: evidence-NODE.bin)")
     parsers["overturn"].add_argument("node_id", metavar="NODE", type=parse_index)
-    parsers["backup"].add_argument("--output-directory", metavar="DIR", type=Path, required=True)
 
     add_compensate_command(commands)
 
@@ -76,19 +74,7 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("path", metavar="FILE", type=Path)
     parser.set_defaults(run=run_replay)
 
-    parser = add_command(commands, "restore", "create a lab with new keys that continues from a backup")
-    parser.add_argument("backup", metavar="BACKUP", help="the output of `admin backup`")
-    parser.add_argument("path", metavar="FILE", type=Path, help="the run's TOML file; its [lab] table may differ")
-    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
-    parser.add_argument("--yes", action="store_true", help="confirm that earlier restores of --log have paid nothing")
-    parser.add_argument(
-        "--authority",
-        metavar="DIR",
-        type=Path,
-        help="an old coordinator's directory or its authority/, whose key keeps the invites valid "
-        "(default: search --log and the directory that the backup was read through)",
-    )
-    parser.set_defaults(run=run_restore)
+    backup.add_admin_commands(commands)
 
     parser = add_command(commands, "replace-coordinator", "create the directory for a coordinator that lost its disk")
     parser.add_argument("survivor", metavar="SURVIVOR", type=Path, help="the directory of another coordinator")
@@ -269,14 +255,6 @@ def run_retire_keys(arguments: argparse.Namespace) -> None:
             f"The key that {arguments.node} runs with has not changed since the previous retirement, and stays valid. "
             "To replace it, install another from `swarmpipe admin new-key`, restart its process, and repeat this."
         )
-
-
-def run_backup(arguments: argparse.Namespace) -> None:
-    raise UserError("backups await the store")
-
-
-def run_restore(arguments: argparse.Namespace) -> None:
-    raise UserError("restores await the store")
 
 
 def run_add_supervisor(arguments: argparse.Namespace) -> None:

@@ -15,7 +15,7 @@ from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.dashboard.server import PASSWORD_FILE_NAME, is_loopback, serve_dashboard
 from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
-from swarmpipe.operations.former_lab import check_no_successor, check_not_replaced, watch_successors
+from swarmpipe.operations.fencing import watch_successors
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.operations.unlogged_dates import is_date_loggable, read_dates
@@ -76,15 +76,13 @@ async def run_coordinator(
     dataset: str | None,
 ) -> None:
     lab = LabDirectory.open(directory, "coordinator")
-    check_not_replaced(lab)
-    await check_no_successor(lab)
     settings = replace(
         create_coordinator_settings(lab), listen_host=select_listen_host(lab, listen_host), dataset=dataset
     )
     asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     gc.freeze()  # A collection that scans the imported modules would block the event loop for 0.1 to 0.2 s.
     coordinator = Coordinator(settings)
-    coordinator.on_start += [_log_exported_dates, lambda _: watch_successors(lab)]
+    coordinator.on_start += [_log_exported_dates, lambda _: watch_successors(lab, coordinator.store)]
     service = OperatorService(coordinator)
     host, port = dashboard_address or ("127.0.0.1", lab.get_own_contact().port + DASHBOARD_PORT_OFFSET)
     async with contextlib.AsyncExitStack() as stack:

@@ -24,7 +24,6 @@ from swarmpipe.operations.new_run import create_run_config
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.contact import REFEREE_IDS
 from swarmpipe.runlog.lab_directories import Address, format_address, parse_address
-from swarmpipe.runlog.step_numbers import STEP_KEYS
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import check_format_version
 from swarmpipe.store.s3 import parse_url
@@ -66,7 +65,6 @@ class RunFile:
     relays: list[Address]
     written_keys: frozenset[str]  # of [run]; the others have this release's defaults
     weights: dict[str, float]  # of the training mix, by location; dataset comes first
-    step_numbers: dict[str, int]  # the written STEP_KEYS, which update_run validates; a restore can have moved them
     store: str = ""  # an s3:// URL, or none for the coordinators' directories
 
 
@@ -94,8 +92,8 @@ def parse_run_file(
 ) -> RunFile:
     """Validate the content of the file at path. A relative dataset directory is relative to that file.
 
-    stored_config supplies the keys that the file omits, so initial_weights is not opened. It also supplies
-    STEP_KEYS if is_update, and otherwise all keys that a run can change.
+    stored_config supplies the keys that the file omits, so initial_weights is not opened. Unless is_update,
+    it also supplies all keys that a run can change.
     """
     try:
         document = msgspec.convert(values, _Document)
@@ -120,7 +118,7 @@ def parse_run_file(
     if document.run.keys() & LENGTH_KEYS:  # A written length also replaces the default one of a running run.
         document.run.setdefault("total_tokens", 0)
     if stored_config:
-        ignored_keys = ("initial_weights", *(STEP_KEYS if is_update else CHANGEABLE_KEYS))
+        ignored_keys = ("initial_weights", *(() if is_update else CHANGEABLE_KEYS))
         file_values = {key: value for key, value in document.run.items() if key not in ignored_keys}
         config = create_config(stored_config.get_values() | file_values)
     else:
@@ -131,7 +129,6 @@ def parse_run_file(
         store=lab.store.rstrip("/"),
         written_keys=frozenset(document.run) - {"initial_weights"},  # which matters only for step 0
         weights=weights,
-        step_numbers={key: document.run[key] for key in STEP_KEYS if key in document.run},
         coordinators=[parse_address(text) for text in lab.coordinators],
         referees=[parse_address(text) for text in ([lab.referee] if isinstance(lab.referee, str) else lab.referee)],
         relays=[parse_address(text) for text in lab.relays],

@@ -55,7 +55,6 @@ async def update_run(
     _check_addresses(lab, run_file, settings.referees)
     changes = find_changes(run_file, settings.config)
     values = settings.config.get_values()
-    changes |= {key: step for key, step in run_file.step_numbers.items() if step != values[key]}
     config = apply_changes(settings.config, changes)
     check_config(config)
     if not is_confirmed:

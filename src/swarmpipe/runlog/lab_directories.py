@@ -143,7 +143,7 @@ def create_lab_directories(
     members += [(f"relay-{i}", FIRST_RELAY_ID + i, "relay") for i in range(len(relays))]
     for name, node_id, role in members:
         directory = output_directory / name
-        directory.mkdir(mode=0o700, parents=True, exist_ok=role == "referee")  # which may hold initial_weights
+        directory.mkdir(mode=0o700, parents=True, exist_ok=name == "coordinator-0")  # which may hold a store
         seed = secrets.token_bytes(32)
         certificate_pem = authority.issue(Signer(node_id, seed).public_key, node_id, role, key_generation)
         Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)

@@ -51,9 +51,13 @@ def get_record_key(digest: bytes) -> str:
     return f"{RECORD_PREFIX}{digest[:1].hex()}/{digest.hex()}"
 
 
+def get_marker_key(generation: int) -> str:
+    return f"{GENERATION_PREFIX}{generation:015}"
+
+
 async def write_marker(store: Store, generation: int) -> None:
     """Fence every lower generation. A read of the log that follows finds each entry that those have acknowledged."""
-    await store.put(f"{GENERATION_PREFIX}{generation:015}", b"")
+    await store.put(get_marker_key(generation), b"")
 
 
 async def read_generation(store: Store) -> int | None:

@@ -73,7 +73,7 @@ def propose_release(
         *(key for key in inventory.verdicts if key not in open_verdicts),
     ][:MAX_NAME_COUNT]
     files = [StepFile.parse_name(name) for name in inventory.keys if name.startswith(STEPS_PREFIX)]
-    step_names = [file.name for file in files if _is_released(file, segments[file.stage_index])]
+    step_names = [file.name for file in files if is_released(file, segments[file.stage_index])]
     return (ObjectsReleased(segments, names), [*names, *step_names]) if names or step_names else None
 
 
@@ -82,7 +82,7 @@ def list_closed_accusations(state: RunState, inventory: Inventory) -> list[str]:
     return [name for name in inventory.keys if name.startswith(ACCUSATIONS_PREFIX) and parse_id(name) not in open_ids]
 
 
-def _is_released(file: StepFile, segments: Sequence[Segment]) -> bool:
+def is_released(file: StepFile, segments: Sequence[Segment]) -> bool:
     """The last segment goes on to the later steps, and their snapshots may be on their way."""
     if file.kind == "snapshot":
         return file.step < segments[-1][0] and all(file.step != first for first, _ in segments)

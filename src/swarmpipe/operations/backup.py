@@ -1,0 +1,199 @@
+"""A consistent copy of a run's store in a directory or a bucket. Repeating it copies only what is new."""
+
+import asyncio
+import contextlib
+import os
+import secrets
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, closing
+from pathlib import Path
+
+from swarmpipe.coordinator.leader.release import is_released
+from swarmpipe.operations.client import AdminClient
+from swarmpipe.operations.runs import RunLocation
+from swarmpipe.operations.store_copy import (
+    ORIGIN_FILE_NAME,
+    Manifest,
+    copy_log,
+    copy_objects,
+    describe_damage,
+    fetch_manifest,
+    find_missing_step,
+    put_manifest,
+)
+from swarmpipe.operations.unlogged_dates import get_date_file_name, read_common_dates
+from swarmpipe.protocol.encoding import encode_json
+from swarmpipe.protocol.log_position import LogPosition
+from swarmpipe.replication.stored_steps import STEPS_PREFIX, StepFile
+from swarmpipe.reports.statements import require_state
+from swarmpipe.runlog.backups import DEFAULT_MAX_AGE_S, PIN_STEPS
+from swarmpipe.runlog.decoding import decode_entry
+from swarmpipe.runlog.entries import BackupFinished, BackupStarted, ObjectsReleased
+from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
+from swarmpipe.runlog.replica import iterate_entries
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.stored_log import LOG_PREFIX, EntryKey, fetch_entries, read_generation, write_marker
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.files import LOCK_FILE_NAME, lock_directory, write_durably
+from swarmpipe.store.base import Store
+from swarmpipe.store.blobs import get_file_name
+from swarmpipe.store.directory import STORE_DIRECTORY_NAME
+from swarmpipe.store.locations import open_store
+from swarmpipe.transport.certificates import AUTHORITY_FILE, Credentials
+
+Report = Callable[[str], None]
+
+MAX_RETRY_DELAY_S = 600.0  # of a scheduled backup that has failed
+
+
+def back_up_run(location: RunLocation, destination: str, report: Report, max_age_s: float = DEFAULT_MAX_AGE_S) -> int:
+    """Return the latest step of the backup, which holds no key. If it fails, the previous one stays restorable."""
+    backup_id, files = secrets.token_bytes(16), _read_files(location)
+    if destination.rstrip("/") == location.load_description().store.rstrip("/"):
+        raise UserError(f"{destination} is the run's own store; a backup needs another bucket or prefix")
+    with _lock_destination(destination):
+        is_pinned = _commit_entry(location, BackupStarted(backup_id))
+        with closing(location.open_archive()) as archive:
+            state = require_state(archive)
+            run_event_loop(
+                _copy_store(location, destination, archive, state, files, backup_id if is_pinned else None, report)
+            )
+    if is_pinned and state.last_saved:
+        _commit_entry(location, BackupFinished(backup_id, state.step, state.last_saved.unix_time, max_age_s))
+    return state.step
+
+
+def run_schedule(location: RunLocation, destination: str, interval_s: float, report: Report) -> None:
+    """Back up every interval_s until interrupted. A failure of the first backup ends it, as a wrong argument would."""
+    is_first = True
+    while True:
+        start_time, delay_s = time.monotonic(), interval_s
+        try:
+            report(f"Backed up step {back_up_run(location, destination, report, 2 * interval_s)}.")
+        except (UserError, UnavailableError, OSError) as error:
+            if is_first:
+                raise
+            report(f"The backup failed, and will be repeated: {error}")
+            delay_s = min(interval_s, MAX_RETRY_DELAY_S)
+        is_first = False
+        time.sleep(max(0.0, start_time + delay_s - time.monotonic()))
+
+
+def _commit_entry(location: RunLocation, entry: BackupStarted | BackupFinished) -> bool:
+    """Return False for a lab that cannot log, which releases no objects either."""
+    if location.live is None:
+        return False
+    try:
+        location.live.execute(lambda client: client.commit_entry(entry))
+    except UnavailableError:
+        return False
+    return True
+
+
+def _lock_destination(destination: str) -> contextlib.AbstractContextManager[object]:
+    if "://" in destination:
+        return contextlib.nullcontext()
+    path = Path(destination)
+    names = set(os.listdir(path)) - {"lost+found", LOCK_FILE_NAME} if path.is_dir() else set()
+    if names and (STORE_DIRECTORY_NAME not in names or Credentials.is_stored(path)):
+        raise UserError(f"output_directory={destination} is neither empty nor a backup of this release; choose another")
+    lock = lock_directory(path)
+    with contextlib.suppress(PermissionError):  # The root of a volume can belong to another user.
+        path.chmod(0o700)
+    return lock
+
+
+def _read_files(location: RunLocation) -> dict[str, bytes]:
+    is_address = location.live and not Path(location.name).is_dir()
+    origin = location.require_live().admin.path if is_address else Path(location.name)
+    files = {DESCRIPTION_FILE_NAME: encode_json(location.load_description())}
+    files[ORIGIN_FILE_NAME] = os.fsencode(origin.resolve())
+    for path in [path for pattern in ("", "*/", "lab/*/") for path in origin.glob(pattern + AUTHORITY_FILE)][:1]:
+        files[AUTHORITY_FILE] = path.read_bytes()
+    dates = read_common_dates(path.parent for path in location.archive_paths)
+    return files | {get_date_file_name(date): encode_json(date) for date in dates}
+
+
+async def _copy_store(
+    location: RunLocation,
+    destination: str,
+    archive: Archive,
+    state: RunState,
+    files: dict[str, bytes],
+    backup_id: bytes | None,
+    report: Report,
+) -> None:
+    async with AsyncExitStack() as stack:
+        source = await stack.enter_async_context(location.open_store())
+        target = await stack.enter_async_context(open_store(destination, writable=True))
+        start = await _find_backup_end(target, destination, archive)
+        if backup_id:
+            client = await stack.enter_async_context(location.require_live().connect())
+            await stack.enter_async_context(_keep_pin(client, backup_id, state.step_interval_s * PIN_STEPS / 4))
+        damaged_keys = await copy_objects(source, target, report)
+        if reason := await find_missing_step([target], archive, state):
+            raise UserError(f"the backup is incomplete: {describe_damage(damaged_keys) if damaged_keys else reason}")
+        if damaged_keys:
+            report(f"Warning: {describe_damage(damaged_keys)}. The backup has the latest step without them.")
+        await _check_not_released(source, archive.read_position())
+        await copy_log(archive, target, state.backups.generation, start.entry_count)
+        await write_marker(target, state.backups.generation)
+        for name, data in files.items() if "://" not in destination else ():
+            write_durably(Path(destination, name), [data])
+        await put_manifest(target, Manifest(archive.read_position(), files))
+        await _delete_released(source, target, archive, state, start.entry_count)
+
+
+async def _find_backup_end(target: Store, destination: str, archive: Archive) -> LogPosition:
+    """Return the end of the previous backup in target. Raises UserError unless archive continues all its entries."""
+    if (manifest := await fetch_manifest(target)) is None:
+        if await read_generation(target) is not None:
+            raise UserError(f"{destination} holds a store that `admin backup` has not written; choose another")
+        await put_manifest(target, manifest := Manifest(LogPosition(), {}))
+    keys = await target.list_keys(LOG_PREFIX)
+    if keys and archive.read_position((last := EntryKey.parse(keys[-1])).entry_index + 1).digest.hex() != last.digest:
+        raise UserError(f"{destination} holds a backup of another run, or of later or other steps; choose another")
+    return manifest.position
+
+
+async def _check_not_released(source: Store, position: LogPosition) -> None:
+    while entries := await fetch_entries(source, position):
+        for entry in entries:
+            if isinstance(decode_entry(entry), ObjectsReleased):
+                raise UnavailableError("the lab released objects while the backup could not pin them; repeat it")
+            position = position.add_entry(entry)
+
+
+async def _delete_released(source: Store, target: Store, archive: Archive, state: RunState, start: int) -> None:
+    """Apply the log's decisions since entry start. What source has lost without one stays in target."""
+    entries = (entry for entry, _ in iterate_entries(archive, start)) if start else ()
+    names = {name for entry in entries if isinstance(entry, ObjectsReleased) for name in entry.names}
+
+    def is_key_released(key: str) -> bool:
+        if key in names or (name := get_file_name(key)) in names:
+            return True
+        file = StepFile.parse_name(name) if key.startswith(STEPS_PREFIX) else None
+        segments = state.stages[file.stage_index].segments if file else []
+        return bool(file and segments and is_released(file, segments))
+
+    keys = set(filter(is_key_released, await target.list_keys("")))
+    for key in sorted(keys.difference(await source.list_keys("")) if keys else ()):
+        await target.delete(key)
+
+
+@contextlib.asynccontextmanager
+async def _keep_pin(client: AdminClient, backup_id: bytes, interval_s: float) -> AsyncIterator[None]:
+    async def renew_pin() -> None:
+        while True:
+            await asyncio.sleep(interval_s)
+            with contextlib.suppress(UnavailableError, UserError):
+                await client.commit_entry(BackupStarted(backup_id))
+
+    task = asyncio.create_task(renew_pin())
+    try:
+        yield
+    finally:
+        task.cancel()

@@ -1,0 +1,314 @@
+"""A restore: a lab with new keys and a higher generation continues the log, and the old lab is fenced."""
+
+import contextlib
+import dataclasses
+import os
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AsyncExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.operations.fencing import probe_authorities
+from swarmpipe.operations.provisioning import create_output_directory, get_next_key_generation, write_lab
+from swarmpipe.operations.restore_sources import SOURCE_ERRORS, Source, Successor, find_files, open_source
+from swarmpipe.operations.run_file import RunFile, load_run_file, read_toml
+from swarmpipe.operations.store_copy import (
+    ORIGIN_FILE_NAME,
+    SUCCESSOR_PREFIX,
+    copy_log,
+    copy_objects,
+    create_scratch_archive,
+    describe_damage,
+    fetch_manifest,
+    find_missing_step,
+)
+from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
+from swarmpipe.operations.update import find_changes
+from swarmpipe.protocol.encoding import decode_json, encode
+from swarmpipe.reports.statements import require_state
+from swarmpipe.runlog.decoding import decode_entry
+from swarmpipe.runlog.entries import PeriodClosed, RunCreated, RunRestored
+from swarmpipe.runlog.lab_directories import AUTHORITY_DIRECTORY_NAME, LabDirectory
+from swarmpipe.runlog.replica import update_archive
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.stored_log import append_entries, get_marker_key, read_generation, write_marker
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.files import write_durably
+from swarmpipe.store.base import Store
+from swarmpipe.store.locations import open_store
+from swarmpipe.transport.certificates import (
+    AUTHORITY_FILE,
+    AUTHORITY_KEY_FILE,
+    CertificateAuthority,
+    compute_fingerprint,
+    list_fingerprints,
+    read_rank,
+)
+
+
+@dataclass(frozen=True, kw_only=True)
+class RestoreRequest:
+    source: str
+    run_path: Path
+    output_directory: Path
+    authority_directory: Path | None = None
+    is_outdated: bool = False  # Continue source itself, although the lab's store has or may have later entries.
+    is_confirmed: bool = False
+
+
+async def restore_run(request: RestoreRequest, report: Callable[[str], None]) -> None:
+    """The old lab is fenced only after every refusal and most of the copy, so a failure before that changes nothing."""
+    with create_output_directory(request.output_directory) as directory:
+        async with AsyncExitStack() as stack:
+            await _Restore(request, directory, stack, report).run()
+
+
+class _Restore:
+    _source: Source  # whose log continues
+    _archive: Archive  # of that log
+
+    def __init__(
+        self, request: RestoreRequest, directory: Path, stack: AsyncExitStack, report: Callable[[str], None]
+    ) -> None:
+        self._request, self._directory, self._stack, self._report = request, directory, stack, report
+        self._old_stores: list[Source] = []  # of labs, which need a fence
+        self._locations = [request.source]  # of the stores and labs that may continue the source
+        self._doubts: list[str] = []  # Like a loss, these need a confirmation.
+        self._loss_reasons: list[str] = []  # why entries after the log may have been acknowledged
+        self._fence_errors: list[str] = []
+
+    async def run(self) -> None:
+        request, given = self._request, await open_source(self._request.source, self._stack)
+        await self._select_source(given)
+        source, archive, state = self._source, self._archive, require_state(self._archive)
+        run_file = _load_lab_file(request.run_path, state)
+        predecessor = self._find_predecessor(given, state)
+        is_in_place = run_file.store.rstrip("/") == source.name.rstrip("/") and not (
+            source.is_backup or self._loss_reasons
+        )
+        if run_file.store and not is_in_place:
+            await _check_unused(await self._stack.enter_async_context(open_store(run_file.store)), run_file.store)
+        await self._probe_old_labs(given)
+        self._require_confirmation(state)
+
+        (node_directory := self._directory / "coordinator-0").mkdir(mode=0o700)  # The others copy its store.
+        location = run_file.store or node_directory
+        target = await self._stack.enter_async_context(open_store(location, writable=True))
+        if not is_in_place:
+            await copy_objects(source.store, target, self._report)
+        await self._complete_objects(target, given, state, is_in_place)
+        generation = await self._fence_old_stores(state)
+        if not (source.is_backup or request.is_outdated):
+            await update_archive(archive, source.store)
+        state = require_state(archive)
+        self._require_confirmation(state)
+        await self._complete_objects(target, given, state, is_in_place)
+
+        self._write_lab(run_file, state, predecessor, generation)
+        grant_key = LabDirectory.open(node_directory).load_secret().grant_signer.public_key
+        entry = RunRestored(generation, grant_key, not self._loss_reasons, revokes_invites=predecessor is None)
+        if is_in_place:
+            await append_entries(target, generation, archive.read_position(), [encode(entry)])
+        else:
+            archive.append_entries(state.entry_count, [encode(entry)])
+            await copy_log(archive, target, generation, 0)
+            await write_marker(target, generation)
+        successor = Successor(generation, os.fsencode(request.output_directory.resolve()), run_file.store)
+        for old in self._old_stores:
+            with contextlib.suppress(*SOURCE_ERRORS):
+                await old.put_on_quorum(f"{SUCCESSOR_PREFIX}{generation:015}", encode(successor))
+        state.apply_entry(entry)
+        self._report_outcome(state, run_file, predecessor, given)
+
+    async def _select_source(self, given: Source) -> None:
+        """Select the store of the latest lab if it continues given, and otherwise given itself."""
+        self._source, self._archive = given, await self._read_log(given)
+        if reason := await find_missing_step([given.store], self._archive, require_state(self._archive)):
+            raise UserError(f"{given.name} cannot be restored: {reason}")
+        self._old_stores = [] if given.is_backup else [given]
+        if given.is_backup:
+            description = given.description
+            self._locations += [
+                os.fsdecode(given.files.get(ORIGIN_FILE_NAME, b"")),
+                description.store if description else "",
+            ]
+        self._locations.append(str(read_toml(self._request.run_path).get("lab", {}).get("store", "")))
+        errors, other = [], given
+        for location in self._locations:  # It grows.
+            try:
+                if location and location != self._request.source:
+                    await self._consider_source(other := await open_source(location, self._stack), given)
+            except SOURCE_ERRORS as error:
+                errors.append(str(error))
+            if other.successor and (directory := os.fsdecode(other.successor.directory)) not in self._locations:
+                self._locations += [directory, other.successor.store]
+        source, generation = self._source, require_state(self._archive).backups.generation
+        for old in self._old_stores:
+            if old.successor and old.successor.generation > generation and not self._request.is_outdated:
+                directory = os.fsdecode(old.successor.directory)
+                source.doubt = f"the run was restored to {directory} since"
+                self._fence_errors.append(f"the store of {directory} cannot be reached")
+        if self._request.is_outdated:
+            self._loss_reasons.append("--outdated ignores the lab's store")
+        elif source.is_backup:
+            self._loss_reasons.append(f"the lab's store is unusable ({'; '.join(errors) or 'its location is unknown'})")
+        elif source.doubt or self._archive.count_entries() < source.min_entry_count:
+            doubt = source.doubt or f"a cache of its log has {source.min_entry_count} entries"
+            self._loss_reasons.append(f"the store in {source.name} may be out of date: {doubt}")
+        if not self._old_stores:
+            self._fence_errors.append("its store cannot be reached")
+
+    async def _consider_source(self, other: Source, given: Source) -> None:
+        if other.is_backup or any(other.name == old.name for old in self._old_stores):
+            return
+        archive = await self._read_log(other)
+        if archive.read_position(1) != self._archive.read_position(1):
+            raise UserError(f"{other.name} holds another run")
+        self._old_stores.append(other)
+        if not archive.contains_position(self._archive.read_position()):
+            raise UserError(f"{other.name} does not continue the log of {self._source.name}")
+        if reason := await find_missing_step([other.store, given.store], archive, require_state(archive)):
+            raise UserError(f"{other.name}: {reason}")
+        if not self._request.is_outdated:
+            self._source, self._archive = other, archive
+
+    async def _read_log(self, source: Source) -> Archive:
+        archive = self._stack.enter_context(create_scratch_archive(self._directory))
+        await update_archive(archive, source.store, source.entry_count)
+        if archive.count_entries() < (source.entry_count or 1):
+            raise UserError(f"the log in {source.name} ends after {archive.count_entries()} entries, so it is damaged")
+        return archive
+
+    def _find_predecessor(self, given: Source, state: RunState) -> CertificateAuthority | None:
+        """Return the latest authority of the run that can be found. It endorses the new one."""
+        named, paths = self._request.authority_directory, [Path(location) for location in self._locations if location]
+        directories = [named] if named else [path.parent if path.name == "admin" else path for path in paths]
+        authority = max(_list_authorities(given.files.get(AUTHORITY_FILE), directories), key=_get_rank, default=None)
+        if named and authority is None:
+            raise UserError(f"--authority {named} holds no intact {AUTHORITY_KEY_FILE} of this run's lab")
+        if authority is None or _get_rank(authority)[0] < state.backups.generation:
+            volunteers = "the volunteers that it has invited" if authority else "all volunteers"
+            self._doubts.append(
+                f"The latest lab's {AUTHORITY_KEY_FILE} was not found, so {volunteers} need new invites and empty "
+                "directories; --authority names a copy."
+            )
+        return authority
+
+    async def _probe_old_labs(self, given: Source) -> None:
+        descriptions = filter(None, (source.description for source in (given, *self._old_stores)))
+        contacts = list({contact for description in descriptions for contact in description.coordinators})
+        if (pem := given.files.get(AUTHORITY_FILE)) and (addresses := await probe_authorities(contacts, pem)):
+            self._doubts.append(f"This run's coordinator at {min(addresses)} runs; a restore ends its lab for good.")
+
+    def _require_confirmation(self, state: RunState) -> None:
+        doubts = [self._describe_loss(state)] * bool(self._loss_reasons) + self._doubts
+        if doubts and not self._request.is_confirmed:
+            raise UserError(f"this restore needs --yes. {' '.join(doubts)}")
+
+    def _describe_loss(self, state: RunState) -> str:
+        return (
+            f"Everything after step {state.step} (log entry {state.entry_count - 1}) is lost, because "
+            f"{', and '.join(self._loss_reasons)}: later steps, credit, payouts, invites, revocations and flags."
+        )
+
+    async def _complete_objects(self, target: Store, given: Source, state: RunState, is_in_place: bool) -> None:
+        """Copy the objects that are still missing. The backup replaces those that the lab's store has lost."""
+        damaged_keys = [] if is_in_place else await copy_objects(self._source.store, target, self._report)
+        if given is not self._source and (damaged_keys or await find_missing_step([target], self._archive, state)):
+            await copy_objects(given.store, target, self._report)
+            damaged_keys = sorted(set(damaged_keys).difference(await target.list_keys("")))
+        if reason := await find_missing_step([target], self._archive, state):
+            advice = "use another backup" if given is self._source else "--outdated restores the backup alone"
+            raise UserError(f"{describe_damage(damaged_keys) if damaged_keys else reason}; {advice}")
+        if damaged_keys and not self._request.is_confirmed:
+            raise UserError(
+                f"{describe_damage(damaged_keys)}; the latest step is intact, so --yes continues without them"
+            )
+
+    async def _fence_old_stores(self, state: RunState) -> int:
+        """Return the new generation. The clock orders it after the restores that no reachable store records."""
+        known = [await read_generation(old.store) or 0 for old in self._old_stores]
+        generation = max(1 + max([state.backups.generation, *known]), int(1000 * time.time()))
+        for old in self._old_stores:
+            try:
+                await old.put_on_quorum(get_marker_key(generation), b"")
+            except SOURCE_ERRORS as error:
+                self._fence_errors.append(f"{old.name}: {error}")
+                if old is self._source and not self._loss_reasons:
+                    self._loss_reasons.append(f"the old lab cannot be fenced, and may go on ({error})")
+        return generation
+
+    def _write_lab(
+        self, run_file: RunFile, state: RunState, predecessor: CertificateAuthority | None, generation: int
+    ) -> None:
+        creation = decode_entry(self._archive.read_entries(0, 1)[0])
+        assert isinstance(creation, RunCreated)
+        key_generation = get_next_key_generation(state.max_key_generation)
+        run_file = dataclasses.replace(run_file, config=creation.config)
+        write_lab(run_file, self._directory, predecessor, key_generation, generation)
+        for name, data in self._source.files.items():
+            if Path(name).match(DATE_FILE_PATTERN) and decode_json(data, PeriodClosed).first_step <= state.step:
+                for node_directory in self._directory.glob("coordinator-*"):
+                    write_durably(node_directory / Path(name).name, [data])
+
+    def _report_outcome(
+        self, state: RunState, run_file: RunFile, predecessor: CertificateAuthority | None, given: Source
+    ) -> None:
+        if self._loss_reasons:
+            self._report(
+                f"{self._describe_loss(state)} The run continues with the new id {state.backups.run_id}. Its next "
+                "`swarmpipe ledger payout` needs --last-payout with the latest payout file, or with none."
+            )
+        else:
+            self._report(f"The new lab continues from step {state.step}, with every entry of {self._source.name}.")
+        if self._fence_errors:
+            self._report(
+                f"The old lab is not fenced ({'; '.join(self._fence_errors)}). Stop its coordinators for good. One "
+                "that returns stops saving only once the new lab answers at an address of the old one."
+            )
+        else:
+            self._report("The old lab is fenced, and saves nothing more. Stop its processes.")
+        description = self._source.description or given.description
+        old_addresses = {(item.host, item.port) for item in description.coordinators} if description else None
+        if predecessor is None:
+            self._report("Every invite is revoked. Volunteers need new invites and empty directories.")
+        elif old_addresses and old_addresses.isdisjoint(run_file.coordinators):
+            self._report(
+                "No coordinator has its old address, so volunteers need new invites. They keep their directories."
+            )
+        else:
+            self._report("Invites and worker directories stay valid, and running workers rejoin by themselves.")
+
+
+def _load_lab_file(path: Path, state: RunState) -> RunFile:
+    """The file supplies the addresses, the store and the first dataset. The log decides every run key, and the mix."""
+    run_file = load_run_file(path, state.config)
+    find_changes(run_file, state.config, "backup")
+    if Dataset.open(run_file.dataset).digest != state.dataset_digest:
+        raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
+    return run_file
+
+
+async def _check_unused(store: Store, url: str) -> None:
+    """An interrupted restore leaves objects, but no marker."""
+    if await read_generation(store) is not None or await fetch_manifest(store):
+        raise UserError(f"[lab] store={url} holds a log that this restore does not continue; name an unused prefix")
+
+
+def _get_rank(authority: CertificateAuthority) -> tuple[int, int]:
+    return read_rank(authority.certificate_pem)
+
+
+def _list_authorities(expected_pem: bytes | None, directories: Iterable[Path]) -> Iterator[CertificateAuthority]:
+    """Yield those that have or succeed expected_pem. A lab's bucket alone does not name it, so any is accepted then."""
+    for directory in directories:
+        for name in (AUTHORITY_KEY_FILE, f"{AUTHORITY_DIRECTORY_NAME}/{AUTHORITY_KEY_FILE}"):
+            for path in find_files(directory, name):
+                with contextlib.suppress(UserError, ValueError):  # A key or a certificate is damaged.
+                    authority = CertificateAuthority.load(path.parent)
+                    fingerprints = list_fingerprints(authority.certificate_pem)
+                    if expected_pem is None or compute_fingerprint(expected_pem) in fingerprints:
+                        yield authority

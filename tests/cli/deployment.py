@@ -28,7 +28,8 @@ def wait_until(get_value, describe_state=str):
     return value
 
 
-def execute_command(log_path, arguments, prepare):
+def execute_command(log_path, arguments, prepare, environment):
+    os.environ.update(environment)
     with log_path.open("ab") as log:
         os.dup2(log.fileno(), 1)
         os.dup2(log.fileno(), 2)
@@ -44,7 +45,10 @@ class ForkedCommand:
         context = multiprocessing.get_context("forkserver")
         context.set_forkserver_preload(["swarmpipe.volunteer.runner", "swarmpipe.referee.process", "aiohttp.web"])
         log_path.touch()
-        self._process = context.Process(target=execute_command, args=(log_path, list(map(str, arguments)), prepare))
+        environment = {name: value for name, value in os.environ.items() if name.startswith("AWS_")}
+        self._process = context.Process(
+            target=execute_command, args=(log_path, list(map(str, arguments)), prepare, environment)
+        )
         self._process.start()
         self.kill, self.wait = self._process.kill, self._process.join
 
@@ -74,7 +78,7 @@ def reserve_ports(stack):
 class Deployment(contextlib.ExitStack):
     """Two stages of the tiny preset."""
 
-    def __init__(self, directory, dataset, coordinator_count=1, settings="", referee_count=1):
+    def __init__(self, directory, dataset, coordinator_count=1, settings="", referee_count=1, store=""):
         super().__init__()
         self.directory, self.lab, self.path = directory, directory / "lab", directory / "run.toml"
         self.port = reserve_ports(self)
@@ -84,7 +88,8 @@ class Deployment(contextlib.ExitStack):
         addresses += [f"--referee=127.0.0.1:{self.port + 12}", f"--relay=127.0.0.1:{self.port + 13}"]
         addresses += [f"--referee=127.0.0.1:{self.port + 13 + index}" for index in range(1, referee_count)]
         run_command("init", self.path, "--dataset", dataset, "--model=tiny", "--stage-count=2", *addresses)
-        self.path.write_text(self.path.read_text() + settings)
+        text = self.path.read_text().replace("[lab]\n", f'[lab]\nstore = "{store}"\n' if store else "[lab]\n")
+        self.path.write_text(text + settings)
         run_command("init", self.path, "--output-directory", self.lab)
 
     def start_command(self, name, *arguments, prepare=None):

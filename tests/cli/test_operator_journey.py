@@ -78,7 +78,7 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         run_command("admin", "resume", *live)
         run.start_worker("late", late_invite)  # the backup's log lacks its node
         run.wait_for_status(lambda status: status["admitted_node_count"] == 8)
-        lost_step = run.wait_for_steps(2)["step"]
+        lost_status = run.wait_for_steps(14)  # Workers now have no snapshot from before the backup.
         run.check_logs()
 
         for name in ("coordinator-0", "referee", "relay-0"):
@@ -87,22 +87,27 @@ def test_run_is_administered_backed_up_and_restored_after_losing_every_machine(t
         authority = shutil.move(run.lab / "coordinator-0/authority", tmp_path / "offline")
         shutil.rmtree(run.lab)
         restore = ["admin", "restore", tmp_path / "backup", run.path, "--output-directory"]
+        assert f"Everything after step {step}" in get_error(*restore, run.lab, "--authority", authority)
+        restore.insert(2, "--yes")
         assert "holds no intact authority.key" in get_error(*restore, run.lab, "--authority", admin)
-        assert "every invite is revoked" in run_command(*restore, tmp_path / "keyless")
+        assert "Every invite is revoked" in run_command(*restore, tmp_path / "keyless")
         state = load_state(locate_run(str(tmp_path / "keyless")).open_stored_archive())
         assert state.revoked_invite_ids == state.invites.keys()
         assert "stay valid" in run_command(*restore, run.lab, "--authority", authority)
         run.start_lab("coordinator-0", "referee", "relay-0")
         restored_status = run.wait_for_status(bool)
         assert restored_status["step"] in (step, step + 1)  # a pause lets the step in progress be saved
+        assert restored_status["run_id"] != lost_status["run_id"]
         assert "belongs to another run" in get_error("invite", "list", *live)
         run_command("admin", "resume", run.lab)
         run.wait_for_status(lambda status: sum(len(stage["replicas"]) for stage in status["stages"]) == 7)
         assert run.get_status()["admitted_node_count"] == 8
         run.wait_for_status(lambda status: status["token_count"] > restored_status["token_count"])
-        steps = [int(line.split()[0]) for line in run_command("admin", "steps", run.lab).splitlines()[1:]]
-        assert min(later for later in steps if later > restored_status["step"]) > lost_step
+        run.wait_for_status(lambda status: status["step"] > lost_status["step"])
         assert run_command("ledger", "export", run.lab, "--to-step", step) == expected_ledger
+        payout = "ledger", "payout", run.lab, "--budget=10", "--currency=USD", "--output", tmp_path / "payout.csv"
+        assert "--last-payout" in get_error(*payout)
+        run_command(*payout, "--last-payout=none")
         assert "1 replayed flags" in run_command("check", run.lab)
         run_command("admin", "overturn", run.lab, cheater_id)
         assert run.get_status()["flags"] == []

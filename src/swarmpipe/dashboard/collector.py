@@ -72,6 +72,7 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         step=state.step,
         phase=state.phase,
         unix_time=observations.unix_time,
+        run_id=state.backups.run_id,
         total_steps=last_step,
         total_tokens=state.config.optimizer.total_tokens or None,
         progress=get_saved_fraction(state),

@@ -160,6 +160,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     phase: RunPhase
     unix_time: float
     is_final: bool = False  # The processes of `local` have ended, so no later status follows.
+    run_id: str  # A restore that loses steps changes it, so an id and a step name one content.
     total_steps: int | None  # estimated if total_tokens ends the run; None if it has no end, like the next three
     total_tokens: float | None
     progress: float | None  # the saved fraction of the run's length

@@ -29,7 +29,7 @@ def read_store(location: RunLocation, operation: Callable[[Store], Awaitable[T]]
     """Use the store of the live run, or else the one that its directory holds or names."""
 
     async def read_stopped_store() -> T:
-        async with open_store(location.load_description().store or location.name) as store:
+        async with open_store(location.store_location or location.load_description().store or location.name) as store:
             return await operation(store)
 
     try:
@@ -37,7 +37,7 @@ def read_store(location: RunLocation, operation: Callable[[Store], Awaitable[T]]
             try:
                 return location.live.execute(lambda client: operation(client.store))
             except UnavailableError:
-                if not location.archive_paths:
+                if not location.store_location:
                     raise
         return run_event_loop(read_stopped_store())
     except MissingStepError as error:

@@ -211,6 +211,7 @@ class VerdictService:
             self._grant_public_key,
             "fp32",
             is_referee=True,
+            former_grant_keys=self.state.backups.former_grant_keys,
             select_layout=replayer.select_layout,
             account=self.state.nodes[assignment.task.node_id].account,
         )

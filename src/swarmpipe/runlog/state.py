@@ -130,10 +130,6 @@ class RunState(msgspec.Struct):
         return max(self.step + 1, self.restored_step)
 
     @property
-    def skipped_ranges(self) -> list[tuple[int, int]]:
-        return [(0, self.skipped_step_count)]
-
-    @property
     def settings_step(self) -> int:
         """The first version of work that was computed with the PASS_KEYS of config."""
         return self.earlier_configs[-1][0] if self.earlier_configs else 0

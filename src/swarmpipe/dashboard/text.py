@@ -24,7 +24,7 @@ def render_status(status: RunStatus) -> str:
     oldest = "" if status.oldest_audit_step is None else f", the oldest from step {status.oldest_audit_step:,}"
     bottleneck_index = None if status.is_balanced else status.bottleneck_stage_index
     summary = [
-        ("run", f"{status.model}, {len(status.stages)} stages"),
+        ("run", f"{status.model}, {len(status.stages)} stages, id {status.run_id}"),
         ("step", progress),
         ("progress", _describe_progress(status)),
         *([] if status.is_current else [("NOTE", OUTDATED_NOTE)]),

@@ -1,6 +1,8 @@
 """The operator's authenticated connection to a live run."""
 
+import asyncio
 import sys
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass
@@ -30,6 +32,8 @@ T = TypeVar("T")
 LOG_CACHE_FILE_NAME = "log-cache.sqlite"
 QUERY_TIMEOUT_S = 5.0
 COMMIT_TIMEOUT_S = 60.0
+START_TIMEOUT_S = 20.0
+START_POLL_INTERVAL_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -65,6 +69,16 @@ class AdminClient(CoordinatorClient):
             self.contacts, lambda contact: self.endpoint.call(contact, message, reply_type, QUERY_TIMEOUT_S)
         )
 
+    async def wait_for_start(self) -> None:
+        """Wait for a lab that a script has just started. If it is down, the command is known to have no effect."""
+        deadline = time.monotonic() + START_TIMEOUT_S
+        while time.monotonic() < deadline:
+            with suppress(UnavailableError):
+                await self.query(CountEntries(), int)
+                return
+            await asyncio.sleep(START_POLL_INTERVAL_S)
+        await self.query(CountEntries(), int)
+
     async def fetch_referees(self) -> list[Contact]:
         return (await self.query(GetSettings(), RunSettings)).referees
 
@@ -74,7 +88,7 @@ class AdminClient(CoordinatorClient):
 
     async def commit_uncached_entry(self, entry: OperatorEntry, is_confirmed: bool = False) -> None:
         """Return once the leader has committed entry to the log. cache_entries must follow."""
-        await self.query(CountEntries(), int)  # Fails at once if the run is down; the next call waits for an election.
+        await self.wait_for_start()
         if rejection := await self.submit_entry(entry, is_confirmed, COMMIT_TIMEOUT_S):
             raise UserError(rejection)
 

@@ -103,7 +103,11 @@ def _find_schedule_doubt(state: RunState, config: RunConfig) -> str:
     if config.optimizer.total_steps != state.config.optimizer.total_steps and 0 < config.optimizer.total_steps < step:
         total_steps = config.optimizer.total_steps
         return f"{total_steps=} ends the run now, at step {state.next_step - 1}; that needs --yes"
-    ratio = get_rate_factor(config, step, state.training_s) / get_rate_factor(state.config, step, state.training_s)
+    total_tokens = config.optimizer.total_tokens
+    if total_tokens != state.config.optimizer.total_tokens and 0 < total_tokens <= state.token_count:
+        return f"{total_tokens=:.0f} ends the run now, after {state.token_count:,.0f} tokens; that needs --yes"
+    progress = step, state.training_s, state.token_count
+    ratio = get_rate_factor(config, *progress) / get_rate_factor(state.config, *progress)
     if 1 / MAX_RATE_INCREASE <= ratio <= MAX_RATE_INCREASE:
         return ""
     return f"the new schedule makes the learning rate of step {step} jump by a factor of {ratio:.3g}; that needs --yes"

@@ -1,0 +1,64 @@
+"""What `plan` and `doctor` print bounds or matches a swarm of real processes."""
+
+import pytest
+
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import create_layout, get_published_size
+from swarmpipe.optimization.contribution_format import get_contribution_size
+from swarmpipe.planning.lab_requirements import estimate_lab_requirements
+from swarmpipe.planning.report import estimate_worker_requirements
+from swarmpipe.planning.roofline import Machine, Swarm, _Stage
+from tests.testbed.local_runs import read_report, run_command
+
+pytestmark = pytest.mark.swarm
+
+REPLICA_COUNT, MIB = 3, 1 << 20
+SWARM = Swarm(
+    replica_counts=[REPLICA_COUNT] * 2,
+    machines=[Machine(operation_rate=2e11, upload_mbps=40, rtt_s=0.02)],
+    churn_per_hour=0,
+)
+SCENARIO = f"""
+duration_s = 240
+[run]
+model = "small"
+stage_count = 2
+total_steps = 12
+step_interval_s = 2.0
+audit_rate = 0.2
+probation_audit_rate = 0.2
+[swarm]
+replicas_per_stage = {REPLICA_COUNT}
+pin_cores = false
+[[profiles]]
+rtt_ms = [10, 30]
+slowdown = 4
+"""
+
+
+def test_estimates_of_traffic_memory_and_disk_hold(tmp_path):
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    run_command("local", "--scenario", tmp_path / "scenario.toml", "--output-directory", tmp_path / "run")
+    report = read_report(tmp_path / "run")
+    config, uploads, step_count = RunConfig(report["config"]), report["upload_bytes"], report["saved_step_count"]
+    stages = [_Stage(create_layout(config, index), REPLICA_COUNT, SWARM) for index in range(2)]
+    batch_count = report["microbatch_latency_s"]["count"]
+
+    hop_bytes = batch_count * sum(stage.hop_bytes for stage in stages)
+    exchanged_bytes = sum(get_contribution_size(stage.layout) + get_published_size(stage.layout) for stage in stages)
+    total_bytes = sum(
+        batch_count * stage.audited_hop_bytes + step_count * REPLICA_COUNT * stage.step_bytes for stage in stages
+    )
+    sent_hop_bytes = uploads["Forward"] + uploads["Backward"]
+    # The entropy coder needs about half of the estimate in these first steps.
+    assert 0.4 < sent_hop_bytes / hop_bytes < 1.1
+    expected_bytes = step_count * (REPLICA_COUNT - 1) * exchanged_bytes
+    assert uploads["Contribute"] + uploads["Publish"] == pytest.approx(expected_bytes, rel=0.25)
+    assert sum(uploads.values()) - sent_hop_bytes == pytest.approx(total_bytes - hop_bytes, rel=0.35)
+
+    worker, lab = estimate_worker_requirements(config), estimate_lab_requirements(config, SWARM, step_count, 2.0)
+    assert report["resources"]
+    for sample in report["resources"]:
+        assert MIB * sample["worker"]["pss_mib"] < worker.memory_bytes
+        assert MIB * sample["worker"]["disk_mib"] < worker.disk_bytes
+        assert MIB * sample["lab"]["referee"]["pss_mib"] < lab.referee_memory_bytes

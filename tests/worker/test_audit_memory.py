@@ -11,7 +11,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.machine import Memory
 from swarmpipe.storage.spill import HeapBudget
-from swarmpipe.verification.replay import estimate_replay_bytes
+from swarmpipe.verification.memory import estimate_replay_bytes
 from swarmpipe.worker import memory
 from swarmpipe.worker.auditor import WorkerReplayer
 

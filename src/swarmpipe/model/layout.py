@@ -145,6 +145,12 @@ def get_trace_size(layout: StageLayout) -> int:
     return _count_rows(layout) * (packed_bytes if model.arithmetic == "int8" else 4 * column_count)
 
 
+def get_logits_size(layout: StageLayout) -> int:
+    """Return the bytes of the logits of one sequence chunk, which their gradient overwrites."""
+    row_count = layout.config.microbatch_tokens // layout.config.pipeline.sequence_chunk_count
+    return layout.is_last * 4 * row_count * layout.config.model.vocabulary_size
+
+
 def get_deferred_size(layout: StageLayout) -> int:
     """Return the bytes that one microbatch holds from its backward pass until its weight gradient is added."""
     config = layout.config

@@ -15,9 +15,10 @@ from swarmpipe.replication.retention import (
     SNAPSHOT_SPACING,
     list_milestones,
 )
+from swarmpipe.verification.memory import count_referee_replays, estimate_check_bytes
 from swarmpipe.worker.memory import PROCESS_BYTES
 
-REPLAY_BYTES_PER_PARAMETER = 20  # of the largest stage: concurrent replays in fp32, and an evaluation's weights
+RESIDENT_BYTES_PER_PARAMETER = 16  # of the largest stage, in fp32: a screen, two evaluations and a snapshot
 NODE_MEMORY_BYTES = 800  # for each node that was ever admitted
 EVALUATION_INTERVAL_S = 2700.0  # as in referee/heldout.py
 
@@ -60,13 +61,15 @@ def estimate_lab_requirements(config: RunConfig, swarm: Swarm, step_count: int, 
     state_bytes = NODE_MEMORY_BYTES * sum(swarm.replica_counts) * (1 + swarm.churn_per_hour / 2 * hour_count)
     token_count = count_evaluated_sequences(config) * config.model.sequence_length
     activation_bytes = 3 * 4 * token_count * config.model.width
+    replay_bytes = 2 * count_referee_replays(layouts) * max(map(estimate_check_bytes, layouts))  # for each urgency
     evaluation_core_s = 4 / 3 * token_count * parameter_count * REFERENCE_STAGE.product_core_s  # a third is for norms
     return LabRequirements(
         state_bytes=state_bytes,
         referee_memory_bytes=PROCESS_BYTES
         + state_bytes
         + activation_bytes
-        + REPLAY_BYTES_PER_PARAMETER * largest.parameter_count,
+        + replay_bytes
+        + RESIDENT_BYTES_PER_PARAMETER * largest.parameter_count,
         store_bytes=snapshot_bytes + update_count * published_bytes + evidence_bytes,
         referee_disk_bytes=RETAINED_SEGMENT_COUNT * (4 * parameter_count + snapshot_steps * published_bytes),
         referee_download_bytes=published_bytes,

@@ -39,13 +39,13 @@ from swarmpipe.verification.materials import (
     TileReader,
     UnsavedStepError,
 )
+from swarmpipe.verification.memory import count_referee_replays
 from swarmpipe.verification.stored_evidence import collect_chunks
 from swarmpipe.verification.verifier import MAX_REASON_LENGTH, list_convictions, verify_task
 
 T = TypeVar("T")
 
 TASK_SLOT_COUNT = 16  # for each kind of task, which mostly waits for its subject's uplink
-MAX_REPLAYED_PARAMETERS = 1 << 30  # of the stages of all replays of one urgency, each of which holds gradients
 MAX_WAITING_COUNT = 1024
 MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 
@@ -149,7 +149,7 @@ class VerdictService:
         self._client = client
         self._grant_public_key = grant_public_key
         self._events = events
-        slot_count = max(1, MAX_REPLAYED_PARAMETERS // max(stage.layout.parameter_count for stage in stages))
+        slot_count = count_referee_replays(stage.layout for stage in stages)
         self._cache = ExecutorCache(device)
         self._subjects = SubjectClient(client.endpoint, convictions.store, directory / "spill")
         self._task_slots = {is_urgent: asyncio.Semaphore(TASK_SLOT_COUNT) for is_urgent in (True, False)}

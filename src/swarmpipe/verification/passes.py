@@ -21,7 +21,8 @@ from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens, get
 from swarmpipe.runtime.arrays import Floats, Payload, Sums, Tokens
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.verification.materials import ReplayWeights, TileReader, UnsavedStepError, WithheldError, gather_in_order
-from swarmpipe.verification.replay import PassInputs, PassResult, estimate_replay_bytes, replay_passes
+from swarmpipe.verification.memory import estimate_replay_bytes
+from swarmpipe.verification.replay import PassInputs, PassResult, replay_passes
 from swarmpipe.verification.sums import check_offset
 from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import MAX_ERROR, Errors, measure_output_errors

@@ -12,14 +12,13 @@ from swarmpipe.compression.segments import GradientScaler, decode_segment, get_p
 from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.integer_linear import Direction
-from swarmpipe.model.layout import StageLayout, get_trace_size
+from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.model.weight_gradients import group_slices
 from swarmpipe.runtime.arrays import Floats, Payload, Tokens
 from swarmpipe.verification.materials import ReplayWeights
-
-MAX_TRACE_COUNT = 4  # in memory at one time; each group of that many passes loads its weights again
+from swarmpipe.verification.memory import MAX_TRACE_COUNT
 
 
 @dataclass(frozen=True)
@@ -54,12 +53,6 @@ class _Job:
     inputs: PassInputs
     backward_index: int | None
     forward_indices: list[int] = field(default_factory=list)
-
-
-def estimate_replay_bytes(layout: StageLayout) -> int:
-    """Return the memory of replay_passes in the run's arithmetic, besides the accumulator and one pass's buffer."""
-    weight_bytes = layout.parameter_count * {"int8": 1, "bf16": 2}.get(layout.config.model.arithmetic, 4)
-    return weight_bytes + MAX_TRACE_COUNT * get_trace_size(layout)
 
 
 def replay_passes(

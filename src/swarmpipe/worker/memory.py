@@ -7,6 +7,7 @@ from swarmpipe.model.layout import (
     StageLayout,
     get_attention_state_size,
     get_deferred_size,
+    get_logits_size,
     get_published_size,
     get_quantized_size,
     get_trace_size,
@@ -31,6 +32,7 @@ def estimate_memory_bytes(layout: StageLayout, precision: Precision) -> float:
     weight_bytes = (sum_bytes + WEIGHT_BYTES[precision]) * layout.parameter_count
     pass_count = config.pipeline.max_open_pass_count
     trace_bytes = pass_count * (get_attention_state_size(layout) + get_deferred_size(layout)) + get_trace_size(layout)
+    trace_bytes += get_logits_size(layout)
     round_bytes = get_published_size(layout) + get_contribution_size(layout)
     return PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes + BASE_HOP_COUNT * get_hop_bytes(layout)
 

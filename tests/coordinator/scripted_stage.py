@@ -20,7 +20,7 @@ from swarmpipe.protocol.referee_messages import CandidateStatus, StoreCandidate
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.weights_tree import create_proof
-from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
+from swarmpipe.protocol.work import AggregateStatement, Grant, UpdateHeader
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import StagePrepared
@@ -188,11 +188,13 @@ class ScriptedStage:
             self.apply_entry(entry, [other, record])
         return records
 
-    def submit_update(self, node_id, sequence, version):
+    def submit_update(self, node_id, sequence, version, valid_count=0):
+        """valid_count of its hops did not cross UPSTREAM_ID."""
         self.state.batches.open_lease(self.state.step, batch_ids := self.state.batches.select_batches(1))
         dependencies = pack_ids([UPSTREAM_ID, node_id])
         header = UpdateHeader(1, sequence, version, batch_ids, dependencies, b"", b"", CONFIG.model.arithmetic)
         update = SubmittedUpdate(node_id, hash_bytes(encode(header)), header, arrival_time=self.context.now)
+        update.grants = [Grant(0, version, pack_ids([node_id]), b"")] * valid_count
         self.context.members[node_id].submitted[sequence] = update
         return update
 

@@ -83,10 +83,11 @@ def test_repetition_keeps_the_aggregators_and_adds_only_updates_that_would_expir
 
 
 @pytest.mark.parametrize(
-    ("is_expiring", "age_s", "expected_s"), [(False, 10.0, 0.0), (True, 0.0, 0.4), (True, 10.0, 4.0)]
+    ("is_expiring", "valid_count", "age_s", "expected_s"),
+    [(False, 99, 10.0, 0.0), (True, 0, 10.0, 0.0), (True, 99, 0.0, 0.4), (True, 99, 10.0, 4.0), (True, 20, 10.0, 2.0)],
 )
 def test_wait_for_repeated_passes_counts_from_the_first_flag_and_grows_with_the_dropped_work(
-    is_expiring, age_s, expected_s
+    is_expiring, valid_count, age_s, expected_s
 ):
     stage = ScriptedStage()
     stage.save_steps(4)
@@ -96,7 +97,7 @@ def test_wait_for_repeated_passes_counts_from_the_first_flag_and_grows_with_the_
     flag_time, version = stage.context.now, stage.state.step - is_expiring * CONFIG.pipeline.max_staleness
     for member in stage.context.members.values():
         member.submitted.clear()
-    stage.submit_update(101, sequence=50, version=version).arrival_time = flag_time - age_s
+    stage.submit_update(101, sequence=50, version=version, valid_count=valid_count).arrival_time = flag_time - age_s
     flag_node(stage, UPSTREAM_ID)
     for node_id in range(102, 105):
         stage.prepare_record(timeout_s=expected_s / 4)

@@ -331,7 +331,7 @@ def test_flags_postpone_a_cutoff_by_one_wait_at_most():
     stage.save_steps(4)
     context, supervisor = stage.context, stage.supervisor
     cutoff_time = supervisor._cutoff_time
-    stage.submit_update(102, sequence=50, version=stage.state.step - stage.state.config.pipeline.max_staleness)
+    stage.submit_update(102, 50, version=stage.state.step - stage.state.config.pipeline.max_staleness, valid_count=9)
     stage.apply_entry(entries.NodesFlagged([entries.Flag(UPSTREAM_ID, "forward", b"")]))
     for node_id in (100, 101):
         stage.apply_entry(entries.NodesFlagged([entries.Flag(node_id, "forward", b"")]))

@@ -2,7 +2,7 @@
 
 import random
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -16,7 +16,7 @@ from swarmpipe.protocol.hosts import HostKey
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.session_messages import MAX_REPORTED_FAILURES, PipelineReport
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.protocol.work import Grant, UpdateHeader
 from swarmpipe.runlog.entries import RefusalReason
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
@@ -36,6 +36,7 @@ class SubmittedUpdate:
     is_sampled: bool = False
     admission: Signed | None = None
     arrival_time: float = 0.0
+    grants: Sequence[Grant] = ()  # of its hops
 
 
 @dataclass(eq=False, slots=True)

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import functools
 import time
+import weakref
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -156,7 +157,7 @@ class VerdictService:
         self._replay_slots = {is_urgent: asyncio.Semaphore(slot_count) for is_urgent in (True, False)}
         self._tile_slots = asyncio.Semaphore(TASK_SLOT_COUNT)
         self._waiting_counts = {True: 0, False: 0}  # by is_urgent, so that routine tasks never displace disputes
-        self._flag_lock = asyncio.Lock()
+        self._flag_locks = weakref.WeakValueDictionary[int, asyncio.Lock]()  # by node id
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         """Return once the leader has the flag of each node that the verdict convicts. Raises UnavailableError."""
@@ -239,7 +240,7 @@ class VerdictService:
     ) -> Flag | None:
         """Return None if the log has the node's flag. Raises DamagedFileError if the replay's inputs were damaged."""
         convictions, node_id, task = self._convictions, draft.node_id, assignment.task
-        async with self._flag_lock:
+        async with self._flag_locks.setdefault(node_id, asyncio.Lock()):
             if self.state.is_convicted(node_id):
                 return None
             if convictions.has_pending_flag(node_id):

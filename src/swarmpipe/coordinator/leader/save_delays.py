@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from swarmpipe.runlog.entries import Flag
+from swarmpipe.runlog.entries import Flag, StepSaved
 from swarmpipe.runlog.state import RunState
 
 DELAY_LIFETIME_S = 2.5  # A referee repeats DelaySaves every second.
@@ -12,10 +12,19 @@ class SaveDelays:
     def __init__(self, state: RunState) -> None:
         self._state = state
         self._requests: dict[int, tuple[Flag, float]] = {}  # by the id of a convicted node, with the time of arrival
+        self._ready_digests: list[bytes] = []  # of the records that could last have been committed
+        self._earlier_ids: set[int] = set()  # the requests at the first such moment
 
     def add_request(self, node_id: int, entry_count: int, now: float) -> None:
         self._requests[node_id] = Flag(node_id, "", b"", entry_count), now
         self.list_awaited_ids((), now)
+
+    def delays_step(self, entry: StepSaved, pending_flag_ids: Collection[int], now: float) -> bool:
+        """A step waits only for the verdicts from before it was ready, or a series of them would stop all saves."""
+        node_ids = set(self.list_awaited_ids(pending_flag_ids, now))
+        if entry.record_digests != self._ready_digests:
+            self._ready_digests, self._earlier_ids = entry.record_digests, node_ids
+        return bool(node_ids & self._earlier_ids)
 
     def list_awaited_ids(self, pending_flag_ids: Collection[int], now: float) -> list[int]:
         """Return the convicted nodes whose flag the leader still lacks."""

@@ -229,8 +229,7 @@ class LeaderService:
 
     def _propose_next(self, leader: Leader) -> Proposal | None:
         proposal = leader.propose_entry(time.monotonic(), self._get_unix_time())
-        awaits_flags = self._delays.list_awaited_ids(leader.pending_flags, time.monotonic())
-        if proposal and not (awaits_flags and isinstance(proposal[0], entries.StepSaved | entries.RunFinished)):
+        if proposal and not self._awaits_flags(proposal[0], leader):
             if isinstance(proposal[0], entries.StepSaved):
                 self._events.emit("step_proposed", step=proposal[0].step)
             if isinstance(proposal[0], entries.NodesFlagged | entries.AuditsRecorded):
@@ -239,6 +238,12 @@ class LeaderService:
         requests, self._pending_joins = list(self._pending_joins.values()), {}
         entry = leader.propose_admissions(requests, time.monotonic()) if requests else None
         return (entry, []) if entry else None
+
+    def _awaits_flags(self, entry: entries.Entry, leader: Leader) -> bool:
+        arguments = leader.pending_flags, time.monotonic()
+        if isinstance(entry, entries.StepSaved):
+            return self._delays.delays_step(entry, *arguments)
+        return isinstance(entry, entries.RunFinished) and bool(self._delays.list_awaited_ids(*arguments))
 
     async def _handle_join(self, request: JoinRequest) -> JoinReply:
         """Joins that arrive together share one log entry."""

@@ -43,7 +43,7 @@ class AdmissionControl:
             raise ProtocolError(f"the hop records of update {header.sequence} do not match its hops_root")
         records = [decode(chunk, HopRecord) for chunk in message.hop_records]
         grants = self._grants.read_submission(node_id, header, [record.grant.body for record in records])
-        update = SubmittedUpdate(node_id, message.header.compute_id(), header, arrival_time=stage.now)
+        update = SubmittedUpdate(node_id, message.header.compute_id(), header, arrival_time=stage.now, grants=grants)
         grant_key = stage.secret.grant_signer.public_key
         earlier = message.admission.verify(Admission, grant_key) if message.admission else None
         if earlier and earlier.update_id != update.update_id:

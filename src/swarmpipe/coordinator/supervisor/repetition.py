@@ -11,7 +11,7 @@ from swarmpipe.coordinator.supervisor.admission import NodeAdmission, admit_upda
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.runlog.entries import StageRecord
 
-SALVAGE_RATIO = 0.4  # Repeating backward passes takes this share of the time in which their hops were computed.
+SALVAGE_RATIO = 0.4  # A stage waits for repeated passes at most this share of the time in which they were computed.
 
 
 def count_hops(admitted: Mapping[int, Collection[SubmittedUpdate]]) -> int:
@@ -45,14 +45,11 @@ class Repetition:
         stage = self._stage
         if self._has_round_started and self._flag_time is None:
             self._flag_time = stage.now
-        updates = (update for member in stage.members.values() for update in member.submitted.values())
-        dropped = [update for update in updates if update.refusal == "flagged_dependency"]
-        has_unsubmitted_hops = self._expects_expiring_hops and not self._has_round_started
-        if not (has_unsubmitted_hops or any(map(self._is_expiring, dropped))):
-            return 0.0
         start_time = min(stage.now, scheduled_time) if self._flag_time is None else self._flag_time
-        durations = (start_time - update.arrival_time for update in dropped)
-        return start_time + SALVAGE_RATIO * max([stage.state.step_interval_s, *durations])
+        if self._expects_expiring_hops and not self._has_round_started:  # Some of them are not submitted yet.
+            return start_time + SALVAGE_RATIO * stage.state.step_interval_s
+        wait_s = max((self._estimate_salvage_s(member, start_time) for member in stage.members.values()), default=0.0)
+        return start_time + wait_s if wait_s else 0.0
 
     def subtract_updates(self, admissions: dict[int, NodeAdmission]) -> dict[int, NodeAdmission]:
         """Reduce a cutoff's admissions to the first round's valid contributions, which the aggregators still have.
@@ -67,7 +64,7 @@ class Repetition:
             return admissions
         max_sequences = {node_id: updates[-1].header.sequence for node_id, updates in kept.items()}
         for node_id, updates in admitted.items():
-            if any(map(self._is_expiring, updates[len(kept.get(node_id, ())) :])):
+            if any(self._is_expiring(update.header.version) for update in updates[len(kept.get(node_id, ())) :]):
                 max_sequences[node_id] = admissions[node_id].resolved_sequence
         members = [self._stage.members[node_id] for node_id in admissions if node_id in max_sequences]
         return admit_updates(
@@ -77,8 +74,23 @@ class Repetition:
             lambda update: update.header.sequence > max_sequences[update.node_id],
         )
 
-    def _is_expiring(self, update: SubmittedUpdate) -> bool:
-        """Return whether the next step is the last that can admit the hops of update."""
+    def _estimate_salvage_s(self, member: Member, start_time: float) -> float:
+        """Return how long member needs to learn of the flag, repeat its expiring hops and submit them, or 0."""
+        state = self._stage.state
+        arrival_times = [
+            update.arrival_time
+            for update in member.submitted.values()
+            if update.refusal == "flagged_dependency"
+            for grant in update.grants
+            if self._is_expiring(grant.version) and not state.depends_on_flagged(grant.path)
+        ]
+        if not arrival_times:
+            return 0.0
+        expected_s = len(arrival_times) * member.service_s + 2 * member.pipeline.submit_margin_s
+        return min(expected_s, SALVAGE_RATIO * max(state.step_interval_s, start_time - min(arrival_times)))
+
+    def _is_expiring(self, version: int) -> bool:
+        """Return whether the next step is the last that can admit a hop of this version."""
         state = self._stage.state
         is_last_step = bool(state.pause_entry_count) or state.phase == "finishing"
-        return is_last_step or update.header.version <= state.step - state.config.pipeline.max_staleness
+        return is_last_step or version <= state.step - state.config.pipeline.max_staleness

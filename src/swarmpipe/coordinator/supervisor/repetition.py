@@ -6,7 +6,7 @@ flag of the same step follows. Flags therefore repeat a round at most once; jour
 
 from collections.abc import Collection, Mapping
 
-from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
+from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission, admit_updates
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.runlog.entries import StageRecord

@@ -3,9 +3,9 @@ from collections import Counter
 
 import msgspec
 import pytest
-from swarmpipe.coordinator.audit.verifiers import Verifiers
 
 from swarmpipe.config.defaults import create_config
+from swarmpipe.coordinator.audit.peers import select_peer
 from swarmpipe.coordinator.leader.decisions import RECORD_LIFETIME_S, Leader
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.leases import LeasePool
@@ -129,10 +129,10 @@ def test_slow_member_is_the_last_choice_of_auditor():
     for node_id, member in stage.context.members.items():
         member.service_s = 1.0 if node_id == slow_id else 0.1
     stage.supervisor._create_status()
-    states = Verifiers(stage.context)
-    counts = Counter(states.select_verifier(subject_id, set()) for _ in range(300))
+    members = stage.context.members
+    counts = Counter(select_peer(stage.context, members[subject_id], [*members.values()], "check") for _ in range(300))
     assert counts[slow_id] < 10 and min(counts[node_id] for node_id in fast_ids) > 100
-    assert states.select_verifier(subject_id, set(fast_ids)) == slow_id
+    assert select_peer(stage.context, members[subject_id], [members[slow_id]], "check") == slow_id
 
 
 def test_silent_member_is_unwired_before_its_session_ends():

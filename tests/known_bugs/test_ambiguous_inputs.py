@@ -14,18 +14,7 @@ from swarmpipe.operations.service import OperatorService
 from swarmpipe.volunteer.state_files import VolunteerFiles
 from tests.data.test_equivalent_inputs import read_documents
 from tests.data.test_shared_documents import create_service, write_numbered_documents
-from tests.referee.test_subjects import has_first_upload_progress
-from tests.verification.audit_harness import Harness
 from tests.volunteer.test_early_drain import WORKER_PROGRAM
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="K27: a subject's first refusal equals a false report")
-def test_audit_is_unpaid_after_its_subject_has_refused_one_auditor():
-    harness = Harness(audit_rate=1.0)
-    harness.submit()
-    harness.report("withheld")
-    harness.report_all("passed")
-    assert [bool(result.audit_amount) for result in harness.list_results()] == [False]
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="edge-1: line endings in a text field are content")
@@ -54,8 +43,3 @@ def test_disjoint_dataset_is_accepted_while_the_first_one_is_unreadable(tmp_path
     service = create_service(Dataset.open(str(first_path)), records[:1])
     first_path.rename(tmp_path / "unmounted")
     assert not OperatorService._check_dataset(service, CheckDataset(str(second_path), config)).rejection
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="checks-5: a downlink under 20 kB/s equals slow uplinks")
-def test_subjects_that_saturate_a_referee_downlink_of_18_kilobytes_a_second_make_progress(tmp_path, monkeypatch):
-    assert has_first_upload_progress(tmp_path, monkeypatch, [3000] * 6)

@@ -1,13 +1,11 @@
 """Open bugs that cost an honest worker pay, or the run its goodput."""
 
 from pathlib import Path
-from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.strategies import simulate_quietly, summarize_run
-from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.runlog.entries import PauseChanged
 from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.scenario import CheaterGroup, read_scenario
@@ -22,8 +20,6 @@ from tests.testbed.test_drain_cases import (
     wait_for_exit,
     wait_for_unsaved_update,
 )
-from tests.testbed.test_honest_pay_cases import CHECKED_RUN, DEADLINE_S, wait_for_open_check
-from tests.verification.test_audit_pay import CHEATER_ID, PARTNER_ID, count_audits
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 CHEATER_STAGES = range(3, 22, 3)
@@ -48,29 +44,6 @@ def compare_with_calm_run(directory, strategy):
     )
 
 
-@mark_open("K26: a worker without a route to any coordinator or referee counts as offline")
-def test_worker_keeps_its_escrow_while_the_routes_from_the_lab_to_it_are_broken(tmp_path):
-    with start_honest_case(tmp_path, CHECKED_RUN) as case:
-        machine = wait_for_open_check(case)
-        case.faults.cut_links([machine], case.world.coordinators + case.world.referees)
-        with mock.patch.object(CheckTable, "assign_checks"):  # Until its session ends, verifiers still get its checks.
-            case.advance_time(DEADLINE_S)
-        case.advance_time(DEADLINE_S)
-    assert case.list_losses() == []
-
-
-@mark_open("leads-5: the escrow is void if no copy of the directory has the evidence of an open audit")
-def test_worker_whose_only_directory_is_an_older_copy_keeps_its_escrow(tmp_path):
-    with start_honest_case(tmp_path, CHECKED_RUN) as case:
-        world, machine = case.world, wait_for_open_check(case)
-        machine.handle_crash = lambda error: world.kill_machine(machine, is_silent=False)
-        world.kill_machine(machine, is_silent=False)
-        (machine.directory / "evidence").rename(tmp_path / "lost")
-        world.start_machine(machine)
-        case.advance_time(1.5 * DEADLINE_S)
-    assert case.list_losses() == []
-
-
 @mark_open("leads-10: a drain for SIGTERM or a cap loses hops during a pause for divergence")
 def test_drain_during_a_pause_loses_no_hop(tmp_path):
     with start_honest_case(tmp_path) as case:
@@ -91,12 +64,6 @@ def test_each_submitted_hop_is_saved_or_refused_after_both_ends_of_its_session_h
             case.world.start_machine(target)
         hop_count = count_unresolved_hops(case, machine)
     assert hop_count == 0
-
-
-@mark_open("K27: false reports of several auditors about one subject leave its next auditors unpaid")
-def test_auditors_are_paid_after_two_others_have_falsely_reported_the_same_subject():
-    counts = count_audits(lambda _, auditor_id: auditor_id in (CHEATER_ID, PARTNER_ID), subject_ids=[110])
-    assert all(is_paid for _, is_paid in counts)
 
 
 @pytest.mark.known_bug

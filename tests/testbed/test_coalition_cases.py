@@ -50,31 +50,20 @@ def test_forgeries_that_were_withdrawn_during_a_forfeiture_earn_nothing(start_co
         assert case.sum_credit([cheater_id]) == 0
 
 
-def test_old_version_does_not_hide_an_equivocated_gradient(start_coalition, monkeypatch):
-    """The cheater stays after its feigned restart, where an honest worker without the evidence would leave for good."""
-    monkeypatch.setattr("swarmpipe.worker.process.Worker._leave_if_older_copy", lambda *_: None)
+def test_old_version_does_not_hide_an_equivocated_gradient(start_coalition):
     with start_coalition((coalitions.RelabelledGradient,), {"screening": False}, start_s=6) as case:
         (cheater_id,) = case.list_cheater_ids()
         case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit", 30)
 
 
-def test_equivocator_that_leaves_after_its_feigned_restart_is_never_paid(start_coalition):
+def test_equivocator_that_feigns_a_restart_is_never_paid(start_coalition):
     with start_coalition((coalitions.RelabelledGradient,), {"screening": False}, start_s=6) as case:
         (cheater_id,) = case.list_cheater_ids()
         case.world.scheduler.run_until(case.world.scheduler.now + 30)
         assert case.list_events("cheated")
         case.finish_run(timeout_s=120)
         credit = case.state.ledger.get_credit(cheater_id)
-        assert credit.void and not credit.final
-
-
-def test_cheater_that_refuses_evidence_loses_its_escrow_at_the_deadline(start_coalition):
-    run = {"audit_rate": 0.05, "probation_audit_rate": 0.5, "audit_deadline_s": 30.0}
-    with start_coalition((ScaledActivation, coalitions.RefuseWhenAudited), run, stage=0) as case:
-        (cheater_id,), ledger = case.list_cheater_ids(), case.state.ledger
-        case.wait_until(lambda: ledger.get_balance(cheater_id).needs_pass, lambda: "a forfeiture", 60)
-        assert case.sum_credit([cheater_id]) == 0
-        assert cheater_id in {event["subject_id"] for event in case.list_events("audit_forfeited")}
+        assert (credit.void or credit.held) and not credit.final
 
 
 def test_aggregator_that_feigns_crashes_after_honest_work_loses_all_of_its_escrow(start_coalition):
@@ -101,3 +90,16 @@ def test_aggregator_that_feigns_crashes_saves_no_forgery_and_loses_its_escrow(st
         assert not credit.final and cheater_id in {event["subject_id"] for event in case.list_events("audit_forfeited")}
         forged_steps = {event["step"] for event in case.list_events("cheated")}
         assert max(forged_steps) - min(forged_steps) <= 3
+
+
+def test_cheater_that_refuses_evidence_gets_no_work_and_no_pay(start_coalition):
+    run = {"audit_rate": 0.05, "probation_audit_rate": 0.5}
+    with start_coalition((ScaledActivation, coalitions.RefuseWhenAudited), run, stage=0) as case:
+        (cheater_id,), ledger = case.list_cheater_ids(), case.state.ledger
+        case.wait_until(lambda: ledger.get_balance(cheater_id).has_overdue_check, lambda: "a held check", 60)
+        case.wait_for_steps(2)
+        pending = ledger.get_credit(cheater_id).pending
+        case.wait_for_steps(5)
+        case.finish_run(120.0)
+    credit = ledger.get_credit(cheater_id)
+    assert (credit.final, credit.held) == (0, pending)

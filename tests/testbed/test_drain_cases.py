@@ -4,7 +4,6 @@ from unittest import mock
 
 import pytest
 
-from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.coordinator.leader import service
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.runlog.entries import FinishRequested, PauseChanged, SettingsChanged
@@ -12,6 +11,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.worker import process
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
+from tests.testbed.trust_cases import suspend_checks
 
 LENIENT_RUN = {"max_staleness": 4}  # The hops that miss one step are still fresh.
 
@@ -71,7 +71,7 @@ def test_drain_before_the_first_session_waits_for_the_lab(tmp_path):
 def test_drain_continues_with_the_replica_of_new_settings(tmp_path):
     with start_honest_case(tmp_path, CHECKED_RUN) as case:
         machine = wait_for_open_check(case)
-        with mock.patch.object(CheckTable, "assign_checks"):
+        with suspend_checks():
             replica = start_drain(case, machine).replica
             case.operate_run(SettingsChanged({"microbatch_size": 2}))
             case.wait_until(lambda: not machine.worker or machine.worker.replica is not replica, lambda: "a replica")
@@ -88,7 +88,7 @@ def test_worker_whose_release_is_too_old_answers_its_audits_before_it_exits(tmp_
         machine, errors = wait_for_open_check(case), []
         machine.handle_crash = lambda error: (errors.append(error), case.world.kill_machine(machine, is_silent=False))
         with mock.patch.object(process, "check_wire_version", check_version):
-            with mock.patch.object(CheckTable, "assign_checks"):
+            with suspend_checks():
                 case.operate_run(SettingsChanged({"microbatch_size": 2}))
                 case.wait_for_steps(2)
             wait_for_exit(case, machine)

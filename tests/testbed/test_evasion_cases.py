@@ -24,7 +24,6 @@ def test_step_that_the_subject_chose_is_not_a_failure_of_the_lab(tmp_path, monke
         (cheater_id,) = case.list_cheater_ids()
         case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit")
         assert cheater_id not in case.state.flags  # A referee that held the step would convict.
-        assert case.state.ledger.get_unverified_credit(cheater_id) == 0
 
 
 @pytest.mark.parametrize("is_forgery_served", [False, True])
@@ -59,9 +58,7 @@ def test_open_check_does_not_excuse_unserved_screens(tmp_path, monkeypatch, is_f
             assert is_penalized and "withheld" in list_outcomes(case, "UpdateTask")
 
 
-def test_decoy_that_serves_no_screen_never_has_credit(tmp_path, monkeypatch):
-    """None of its updates is saved, so it has no credit that could become void."""
-
+def test_decoy_that_serves_no_screen_is_never_paid(tmp_path, monkeypatch):
     async def withhold_screens(self, connection, request):
         is_screen = self.plan.is_active() and not request.is_bulk
         return Chunks([]) if is_screen else await handle_fetch(self, connection, request)
@@ -70,8 +67,8 @@ def test_decoy_that_serves_no_screen_never_has_credit(tmp_path, monkeypatch):
     monkeypatch.setattr(DecoyCheck, "handle_fetch", withhold_screens)
     with start_case(tmp_path, "decoy_check", RARE_SAMPLES, stage=0) as case:
         cheater_ids, scheduler = case.list_cheater_ids(), case.world.scheduler
-        end_time = scheduler.now + 60
-        case.wait_until(lambda: case.sum_credit(cheater_ids) or scheduler.now > end_time, lambda: "60 s")
+        scheduler.run_until(scheduler.now + 60)
+        case.finish_run(120.0)
         assert case.list_events("cheated") and "withheld" in list_outcomes(case, "ScreenTask")
         assert case.sum_credit(cheater_ids) == 0 < case.sum_credit(case.state.nodes)
 

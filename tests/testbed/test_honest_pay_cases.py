@@ -1,17 +1,15 @@
 """Operator commands and failures of the lab, which must neither flag an honest worker nor void its credit."""
 
-from unittest import mock
-
 import pytest
 
-from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.runlog.entries import InviteRevoked, PauseChanged, SettingsChanged
-from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.simulation.nodes import create_invites, prepare_directory
 from tests.testbed.honest_cases import create_honest_case, start_honest_case
+from tests.testbed.trust_cases import suspend_checks
 
-DEADLINE_S = 20.0
-CHECKED_RUN = {"audit_rate": 1.0, "audit_deadline_s": DEADLINE_S}
+OUTAGE_S = 20.0
+CHECKED_RUN = {"audit_rate": 1.0}
 
 
 def wait_for_open_check(case):
@@ -22,18 +20,18 @@ def wait_for_open_check(case):
         return next((key for key, credit in credits.items() if credit.pending and credit.open_audit_count), None)
 
     case.wait_for_steps(2)
-    with mock.patch.object(CheckTable, "assign_checks"):
+    with suspend_checks():
         case.wait_for_steps(1)
         case.wait_until(find_worker, lambda: "an open check")
     return find_worker()
 
 
 @pytest.mark.parametrize("behavior", ["stays", "restarts", "leaves"])
-def test_revoked_node_may_answer_its_open_checks_and_must_do_so(tmp_path, behavior):
+def test_revoked_node_may_answer_its_open_checks(tmp_path, behavior):
     with start_honest_case(tmp_path, CHECKED_RUN, has_trusted_invite=False, coordinator_count=3) as case:
         world, machine, errors = case.world, wait_for_open_check(case), []
         machine.handle_crash = lambda error: (errors.append(error), world.kill_machine(machine, is_silent=False))
-        with mock.patch.object(CheckTable, "assign_checks"):
+        with suspend_checks():
             if behavior != "stays":
                 world.kill_machine(machine, is_silent=False)
             case.operate_run(InviteRevoked(case.get_node(machine).invite_id))
@@ -43,58 +41,27 @@ def test_revoked_node_may_answer_its_open_checks_and_must_do_so(tmp_path, behavi
             world.start_machine(machine)
         case.advance_time(1.0)
         worker = worker or machine.worker
-        case.advance_time(2 * DEADLINE_S)
+        case.advance_time(2 * OUTAGE_S)
     assert behavior == "leaves" or not worker.get_progress().may_have_audits
-    assert case.list_losses() == [case.get_node(machine).node_id] * (behavior == "leaves")
-    assert machine.event_counts["registered"] == registration_count and not case.get_credit(machine).open_audit_count
+    assert case.list_losses() == [] and bool(case.get_credit(machine).held) == (behavior == "leaves")
+    assert machine.event_counts["registered"] == registration_count
     assert [(type(error), "was revoked" in str(error)) for error in errors] == [(UserError, True)] * (
         behavior != "leaves"
     )
 
 
-@pytest.mark.parametrize(("behavior", "min_delay_s"), [("has lost it", 0.0), ("refuses", DEADLINE_S)])
-def test_connected_node_that_serves_no_evidence_loses_its_escrow(tmp_path, behavior, min_delay_s):
-    with start_honest_case(tmp_path, CHECKED_RUN) as case:
-        machine = wait_for_open_check(case)
-        node_id, start_time = case.get_node(machine).node_id, case.world.scheduler.now
-        pending = case.get_credit(machine).pending
-        machine.worker.replica.evidence.get = lambda root: None
-        if behavior == "refuses":
-            machine.worker.replica.read_stored_chunks = mock.Mock(side_effect=UnavailableError("the disk is busy"))
-        case.wait_until(case.list_losses, lambda: "a forfeiture", min_delay_s + DEADLINE_S / 2)
-    balance = case.state.ledger.get_balance(node_id)
-    assert case.list_losses() == [node_id] and list(balance.void_lots) == ["expired"]
-    assert case.world.scheduler.now > start_time + min_delay_s and case.get_credit(machine).void >= pending
-
-
 def test_passes_during_a_pause_survive_a_restart_of_the_lab(tmp_path):
     with start_honest_case(tmp_path, CHECKED_RUN) as case:
         world, machine = case.world, wait_for_open_check(case)
-        with mock.patch.object(CheckTable, "assign_checks"):
+        with suspend_checks():
             case.operate_run(PauseChanged(True))
             case.advance_time(5.0)
         case.wait_until(lambda: not machine.worker.get_progress().open_audit_count, lambda: "the logged passes")
         for target in (machine, *world.coordinators):
             world.kill_machine(target, is_silent=False)
         world.start_machine(*world.coordinators)
-        case.advance_time(2 * DEADLINE_S)
-    assert case.list_losses() == []
-
-
-def test_time_for_which_the_supervisor_is_paused_counts_toward_no_deadline(tmp_path):
-    with start_honest_case(tmp_path, CHECKED_RUN) as case:
-        world, machine = case.world, wait_for_open_check(case)
-        world.kill_machine(machine, is_silent=False)
-        case.advance_time(1.0)
-        processes = [item.process for item in world.machines.values() if item.process]
-        for process in processes:  # All connections stay open, as behind a paused virtual machine.
-            process.is_frozen = True
-        case.advance_time(2 * DEADLINE_S)
-        for process in processes:
-            process.resume()
-        world.start_machine(machine)
-        case.wait_for_steps(5)
-    assert case.list_losses() == []
+        case.advance_time(2 * OUTAGE_S)
+    assert case.list_losses() == [] and not case.get_credit(machine).held
 
 
 @pytest.mark.parametrize("values", [{"microbatch_size": 2}, {"arithmetic": "fp32"}])

@@ -1,38 +1,30 @@
 """An auditor repeats an accusation that the lab has lost in a crash."""
 
+import pytest
+
 from swarmpipe.coordinator.audit.check_table import CheckTable
-from swarmpipe.protocol.audit_messages import UpdateTask, Verdict
-from swarmpipe.testbed.cheaters.duties import FalseAccusation
 from swarmpipe.testbed.scenario import CheaterGroup
-from swarmpipe.worker.auditor import Auditor
 from tests.testbed.copy_cases import start_copy_case
 
 
-def test_accusation_opens_a_dispute_although_the_supervisor_crashes_on_its_arrival(tmp_path, monkeypatch):
-    """The accuser has a transient fault, and is honest otherwise."""
-    verdicts, lost_reports, disputed_ids, handle_report = [Verdict("failed")], [], set(), CheckTable.handle_report
+@pytest.mark.parametrize("strategy", ["bad_aggregate", "label_flip"])
+def test_forger_is_flagged_although_the_lab_crashes_on_the_arrival_of_the_accusation(tmp_path, monkeypatch, strategy):
+    """The forger leaves for good, so no later check can fail."""
+    lost_reports, handle_report = [], CheckTable.handle_report
 
     def drop_accusation(self, sender_id, report):
         if report.verdict.outcome != "failed":
             return handle_report(self, sender_id, report)
         return lost_reports.append(report)
 
-    def record_disputes(self, sender_id, report):
-        handle_report(self, sender_id, report)
-        disputed_ids.update(key for key, check in self.checks.items() if check.progress.is_disputed)
-
-    async def accuse_once(self, assignment):
-        if isinstance(assignment.task, UpdateTask) and verdicts:
-            return verdicts.pop()
-        return await Auditor.verify_assignment(self, assignment)
-
-    monkeypatch.setattr(FalseAccusation, "verify_assignment", accuse_once)
     monkeypatch.setattr(CheckTable, "handle_report", drop_accusation)
-    cheaters = [CheaterGroup(strategy="false_accusation", stage=1)]
-    with start_copy_case(tmp_path, 4, cheaters=cheaters, screening=False, audit_rate=1.0) as case:
+    with start_copy_case(tmp_path, 5, cheaters=[CheaterGroup(strategy=strategy, stage=1)], screening=False) as case:
         case.wait_until(lambda: lost_reports, lambda: "an accusation")
-        case.remove_machines(case.world.coordinators)
-        monkeypatch.setattr(CheckTable, "handle_report", record_disputes)
+        lab = case.world.coordinators + case.world.referees
+        case.remove_machines([*lab, *(machine for machine in case.world.workers if machine.node.cheat)])
         case.advance_time(1.0)
         case.restart_machines(case.world.coordinators)
-        case.wait_until(lambda: lost_reports[0].task_id in disputed_ids, lambda: "the dispute")
+        case.advance_time(5.0)
+        case.restart_machines(case.world.referees)
+        case.wait_for_flag()
+    assert list(case.state.flags) == case.list_cheater_ids()

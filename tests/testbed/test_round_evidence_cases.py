@@ -46,7 +46,7 @@ def test_sampled_contribution_is_checked_although_the_check_of_its_tile_is_late(
     start_attempt, is_delayed, contributor_ids = CheckTable._start_attempt, True, set()
 
     def delay_tiles(table, check):
-        if not (is_delayed and isinstance(check.task, TileTask)):
+        if not (is_delayed and check.kind == "check" and isinstance(check.task, TileTask)):
             start_attempt(table, check)
 
     def sample_contributors(sampler, node_ids):

@@ -148,12 +148,12 @@ def test_penalties_and_samples_reach_the_log_while_no_step_is_saved(simulation):
 
 
 def test_tasks_are_repeated_when_the_connection_to_the_referee_is_reset(simulation, monkeypatch):
-    monkeypatch.setattr("swarmpipe.coordinator.audit.verifiers.MAX_OPEN_TASKS", 0)  # Otherwise a peer takes it over.
+    monkeypatch.setattr("swarmpipe.coordinator.audit.check_table.MAX_OPEN_TASKS", 0)  # Otherwise a peer takes it over.
     world, task_ids = simulation.world, []
     (endpoint,) = world.network.endpoints[world.machines[REFEREE_NAME]]
 
     def lose_assignment(connection, assignment):
-        if isinstance(assignment.task, ScreenTask):  # it is tried only once
+        if isinstance(assignment.task, ScreenTask):
             return
         task_ids.append(assignment.task_id)
         if len(task_ids) == 1:

@@ -1,7 +1,9 @@
 """Runs one strategy against the production processes in the simulator, for the tests of the trust boundary."""
 
 import contextlib
+from unittest import mock
 
+from swarmpipe.coordinator.audit.logged_checks import LoggedCheck
 from swarmpipe.runlog.entries import FinishRequested
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
@@ -13,6 +15,16 @@ from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSetti
 RUN = MINIMAL_MODEL | {"stage_count": 2, "step_interval_s": 2.0, "total_seconds": 0.0, "rebalance_after_s": 1e6}
 
 
+def suspend_checks():
+    """Return a context in which no verifier gets a logged check."""
+    return mock.patch.object(LoggedCheck, "can_start", return_value=False)
+
+
+def remove_peers():
+    """Return a context in which the referee gets every check."""
+    return mock.patch("swarmpipe.coordinator.audit.check_table.select_peer", return_value=0)
+
+
 class Case(Simulation):
     @property
     def state(self):
@@ -22,7 +34,9 @@ class Case(Simulation):
         return [key for key, node in self.state.nodes.items() if self.world.machines[node.account].node.cheat]
 
     def sum_credit(self, node_ids):
-        return sum(credit.final + credit.pending for credit in map(self.state.ledger.get_credit, node_ids))
+        """The credit behind an overdue check does not count."""
+        balances = map(self.state.ledger.get_balance, node_ids)
+        return sum(item.totals.final + item.totals.pending * (not item.has_overdue_check) for item in balances)
 
     def list_events(self, name):
         paths = (machine.directory / EVENTS_FILE_NAME for machine in self.world.machines.values())

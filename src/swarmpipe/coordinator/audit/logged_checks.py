@@ -327,13 +327,13 @@ class CheckLog:
     def _iterate_open_events(self, check: LoggedCheck) -> Iterator[CheckOpened | CheckProgress]:
         if not (logged := self.find_logged(check)):
             yield check.opened
-        if (progress := check.create_progress()) != replace(_read_progress(logged), entry_count=0):
+        if (progress := check.create_progress()) != replace(read_progress(logged), entry_count=0):
             state = encode(replace(progress, entry_count=self.stage.state.entry_count))
             yield CheckProgress(check.task_id, check.node_id, state, is_held=check.state == "held")
 
     def _restore_check(self, logged: OpenCheck) -> LoggedCheck:
         """An attestation does not outlast a flag of its signer, even one that was overturned."""
-        progress = _read_progress(logged)
+        progress = read_progress(logged)
         check = LoggedCheck(self, logged.opened, decode(logged.opened.task, Origin), progress.state)
         check.is_restored, check.is_accused, check.screener_id = True, progress.is_accused, progress.screener_id
         for signed in progress.attestations:
@@ -373,7 +373,7 @@ def _precedes_overturned_flag(stage: StageContext, task: CheckTask) -> bool:
     return task.node_id in stage.state.ledger.list_overturned_ids(version)
 
 
-def _read_progress(logged: OpenCheck | None) -> Progress:
+def read_progress(logged: OpenCheck | None) -> Progress:
     return decode(logged.state, Progress) if logged and logged.state else Progress()
 
 

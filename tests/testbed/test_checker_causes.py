@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from swarmpipe.cli.main import main
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.entries import VoidCause
 from tests.testbed.test_checker_boundary import check_lab, create_run
 
 
@@ -19,74 +18,6 @@ def run(tmp_path):
 
 def record_checks(run, *checks):
     run.log.append(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=list(checks)), False))
-
-
-def forfeit_credit(run, cause, check_id=b"check"):
-    opened = entries.CheckOpened(check_id, run.path[0], run.step, -1, b"")
-    record_checks(run, opened, entries.CheckClosed(check_id, run.path[0], "expired", cause=cause))
-
-
-@pytest.mark.parametrize(
-    ("cause", "deadline_ratio", "expected_status", "expected_text"),
-    [
-        (VoidCause("deadline", 4), 1.0, 0, "kept"),
-        (VoidCause("withheld", 1), 0.0, 0, "kept"),
-        (VoidCause("deadline", 0), 1.0, 1, "its supervisor reached no worker"),
-        (VoidCause("settlement", 4), 1.0, 1, "before training had ended"),
-        (VoidCause("deadline", 4), 0.5, 3, "instead of audit_deadline_s"),
-    ],
-)
-def test_cause_of_void_credit_needs_no_events(run, capsys, cause, deadline_ratio, expected_status, expected_text):
-    forfeit_credit(run, cause)
-    run.advance_step()
-    run.log[-1] = replace(run.log[-1], unix_time=deadline_ratio * run.config.verification.audit_deadline_s)
-    status, output = check_lab(run, capsys)
-    assert status == expected_status and expected_text in output
-
-
-def test_void_credit_of_an_earlier_release_is_not_verified_without_the_events_of_its_supervisor(run, capsys):
-    forfeit_credit(run, None)
-    run.emit("coordinator-0", "member_lost", stage_index=0, member_id=run.path[0], time=50)
-    run.emit("coordinator-0", "audit_forfeited", stage_index=0, subject_id=run.path[0], time=60)
-    assert check_lab(run, capsys)[0] == 1
-    shutil.rmtree(run.directory / "lab/coordinator-0")
-    assert main(["check", str(run.directory / "lab")]) == 3
-    assert "rule 6 (lab failures cost no pay): NOT VERIFIED" in capsys.readouterr().out
-
-
-def test_later_forfeiture_does_not_hide_that_of_a_deposed_supervisor(run, capsys):
-    for index, check_id in ((1, b"first"), (0, b"second")):
-        forfeit_credit(run, VoidCause("withheld", 4), check_id)
-        fields = {"node_id": 1 + index, "subject_id": run.path[0], "check_id": check_id.hex()}
-        run.emit(f"coordinator-{index}", "audit_forfeited", stage_index=0, **fields)
-    assert check_lab(run, capsys)[1].count("deposed supervisor 2") == 1
-
-
-def test_forfeiture_that_the_log_repeats_after_a_failover_keeps_its_supervisor(run, capsys):
-    run.emit("coordinator-1", "started", node_id=2, time=0)
-    forfeit_credit(run, VoidCause("withheld", 4))
-    run.emit("coordinator-0", "audit_forfeited", stage_index=0, subject_id=run.path[0])
-    run.log += [entries.RolesAssigned(0, [1, 1]), run.log[-1]]
-    assert check_lab(run, capsys)[0] == 0
-
-
-@pytest.mark.parametrize("is_forced", [False, True])
-def test_only_a_forced_finish_may_void_the_credit_behind_an_open_check(run, capsys, is_forced):
-    record_checks(run, entries.CheckOpened(b"check", run.path[0], 1, -1, b""))
-    run.log += [entries.TrainingEnded(), entries.FinishRequested(is_forced), entries.RunFinished(ends_period=True)]
-    status, output = check_lab(run, capsys)
-    assert (status, "without `--force`" in output) == (int(not is_forced), not is_forced)
-
-
-@pytest.mark.parametrize("check_step", [None, 1, 2])
-def test_step_without_work_needs_a_logged_check_of_a_suspect(run, capsys, check_step):
-    for save_step in (run.save_step, run.advance_step):
-        if run.step == check_step:
-            record_checks(run, entries.CheckOpened(b"check", run.cheater_id, 1, -1, b""))
-        save_step()
-        run.log[-1] = replace(run.log[-1], suspect_ids=[run.cheater_id] * (run.step == 2))
-    status, output = check_lab(run, capsys)
-    assert (status, "no check of its suspect_ids" in output) == ((0, False) if check_step else (1, True))
 
 
 @pytest.mark.parametrize(

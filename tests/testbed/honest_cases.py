@@ -1,13 +1,24 @@
 """Runs a swarm of honest workers in the simulator, for the tests of faults that must cost them nothing."""
 
 import contextlib
+from collections import Counter
 
+from swarmpipe.runlog.credit import is_delivered
 from swarmpipe.testbed.scenario import Scenario, SwarmTable
 from swarmpipe.testbed.simulation.settings import SimulationSettings
 from tests.testbed.trust_cases import RUN, Case
 
 
 class HonestCase(Case):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.saved_hop_counts = Counter()  # by node id
+        self.oracle.listeners.append(self._count_saved_hops)
+
+    def _count_saved_hops(self, entry, records):
+        for work in filter(is_delivered, (work for record in records for work in record.work)):
+            self.saved_hop_counts[work.node_id] += sum(len(update.batch_ids) for update in work.updates)
+
     def advance_time(self, duration_s):
         self.world.scheduler.run_until(self.world.scheduler.now + duration_s)
 

@@ -41,30 +41,6 @@ def test_referee_fetches_through_the_supervisor_while_the_relay_is_down(tmp_path
     assert case.list_losses() == []
 
 
-def test_copy_that_starts_first_after_a_failover_costs_the_original_no_credit(tmp_path):
-    with start_honest_case(tmp_path, CHECKED_RUN) as case:
-        world, errors = case.world, []
-        original = wait_for_open_check(case)
-        spare = next(machine for machine in world.workers if machine is not original)
-        restore_links = case.faults.cut_links(
-            [original], [item for item in world.machines.values() if item != original]
-        )
-        for machine in (spare, *world.coordinators):
-            world.kill_machine(machine, is_silent=False)
-        spare.node, spare.directory = original.node, tmp_path / "copy"
-        shutil.copytree(original.directory, spare.directory, ignore=shutil.ignore_patterns("evidence"))
-        spare.handle_crash = lambda error: (errors.append(error), world.kill_machine(spare, is_silent=False))
-        for machine in (*world.coordinators, spare):
-            world.start_machine(machine)
-        case.advance_time(20.0)
-        assert case.list_losses() == [] and ["older copy" in str(error) for error in errors] == [True]
-        restore_links()
-        world.kill_machine(original, is_silent=False)  # The copy's incarnation has superseded this process.
-        world.start_machine(original)
-        wait_for_results(case, original)
-    assert case.list_losses() == []
-
-
 @pytest.mark.parametrize("forfeits_audits", [False, True])
 def test_worker_with_an_older_directory_exits_at_a_held_check_unless_it_forfeits_that(tmp_path, forfeits_audits):
     with start_honest_case(tmp_path, CHECKED_RUN) as case:

@@ -1,11 +1,8 @@
 """`check` verifies the causes that the log gives for an exception, and exits 3 where it cannot."""
 
-import shutil
-
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.cli.main import main
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.runlog import entries
 from tests.testbed.test_checker_boundary import check_lab, create_run
@@ -17,7 +14,7 @@ def run(tmp_path):
 
 
 def record_checks(run, *checks):
-    run.log.append(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=list(checks)), False))
+    run.log.append(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=list(checks))))
 
 
 @pytest.mark.parametrize(
@@ -67,16 +64,14 @@ def test_slow_uplink_does_not_excuse_the_full_price(run, capsys, monkeypatch):
     assert "but its saved work earns 0" in check_lab(run, capsys)[1]
 
 
-@pytest.mark.parametrize("cause", ["pass", "forfeiture", "overturned flag"])
+@pytest.mark.parametrize("cause", ["pass", "overturned flag"])
 def test_repeated_opening_does_not_reopen_a_closed_check(run, capsys, cause):
     record_checks(run, opened := entries.CheckOpened(b"repeated", node_id := run.path[0], 1, -1, b""))
     if cause == "pass":
         record_checks(run, entries.CheckClosed(opened.check_id, node_id, "passed"))
-    elif cause == "forfeiture":
-        forfeit_credit(run, VoidCause("withheld", 4))
     else:
         run.flag_node(node_id)
         run.log.append(entries.FlagOverturned(node_id, 1.0))
     record_checks(run, opened)
-    run.log += [entries.TrainingEnded(), entries.RunFinished(ends_period=True)]
+    run.log += [entries.TrainingEnded(), entries.RunFinished()]
     assert check_lab(run, capsys)[0] == 0

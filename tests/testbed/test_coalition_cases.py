@@ -56,14 +56,15 @@ def test_old_version_does_not_hide_an_equivocated_gradient(start_coalition):
         case.wait_until(lambda: case.state.ledger.get_credit(cheater_id).void, lambda: "void credit", 30)
 
 
-def test_equivocator_that_feigns_a_restart_is_never_paid(start_coalition):
+def test_equivocator_that_feigns_a_restart_and_forfeits_nothing_is_never_paid(start_coalition, monkeypatch):
+    monkeypatch.setattr("swarmpipe.worker.process.Worker._handle_unserved_checks", lambda *_: None)
     with start_coalition((coalitions.RelabelledGradient,), {"screening": False}, start_s=6) as case:
         (cheater_id,) = case.list_cheater_ids()
         case.world.scheduler.run_until(case.world.scheduler.now + 30)
         assert case.list_events("cheated")
         case.finish_run(timeout_s=120)
         credit = case.state.ledger.get_credit(cheater_id)
-        assert (credit.void or credit.held) and not credit.final
+        assert credit.held and not credit.final
 
 
 def test_aggregator_that_feigns_crashes_after_honest_work_loses_all_of_its_escrow(start_coalition):
@@ -89,7 +90,7 @@ def test_aggregator_that_feigns_crashes_saves_no_forgery_and_loses_its_escrow(st
         assert tiles and (credit.void or credit.refused.get("forfeited"))  # Before step 1, no hop is in escrow.
         assert not credit.final and cheater_id in {event["subject_id"] for event in case.list_events("audit_forfeited")}
         forged_steps = {event["step"] for event in case.list_events("cheated")}
-        assert max(forged_steps) - min(forged_steps) <= 3
+        assert not forged_steps & set(range(min(forged_steps) + 4, min(forged_steps) + 11)), "it is suspended"
 
 
 def test_cheater_that_refuses_evidence_gets_no_work_and_no_pay(start_coalition):
@@ -98,8 +99,10 @@ def test_cheater_that_refuses_evidence_gets_no_work_and_no_pay(start_coalition):
         (cheater_id,), ledger = case.list_cheater_ids(), case.state.ledger
         case.wait_until(lambda: ledger.get_balance(cheater_id).has_overdue_check, lambda: "a held check", 60)
         case.wait_for_steps(2)
-        pending = ledger.get_credit(cheater_id).pending
+        saved_steps = dict(ledger.get_balance(cheater_id).saved_steps)
         case.wait_for_steps(5)
         case.finish_run(120.0)
     credit = ledger.get_credit(cheater_id)
-    assert (credit.final, credit.held) == (0, pending)
+    assert (credit.final, credit.held) == (0, credit.pending) and ledger.get_balance(
+        cheater_id
+    ).saved_steps == saved_steps

@@ -29,9 +29,7 @@ def wait_for_exit(case, machine):
 
 def count_resolved_hops(case, machine):
     """Return the hops that the ledger has as saved, and as refused."""
-    balance = case.state.ledger.get_balance(case.get_node(machine).node_id)
-    saved_count = balance.final_hop_count + sum(lot.hop_count for lot in balance.pending_lots)
-    return saved_count, sum(balance.refused_hops.values())
+    return case.saved_hop_counts[case.get_node(machine).node_id], sum(case.get_credit(machine).refused.values())
 
 
 def pause_for_divergence(case):

@@ -53,7 +53,7 @@ def test_worker_that_returns_after_the_finish_answers_is_paid_and_exits(tmp_path
 @pytest.mark.parametrize("is_revoked", [False, True])
 @pytest.mark.parametrize("has_route", [False, True])
 def test_subject_supplies_the_steps_that_the_store_has_released(tmp_path, is_revoked, has_route):
-    run = CHECKED_RUN | {"snapshot_steps": 2, "retained_steps": 8, "screening": False}
+    run = CHECKED_RUN | {"snapshot_steps": 2, "retained_steps": 16, "screening": False}
     with start_honest_case(tmp_path, run, has_trusted_invite=False) as case:
         case.wait_for_steps(3)
         machine = wait_for_open_check(case)

@@ -4,6 +4,7 @@ import contextlib
 from unittest import mock
 
 from swarmpipe.coordinator.audit.logged_checks import LoggedCheck
+from swarmpipe.coordinator.audit.peers import select_peer
 from swarmpipe.runlog.entries import FinishRequested
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
@@ -21,8 +22,12 @@ def suspend_checks():
 
 
 def remove_peers():
-    """Return a context in which the referee gets every check."""
-    return mock.patch("swarmpipe.coordinator.audit.check_table.select_peer", return_value=0)
+    """Return a context in which the referee gets every check and every screen."""
+
+    def select_tile_peer(stage, subject, peers, kind):
+        return select_peer(stage, subject, peers, kind) if kind == "tile" else 0
+
+    return mock.patch("swarmpipe.coordinator.audit.check_table.select_peer", select_tile_peer)
 
 
 class Case(Simulation):

@@ -76,7 +76,7 @@ def test_only_the_assigned_auditor_can_report_and_it_must_attest(harness):
     for outcome in ("passed", "failed"):
         with pytest.raises(ProtocolError, match="lacks its attestation"):
             harness.audits.handle(verifier_id, AuditReport(assignment.task_id, 1, Verdict(outcome)))
-    assert not (harness.list_results() or harness.count_tasks() or harness.audits.suspect_ids)
+    assert not (harness.list_results() or harness.count_tasks() or harness.audits.excluded_ids)
 
 
 def test_report_of_an_auditor_that_has_just_left_counts(harness):
@@ -91,7 +91,7 @@ def test_report_of_an_auditor_that_has_just_left_counts(harness):
 def test_accusation_suspends_the_subject_until_the_referee_refutes_it_and_is_not_paid(harness):
     harness.submit()
     harness.report("failed")
-    assert harness.audits.suspect_ids == {SUBJECT_ID} and not harness.list_admitted()
+    assert harness.audits.excluded_ids == {SUBJECT_ID} and not harness.list_admitted()
     assert harness.report_all("passed") == [REFEREE_ID]
     assert not harness.audits.excluded_ids and harness.list_results()[0].auditor_ids == []
 
@@ -100,10 +100,10 @@ def test_convicted_node_stays_a_suspect_until_its_flag_is_logged(harness):
     harness.submit()
     harness.report_all("failed")
     harness.advance(1)
-    assert harness.audits.suspect_ids == {SUBJECT_ID}
+    assert harness.audits.excluded_ids == {SUBJECT_ID}
     harness.stage.state.apply_entry(NodesFlagged([Flag(SUBJECT_ID, "", b"")]))
     harness.audits.follow_log()
-    assert not harness.audits.suspect_ids and not harness.audits.get_outcomes().checks
+    assert not harness.audits.excluded_ids and not harness.audits.get_outcomes().checks
 
 
 def start_round(harness, contributors):
@@ -243,7 +243,7 @@ def test_second_update_cannot_inherit_the_pass_of_its_sequence(harness):
 def test_overdue_check_excludes_its_subject_until_it_is_answered(small_harness):
     small_harness.submit()
     small_harness.report("unanswered")
-    assert (small_harness.audits.excluded_ids, small_harness.audits.suspect_ids) == ({SUBJECT_ID}, set())
+    assert small_harness.audits.excluded_ids == {SUBJECT_ID}
     small_harness.advance(5)
     small_harness.report("passed")
     assert not small_harness.audits.excluded_ids and small_harness.list_outcomes() == ["passed"]
@@ -517,3 +517,11 @@ def test_every_replayed_hop_is_paid(harness, open_check, expected_hop_count, is_
     harness.save_step()
     credits = map(harness.get_credit, auditor_ids)
     assert [credit.final + credit.pending for credit in credits] == [expected_hop_count] * 2
+
+
+def test_paused_node_gets_no_audits():
+    harness = Harness(node_count=4, audit_rate=1.0)
+    harness.submit(103)
+    harness.report_all("unanswered")
+    harness.submit()
+    assert harness.report_all("passed") == [REFEREE_ID]

@@ -40,7 +40,7 @@ def test_restart_forgets_no_dispute_and_the_settlement_waits_for_it(harness):
     harness.record_outcomes()
     harness.stage.state.apply_entry(TrainingEnded())
     harness.start_scheduler()
-    assert harness.audits.suspect_ids == {SUBJECT_ID} and harness.pop_task()[1].task == task
+    assert harness.audits.excluded_ids == {SUBJECT_ID} and harness.pop_task()[1].task == task
     harness.advance(10_000)
     harness.record_outcomes()
     assert not harness.audits.is_settled()
@@ -76,7 +76,7 @@ def test_alarm_needs_an_error_beyond_the_drift_of_the_other_replicas(drift, erro
         harness.report("passed", errors={"screen_activation": drift})
     harness.submit()
     harness.report("failed", errors={"screen_activation": error})
-    assert (SUBJECT_ID in harness.audits.suspect_ids) == is_suspect and harness.count_tasks() == 1
+    assert (SUBJECT_ID in harness.audits.excluded_ids) == is_suspect and harness.count_tasks() == 1
 
 
 def test_subject_that_serves_only_the_referee_cannot_discredit_its_screener():
@@ -100,7 +100,7 @@ def test_alarm_pauses_nobody_while_most_replicas_have_many_unsaved_updates(node_
         harness.report_all("passed")
     harness.submit()
     harness.report("failed")
-    assert harness.audits.suspect_ids == expected_ids and harness.count_tasks() == 1
+    assert harness.audits.excluded_ids == expected_ids and harness.count_tasks() == 1
 
 
 @pytest.mark.parametrize(("outcome", "expected_ids"), [("unanswered", {SUBJECT_ID}), ("passed", set())])
@@ -202,3 +202,15 @@ def test_only_the_updates_of_a_disputed_node_wait(outcome):
 
 def is_screen_open(harness, update):
     return update.update_id in harness.audits._screens.list_evidence_ids(update.node_id)
+
+
+@pytest.mark.parametrize(
+    ("isolated_ids", "expected_id"), [([104, 105, 106], 103), ([103, 104, 105, 106], REFEREE_ID), ([100], REFEREE_ID)]
+)
+def test_no_screen_crosses_a_partition_or_stays_within_its_minority(isolated_ids, expected_id):
+    harness = Harness(node_count=7, screening=True, screen_interval_hops=1, audit_rate=0.0)
+    for node_id in isolated_ids:
+        harness.stage.members[node_id].is_isolated = True
+    for _ in range(20):
+        harness.submit()
+        assert harness.report("passed")[0] == expected_id

@@ -92,7 +92,7 @@ class Check(abc.ABC):
 class CheckTable:
     def __init__(self, stage: StageContext) -> None:
         self.checks: dict[bytes, Check] = {}  # by each of their task ids
-        self.party_ids: set[int] = set()  # The subjects and accusers of open disputes get no tasks.
+        self.barred_ids: set[int] = set()  # Paused nodes, and the accusers in open disputes, get no tasks.
         self._stage = stage
         self._checks_by_node: defaultdict[int, list[Check]] = defaultdict(list)
         self._task_counts: Counter[tuple[int, str]] = Counter()  # by verifier id and Check.kind
@@ -130,6 +130,8 @@ class CheckTable:
         check, verdict = self.checks[report.task_id], report.verdict
         if sender_id not in (check.verifier_id, check.peer_id):
             return
+        if verdict.outcome == "failed" and sender_id in self.barred_ids:  # A false accuser pauses only one node.
+            verdict = Verdict("deferred", "its verifier is party to another dispute")
         if verdict.outcome in ("passed", "failed"):
             if event := check.read_result(sender_id, report):
                 self._apply_verdict(check, sender_id, verdict, event)
@@ -208,7 +210,7 @@ class CheckTable:
         return None
 
     def _list_free_peers(self, check: Check) -> list[Member]:
-        peers = (peer for peer in check.list_peers(self._stage) if peer.node_id not in self.party_ids)
+        peers = (peer for peer in check.list_peers(self._stage) if peer.node_id not in self.barred_ids)
         return [peer for peer in peers if self._task_counts[peer.node_id, check.kind] < MAX_OPEN_TASKS]
 
     def _create_assignment(self, check: Check, verifier_id: int, source: Contact | None) -> AuditAssignment:

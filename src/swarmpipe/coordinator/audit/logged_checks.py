@@ -51,7 +51,6 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
     """CheckProgress.state"""
 
     state: OpenState = INITIAL_STATE
-    is_accused: bool = False
     screener_id: int = 0
     attestations: list[Signed] = []
     entry_count: int = 0  # of the log when this was written
@@ -66,7 +65,6 @@ class LoggedCheck(Check):
         self.opened = opened
         self.origin = origin
         self.attestations: list[Signed] = []
-        self.is_accused = state == "disputed"  # A replay has failed, even if the check is held by now.
         self.screener_id = 0  # This node raised an alarm on the statement.
         self.is_restored = False  # An earlier supervisor has opened it.
         self.is_unserved = False  # The subject's latest reply to the referee lacked the evidence.
@@ -141,7 +139,6 @@ class LoggedCheck(Check):
         stage = self._log.stage
         if verifier_id in stage.members:
             stage.offenses.record_outcome("auditing", verifier_id, has_failed=verdict is NO_REPORT)
-        self.is_accused |= event == "failed"
         if event == "unanswered" and verifier_id:
             self.is_unserved = verdict.outcome != "unanswered" and self.is_answerable
             self._log.changed_ids.add(self.node_id)
@@ -154,7 +151,7 @@ class LoggedCheck(Check):
         """A failover may repeat a peer's attempt, but must keep every pause and every contradiction."""
         if self.state not in PAUSING_STATES and not self.compare_attestations():
             return Progress()
-        return Progress(self.state, self.is_accused, self.screener_id, list(self.attestations))
+        return Progress(self.state, self.screener_id, list(self.attestations))
 
 
 class CheckLog:
@@ -173,7 +170,6 @@ class CheckLog:
         self.edges = edges
         self.checks: dict[bytes, LoggedCheck] = {}
         self.changed_ids: set[int] = set()
-        self.suspect_ids: set[int] = set()
         self.excluded_ids: set[int] = set()
         self.admitted_sequences: dict[int, int] = {}  # By node id, this is the highest of all its sessions.
         self._table = table
@@ -301,13 +297,10 @@ class CheckLog:
 
     def update_exclusions(self) -> None:
         checks = self.checks.values()
-        disputes = [check for check in checks if check.is_accused]
-        self.suspect_ids = {check.node_id for check in disputes}
-        # A held dispute can last for ever, so it does not keep its accusers from auditing.
-        accusers = ((check.screener_id, *check.read_witnesses()) for check in disputes if check.state == "disputed")
-        self._table.party_ids = self.suspect_ids.union(*accusers)
-        counts = Counter(check.node_id for check in checks if check.hop_count and check.state != "held")
         self.excluded_ids = {check.node_id for check in checks if check.state in PAUSING_STATES and check.is_answerable}
+        accusers = ((check.screener_id, *check.read_witnesses()) for check in checks if check.state == "disputed")
+        self._table.barred_ids = self.excluded_ids.union(*accusers)
+        counts = Counter(check.node_id for check in checks if check.hop_count and check.state != "held")
         self.excluded_ids.update(node_id for node_id, count in counts.items() if count > MAX_BACKLOG_COUNT)
         forfeits = (check for results in self._results.values() for check, _ in results.values() if check.forfeit)
         self.excluded_ids.update(check.node_id for check in forfeits)  # The log refuses its unsaved updates.
@@ -335,7 +328,7 @@ class CheckLog:
         """An attestation does not outlast a flag of its signer, even one that was overturned."""
         progress = read_progress(logged)
         check = LoggedCheck(self, logged.opened, decode(logged.opened.task, Origin), progress.state)
-        check.is_restored, check.is_accused, check.screener_id = True, progress.is_accused, progress.screener_id
+        check.is_restored, check.screener_id = True, progress.screener_id
         for signed in progress.attestations:
             balance = self.stage.state.ledger.get_balance(signed.signer_id)
             if not balance.is_flagged and balance.overturn_entry_count <= progress.entry_count:

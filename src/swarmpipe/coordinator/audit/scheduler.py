@@ -89,11 +89,6 @@ class AuditScheduler:
         """The nodes with a disputed or held check, or with many open ones. They get no work, and their updates wait."""
         return self._log.excluded_ids
 
-    @property
-    def suspect_ids(self) -> set[int]:
-        """The excluded nodes with a statement whose replay has failed."""
-        return self._log.suspect_ids
-
     def handle(self, sender_id: int, message: Message) -> None:
         match message:
             case AuditReport() if check := self._table.checks.get(message.task_id):

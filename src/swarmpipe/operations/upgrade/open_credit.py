@@ -44,7 +44,7 @@ def convert_checks(checks: Iterable[stored.OpenCheck]) -> dict[int, list[entries
             event = entries.CheckOpened(opened.check_id, opened.node_id, opened.step, opened.sequence, task)
             events[check.stage_index].append(event)
             if check.state and decode(check.state, CheckState).is_disputed:
-                state = encode(Progress("disputed", is_accused=True))
+                state = encode(Progress("disputed"))
                 events[check.stage_index].append(entries.CheckProgress(opened.check_id, opened.node_id, state))
     return events
 

@@ -8,11 +8,12 @@ from swarmpipe.testbed.checker.findings import Findings, Promise
 
 
 class LifecycleRules:
-    def __init__(self, total_steps: int, findings: Findings) -> None:
+    def __init__(self, creation: entries.RunCreated, findings: Findings) -> None:
         self.step = -1
         self._findings = findings
         self._weights_hashes: dict[int, int] = {}  # of all stages, by step
-        self._total_steps = total_steps
+        self._total_steps = creation.config.optimizer.total_steps
+        self._is_imported = creation.is_imported  # An earlier release saved the current step.
         self._next_step = self._skipped_count = 0
         self._requested_step: int | None = None  # of a rollback that is not saved yet
         self._remaining_counts: dict[str, int] = {}  # the training steps that may still be saved, by cause
@@ -23,6 +24,8 @@ class LifecycleRules:
                 self._check_step(entry, records)
             case entries.RollbackRequested():
                 self._requested_step = entry.step
+            case entries.ImportFinished():
+                self._is_imported = False
             case entries.RollbackCancelled():
                 self._requested_step = None
             case entries.StepsSkipped():
@@ -52,7 +55,7 @@ class LifecycleRules:
         self._weights_hashes[step] = hash(tuple(record.weights_root for record in records))
         if self._requested_step is not None:
             self._check_rollback(self._requested_step, records)
-        elif step:
+        elif step and not self._is_imported:
             self._check_training_step(records)
 
     def _check_rollback(self, requested_step: int, records: Sequence[StageRecord]) -> None:

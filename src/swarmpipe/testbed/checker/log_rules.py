@@ -40,7 +40,7 @@ class LogRules(LogPosition):
         self.voids = VoidRules(self.flagged_ids)
         self._host_ids = host_ids
         self._reported_indices: set[int] = set()  # of the datasets whose failure has caused a warning
-        self._lifecycle = LifecycleRules(config.optimizer.total_steps, findings)
+        self._lifecycle = LifecycleRules(creation, findings)
         self._mapping = MappingRules(creation, findings)
         self._optimizer = OptimizerRules(findings)
         self._trusted_invite_ids: set[bytes] = set()

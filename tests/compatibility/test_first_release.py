@@ -43,13 +43,15 @@ def test_run_without_the_latest_weights_of_one_stage_is_refused(directory):
 def test_worker_keeps_its_identity(directory, tmp_path, monkeypatch):
     public_key = convert_log(directory / "lab/coordinator-0", tmp_path / "converted").nodes[WORKER_ID].public_key
 
+    authority_pem = (directory / "lab/coordinator-0/authority.pem").read_bytes()
+
     async def grant_incarnation(host, port, fingerprint, request, reply_type, *options):
         if isinstance(request, JoinRequest):  # No earlier release recorded which invite the directory has used.
             verify_join_request(request)
             assert request.public_key == public_key
-            return reply_type(), b""
+            return reply_type(), authority_pem
         statement = request.statement.verify(IncarnationStatement, public_key)
-        return reply_type(statement.min_incarnation), b""
+        return reply_type(statement.min_incarnation), authority_pem
 
     monkeypatch.setattr("swarmpipe.worker.identity.call_anonymously", grant_incarnation)
     invite = Invite([Contact(1, "127.0.0.1", 7400)], AUTHORITY_FINGERPRINT, bytes(16))

@@ -62,6 +62,7 @@ def run(request, tmp_path):
     with open_stored_run(stored.archive_name, tmp_path / "run") as port:
         directory = tmp_path / "run" / stored.path
         assert "admin upgrade" in get_error("ledger", "export", directory)
+        assert "admin upgrade" in get_error("check", directory)
         assert "warning" not in run_command("admin", "upgrade", directory)
         model = directory.with_name(f"{stored.path}-model") if stored.path else directory / "model"
         yield SimpleNamespace(**stored._asdict(), directory=directory, model=model, port=port)
@@ -122,14 +123,15 @@ def test_credit_behind_an_audit_of_another_arithmetic_is_held_without_a_check(ru
     assert "swarmpipe 0.3.0" in error and (run.directory / "evidence.bin").exists()
 
 
-@pytest.mark.parametrize("run", ["0.5.0 lab"], indirect=True)
+@pytest.mark.parametrize("run", ["0.5.0"], indirect=True)
 def test_first_payout_needs_the_last_paid_step(run, tmp_path):
     options = "--budget", 1000, "--currency", "USD", "--output", tmp_path / "payout.csv"
     assert "--paid-through" in get_error("ledger", "payout", run.directory, *options)
-    expected = parse_rows(run_command("ledger", "export", run.directory, "--accounts", "--from-step", 14))
-    run_command("ledger", "payout", run.directory, *options, "--paid-through", 13)
+    expected = parse_rows(run_command("ledger", "export", run.directory, "--accounts", "--from-step", 12))
+    run_command("ledger", "payout", run.directory, *options, "--paid-through", 11)
     credits = {row["account"]: int(row["payable"]) + int(row["compensation"]) for row in expected}
     rows = parse_rows((tmp_path / "payout.csv").read_text())
+    assert any(credits.values())
     assert {row["account"]: int(row["credit"]) for row in rows if row["credit"] != "0"} == {
         account: credit for account, credit in credits.items() if credit
     }

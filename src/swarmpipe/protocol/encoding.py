@@ -14,6 +14,12 @@ from swarmpipe.runtime.errors import ProtocolError
 T = TypeVar("T")
 
 
+class FormatHeader(msgspec.Struct, frozen=True):
+    """Read first, since the other fields of another format may not decode."""
+
+    format_version: int
+
+
 def _encode_config(value: object) -> dict[str, Any]:
     if not isinstance(value, RunConfig):
         raise TypeError(f"values of type {type(value).__name__} cannot be encoded")

@@ -12,7 +12,7 @@ import msgspec
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.contact import ADMIN_ID, FIRST_COORDINATOR_ID, FIRST_RELAY_ID, REFEREE_IDS, Contact, Role
-from swarmpipe.protocol.encoding import decode_json, encode_json
+from swarmpipe.protocol.encoding import FormatHeader, decode_json, encode_json
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UserError
@@ -58,10 +58,11 @@ class LabDirectory:
     @classmethod
     def open(cls, path: Path, role: DirectoryRole | None = None) -> "LabDirectory":
         try:
-            description = decode_json((path / DESCRIPTION_FILE_NAME).read_bytes(), RunDescription)
+            data = (path / DESCRIPTION_FILE_NAME).read_bytes()
+            require_format_version(path, decode_json(data, FormatHeader).format_version, LAB_FORMAT_VERSION)
+            description = decode_json(data, RunDescription)
         except (OSError, msgspec.DecodeError) as error:
             raise UserError(f"{path} is not a directory that `swarmpipe init` wrote: {error}") from error
-        require_format_version(path, description.format_version, LAB_FORMAT_VERSION)
         lab = cls(path, description, Credentials.load(path))
         if role is not None and lab.role != role:
             raise UserError(f"{path} has role={lab.role!r}; expected {role!r}")

@@ -5,12 +5,14 @@ from pathlib import Path
 
 import msgspec
 
+from swarmpipe.protocol.encoding import FormatHeader, decode_json
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.files import check_format_version, write_durably
+from swarmpipe.storage.files import require_format_version, write_durably
 from swarmpipe.testbed.plan import REFEREE_NAME
 from swarmpipe.testbed.scenario import Scenario
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 1  # of the report
+MANIFEST_FORMAT_VERSION = 2
 MANIFEST_FILE_NAME = "testbed.json"
 HISTORY_FILE_NAME = "history.jsonl"
 CONDITIONS_FILE_NAME = "conditions.json"
@@ -25,7 +27,7 @@ MIN_FREE_BYTES = 128 << 20
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     """What the launcher fixes before the first process starts."""
 
-    format_version: int = FORMAT_VERSION
+    format_version: int = MANIFEST_FORMAT_VERSION
     run_id: str
     scenario: Scenario
     addresses: list[str]  # one a machine
@@ -41,11 +43,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 def load_manifest(directory: Path) -> Manifest:
     path = directory / MANIFEST_FILE_NAME
     try:
-        manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
+        require_format_version(
+            path, decode_json(data := path.read_bytes(), FormatHeader).format_version, MANIFEST_FORMAT_VERSION
+        )
+        return msgspec.json.decode(data, type=Manifest)
     except (OSError, msgspec.DecodeError) as error:
         raise UserError(f"{directory} is not a directory that the testbed wrote: {error}") from error
-    check_format_version(path, manifest.format_version, FORMAT_VERSION)
-    return manifest
 
 
 def save_manifest(directory: Path, manifest: Manifest) -> None:

@@ -105,6 +105,7 @@ def upgrade_directory(directory: Path, report: Report) -> None:
             stack.enter_context(lock_directory(path))
         nodes = [Node.open(path) for path in paths]
         if not (old_nodes := [node for node in nodes if not node.is_current]):
+            _upgrade_scenario(directory / "testbed.json")
             return report(f"{directory} is already in the current format.")
         holders = [node for node in nodes if node.has_store]
         needs_store = not all(node.is_fenced or node.is_current for node in holders)
@@ -238,11 +239,10 @@ def _switch_node(node: Node) -> None:
 
 def _upgrade_scenario(path: Path) -> None:
     """Drop the run keys that no longer exist from the manifest of `local`."""
-    if path.exists():
-        manifest = decode_json(path.read_bytes(), dict[str, Any])
+    if path.exists() and (manifest := decode_json(path.read_bytes(), dict[str, Any]))["format_version"] == 1:
         values = manifest["scenario"]["run"]
         manifest["scenario"]["run"] = {key: value for key, value in values.items() if key in RUN_KEYS}
-        write_durably(path, [encode_json(manifest)])
+        write_durably(path, [encode_json(manifest | {"format_version": 2})])
 
 
 def _move_files(paths: Sequence[Path], target_directory: Path) -> None:

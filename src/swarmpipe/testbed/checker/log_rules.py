@@ -34,7 +34,7 @@ class LogRules(LogPosition):
     """Unlike the coordinator, this remembers of every batch of the run whether it is saved."""
 
     def __init__(self, creation: entries.RunCreated, host_ids: Mapping[int, str], findings: Findings) -> None:
-        super().__init__(config := creation.config, findings)
+        super().__init__(creation.config, findings)
         self.worker_ids: dict[int, list[int]] = {}  # by stage, of its latest step with work
         self.is_finished = False
         self.voids = VoidRules(self.flagged_ids)

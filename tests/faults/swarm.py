@@ -63,10 +63,22 @@ class Swarm:
         return read_saved_work(self.directory, {}).state
 
 
-def run_swarm(directory, replica_counts, events, is_done, *, run=None, coordinator_count=1, rtt_ms=30, dataset=None):
+def run_swarm(
+    directory,
+    replica_counts,
+    events,
+    is_done,
+    *,
+    run=None,
+    coordinator_count=1,
+    rtt_ms=30,
+    dataset=None,
+    store="directories",
+):
     """Return the stopped swarm, once is_done(swarm) held, no promise was violated and no node failed by itself."""
     run = {"model": "tiny", "stage_count": len(replica_counts), "rebalance_after_s": 1e6} | (run or {})
     swarm_table = {"replicas_per_stage": replica_counts, "coordinator_count": coordinator_count, "pin_cores": False}
+    swarm_table["store"] = store
     tables = [
         format_table("", {"seed": 1, "duration_s": 2 * TIMEOUT_S} | ({"dataset": str(dataset)} if dataset else {})),
         format_table("[run]", run),

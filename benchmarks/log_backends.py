@@ -40,11 +40,8 @@ class ElapsedTimeTracker(LivenessTracker):
         self._first_seen_s = {}
 
     def observe_heartbeats(self, heartbeats, now_s, term=0):
-        return {
-            index: heartbeat.archived_count
-            for index, heartbeat in heartbeats.items()
-            if now_s - self._first_seen_s.setdefault((index, heartbeat.revision), now_s) < LIVENESS_TIMEOUT_S
-        }
+        ages_s = {i: now_s - self._first_seen_s.setdefault((i, revision), now_s) for i, revision in heartbeats.items()}
+        return [index for index, age_s in ages_s.items() if age_s < LIVENESS_TIMEOUT_S]
 
 
 class LeaseDetector:
@@ -109,7 +106,7 @@ async def measure_latency(name, log):
     await measure_operation("append 1 KiB", lambda index: log.append(index, os.urandom(1024)), 500)
     await measure_operation("read at the end", lambda _: log.read(500), 500)
     await measure_operation("read 256 x 1 KiB", lambda _: log.read(0), 50)
-    await measure_operation("announce", lambda _: log.announce(0, 0), 500)
+    await measure_operation("announce", lambda _: log.announce(0), 500)
     await measure_operation("append 1 MiB", lambda index: log.append(500 + index, os.urandom(1 << 20)), 20)
     await log.close()
 
@@ -128,7 +125,7 @@ def run_coordinator(index, url, output_path):
         while True:
             next_start_s = time.monotonic() + ANNOUNCE_INTERVAL_S
             with contextlib.suppress(UnavailableError):
-                live_indices = list(await detector.announce(index, 0))
+                live_indices = list(await detector.announce(index))
                 with output_path.open("a") as file:
                     file.write(json.dumps([name, index, time.monotonic(), live_indices]) + "\n")
             await asyncio.sleep(next_start_s - time.monotonic())
@@ -190,8 +187,8 @@ async def measure_history(cluster):
     logs = [EtcdLog([url], "/benchmark") for url in cluster.client_urls]
 
     async def send_heartbeats(index):
-        for count in range(4000):
-            await logs[index].announce(index, count)
+        for _ in range(4000):
+            await logs[index].announce(index)
 
     for round_index in range(1, 5):
         await asyncio.gather(*map(send_heartbeats, range(3)))

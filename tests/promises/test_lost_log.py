@@ -27,7 +27,7 @@ def test_single_coordinator_refuses_an_emptied_or_reinstalled_directory(tmp_path
 
         run.start_command("reinstalled", "coordinator", tmp_path / "fresh")
         assert run.wait_for_exit("reinstalled") == 1
-        assert f"the log is empty, but 127.0.0.1:{run.port + 12} has archived" in run.read_log("reinstalled")
+        assert "has archived" in run.read_log("reinstalled") and "the log of 0 entries" in run.read_log("reinstalled")
 
         run.stop_process("referee")
         run.start_command("waiting", "coordinator", tmp_path / "fresh")
@@ -35,12 +35,11 @@ def test_single_coordinator_refuses_an_emptied_or_reinstalled_directory(tmp_path
         assert "has no log, so start" in get_error("status", run.lab / "admin")
         run.start_lab("referee")
         assert run.wait_for_exit("waiting") == 1
-        assert "refusing to start again from step 0" in run.read_log("waiting")
+        assert "the log of 0 entries lacks some of them" in run.read_log("waiting")
 
         run.stop_process("referee")
-        for path in directory.glob("*.sqlite*"):
-            path.unlink()
+        shutil.rmtree(directory / "store")
         run.start_command("emptied", "coordinator", directory)
         assert run.wait_for_exit("emptied") == 1
-        assert "belongs to a started run; refusing to start again from step 0" in run.read_log("emptied")
+        assert "the store lacks entry" in run.read_log("emptied")
         run.check_logs()

@@ -101,15 +101,20 @@ def test_sqlite_log_recovers_from_a_full_disk(tmp_path):
 
 
 @pytest.mark.parametrize("open_file", [Archive, SqliteLog])
-def test_newer_foreign_and_corrupt_files_are_refused(tmp_path, open_file):
+def test_newer_and_foreign_files_are_refused_and_a_corrupt_one_is_moved_away(tmp_path, open_file):
     if coroutine := open_file(tmp_path / "newer").close():
         asyncio.run(coroutine)
     (tmp_path / "truncated").write_bytes((tmp_path / "newer").read_bytes()[:5000])
     execute_script(tmp_path / "newer", "PRAGMA user_version = 3")
     execute_script(tmp_path / "foreign", "CREATE TABLE other (value)")
-    for name, expected in [("newer", "format version 3"), ("foreign", "not a swarmpipe"), ("truncated", "corrupt")]:
+    for name, expected in [("newer", "format version 3"), ("foreign", "not a swarmpipe")]:
         with pytest.raises(UserError, match=expected):
             open_file(tmp_path / name)
+    with pytest.raises(UserError, match="corrupt"):
+        Archive(tmp_path / "truncated", read_only=True)
+    if coroutine := open_file(tmp_path / "truncated").close():
+        asyncio.run(coroutine)
+    assert (tmp_path / "truncated.corrupt").stat().st_size == 5000
 
 
 def test_read_only_archive_is_not_created(tmp_path):

@@ -1,7 +1,6 @@
 """Faults and limits that only the etcd backend has."""
 
 import asyncio
-import base64
 import datetime
 import ipaddress
 import socket
@@ -16,7 +15,6 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage import etcd_log
 from swarmpipe.storage.etcd_client import EtcdClient, RevisionCompactedError
@@ -81,13 +79,13 @@ def test_frozen_leader_is_dropped_and_fenced_while_live_coordinators_stay(cluste
         endpoint_lists = [[urls[leader_index], url] for url in urls]
         async with open_etcd_logs(*endpoint_lists, prefix="/frozen") as logs, asyncio.timeout(60):
             for index, log in enumerate(logs):
-                await retry_until_available(log.announce, index, 0)
+                await retry_until_available(log.announce, index)
             cluster.pause_member(leader_index)
             stale_append = asyncio.create_task(retry_until_available(logs[leader_index].append, 0, b"stale"))
             views = {}
             while views != dict.fromkeys(survivors, survivors):
                 for index in survivors:
-                    views[index] = set(await retry_until_available(logs[index].announce, index, 0))
+                    views[index] = set(await retry_until_available(logs[index].announce, index))
                     assert survivors <= views[index]
                 await asyncio.sleep(0.2)
             assert await retry_until_available(logs[min(survivors)].append, 0, b"successor")
@@ -105,7 +103,7 @@ def test_minority_with_the_old_leader_neither_writes_nor_reads(cluster):
         async with open_etcd_logs(*urls, prefix="/minority") as (minority, majority):
             assert await retry_until_available(minority.append, 0, b"before")
             cluster.partition_members([leader_index])
-            calls = [minority.append(1, b"minority"), minority.read(0), minority.announce(0, 0), minority.compact(1)]
+            calls = [minority.append(1, b"minority"), minority.read(0), minority.announce(0), minority.compact(1)]
             results = asyncio.gather(*calls, return_exceptions=True)
             assert await retry_until_available(majority.append, 1, b"majority")
             assert [type(result) for result in await results] == [UnavailableError] * 4
@@ -126,36 +124,12 @@ def test_writing_twice_the_quota_fits_because_history_is_compacted(cluster, monk
             for index in range(2 * QUOTA_BYTES // len(entry)):
                 assert await retry_until_available(logs[0].append, index, entry)
                 await retry_until_available(logs[0].compact, index)
-                await retry_until_available(logs[index % 2].announce, index % 2, index)
+                await retry_until_available(logs[index % 2].announce, index % 2)
             assert await retry_until_available(logs[1].read, index) == [entry]
             assert await retry_until_available(logs[1].append, index + 1, entry)
         async with open_logs([EtcdClient(urls)]) as (client,):
             with pytest.raises(RevisionCompactedError):
                 await client.call("kv/range", {"key": b"any", "revision": 1}, 30)
-
-    asyncio.run(run())
-
-
-@pytest.mark.parametrize("has_digests", [False, True])
-def test_log_of_format_1_opens_and_excludes_earlier_releases_from_the_first_write(cluster, has_digests):
-    prefix, position = f"/format-1-{has_digests}", LogPosition().add_entry(b"old")
-    values = {"format": b"1", "end": b"1", f"entries/{0:020}": b"old", f"sizes/{0:020}": b"3"}
-    values |= {f"digests/{0:020}": position.digest} if has_digests else {"first": b"%020d" % 0}
-
-    async def run():
-        async def read_key(name):
-            (pair,) = (await client.call("kv/range", {"key": f"{prefix}/{name}".encode()}, 30))["kvs"]
-            return int(base64.b64decode(pair["value"])), int(pair["version"])
-
-        async with open_logs([EtcdClient(cluster.client_urls), EtcdLog(cluster.client_urls, prefix)]) as (client, log):
-            for name, value in values.items():
-                await client.call("kv/put", {"key": f"{prefix}/{name}".encode(), "value": value}, 30)
-            assert await retry_until_available(log.read, 0, 256, LogPosition().digest) == [b"old"]
-            assert (await read_key("format"))[0] == 1
-            assert await retry_until_available(log.append, 1, b"new", position.add_entry(b"new").digest)
-            assert await retry_until_available(log.read, 0, 256, LogPosition().digest) == [b"old", b"new"]
-            end_index, end_version = await read_key("end")
-            assert (await read_key("format"))[0] == 2 == end_index < min(end_version, (await read_key("first"))[0])
 
     asyncio.run(run())
 
@@ -203,7 +177,7 @@ def test_mutual_tls(tmp_path):
         async with open_logs([EtcdLog([url], "/test", tls), EtcdLog([url], "/test")]) as (log, untrusting_log):
             assert await retry_until_available(log.append, 0, b"entry")
             with pytest.raises(UnavailableError):
-                await untrusting_log.announce(0, 0)
+                await untrusting_log.announce(0)
 
     with socket.socket() as reservation:
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)

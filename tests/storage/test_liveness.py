@@ -1,14 +1,14 @@
-from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
+from swarmpipe.storage.liveness import LivenessTracker
 
 
 def observe_silent_peer(tracker, times_s, term=1):
-    return [1 in tracker.observe_heartbeats({1: Heartbeat(7, 0)}, time_s, term) for time_s in times_s]
+    return [1 in tracker.observe_heartbeats({1: 7}, time_s, term) for time_s in times_s]
 
 
 def test_new_tracker_waits_the_full_timeout_and_a_heartbeat_revives():
     tracker = LivenessTracker()
     assert observe_silent_peer(tracker, [100, 100.5, 101, 101.5, 102]) == [True] * 4 + [False]
-    assert tracker.observe_heartbeats({1: Heartbeat(8, 42)}, 102.5, 1) == {1: 42}
+    assert tracker.observe_heartbeats({1: 8}, 102.5, 1) == [1]
 
 
 def test_paused_observer_needs_four_observations():

@@ -137,12 +137,12 @@ def test_entries_and_compaction_survive_a_full_restart(backend):
 
 def test_announce_drops_a_silent_coordinator_until_it_returns(backend):
     async def run_case(first, second):
-        assert await first.announce(0, 0) == {0: 0}
-        assert await second.announce(1, 7) == {0: 0, 1: 7}
+        assert await first.announce(0) == [0]
+        assert await second.announce(1) == [0, 1]
         async with asyncio.timeout(60):
-            while await second.announce(1, 7) != {1: 7}:
+            while await second.announce(1) != [1]:
                 await asyncio.sleep(0.2)
-        await first.announce(0, 0)
-        assert await second.announce(1, 7) == {0: 0, 1: 7}
+        await first.announce(0)
+        assert await second.announce(1) == [0, 1]
 
     run_clients(backend, run_case, 2)

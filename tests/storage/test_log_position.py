@@ -58,7 +58,7 @@ def test_log_refuses_a_reader_with_a_longer_or_another_history(run_with_log, com
         assert await read_after(log, ENTRIES[:3]) == ENTRIES[3:]
         assert await read_after(log, ENTRIES) == []
         for history in ([*ENTRIES, b"lost"], [b"other", *ENTRIES[1:]], [b"other", *ENTRIES[1:3]]):
-            with pytest.raises(DivergedLogError, match="admin restore"):
+            with pytest.raises(DivergedLogError, match="the log lacks entry"):
                 await read_after(log, history)
 
     run_with_log(run_case)
@@ -124,17 +124,6 @@ def test_damaged_archive_entry_is_never_returned_and_only_the_original_repairs_i
         assert archive.repair_entries(index, [ENTRIES[index]]) == 1
         assert (archive.find_damaged_index(), archive.read_entries(0, 10)) == (None, ENTRIES)
         assert archive.read_position() == compute_position(ENTRIES)
-
-
-@pytest.mark.parametrize("read_only", [True, False])
-def test_archive_of_version_1_has_the_same_positions(tmp_path, read_only):
-    with closing(Archive(tmp_path / "archive")) as archive:
-        archive.append_entries(0, ENTRIES)
-    execute_script(archive.path, "DROP TABLE digests; PRAGMA user_version = 1")
-    with closing(Archive(archive.path, read_only=read_only)) as archive:
-        assert archive.read_entries(1, 2) == ENTRIES[1:3]
-        assert all(archive.contains_position(compute_position(ENTRIES[:count])) for count in range(5))
-        assert not archive.contains_position(compute_position([b"other", *ENTRIES[1:]]))
 
 
 def test_full_database_can_be_read_and_compacted(tmp_path):

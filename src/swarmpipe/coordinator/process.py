@@ -224,7 +224,7 @@ class Coordinator:
             await self.log.require_position(message.position, f"{peer.role} {peer.node_id} at {connection.remote_host}")
         except DivergedLogError as error:
             if peer.role == "admin":  # A file that the operator has misplaced must not stop the lab.
-                return Page([], rejection=str(error))
+                return Page([], rejection=f"the operator's cache is no copy of the live log: {error}")
             raise
         if peer.role == "referee":
             self.log.witness_ids.add(peer.node_id)
@@ -255,7 +255,7 @@ class Coordinator:
         for coroutine in (leader.run(), supervisors.run(), supervisors.refill_leases(), self._follow_log(supervisors)):
             tasks.spawn_service(coroutine)
         tasks.spawn_service(supervisors.referees.monitor.run())
-        tasks.spawn_service(self.replica.run_repairs())
+        tasks.spawn_service(self.replica.run_repairs(self.store_node.damaged_keys if self.store_node else set()))
         tasks.spawn_service(self.log.probe_store())
         tasks.spawn_service(self._poll_liveness(tasks))
         tasks.spawn_service(self._announce_presence(supervisors))
@@ -273,6 +273,8 @@ class Coordinator:
             return Page([], rejection=rejection)
         if (page := await self._record_witness(connection, message)).rejection:
             return page
+        if peer.role == "admin" and (reason := self.log.find_missing_witness()):
+            return Page([], rejection=reason)
         is_current = (log_age_s := time.monotonic() - self.log_read_time) <= MAX_CURRENT_LOG_AGE_S
         if is_current or start == self.replica.entry_count:
             if message.is_linearizable:
@@ -351,19 +353,19 @@ class Coordinator:
         while True:
             with contextlib.suppress(UnavailableError):
                 if not self.log_error:
-                    archived_counts = await self.log.log.announce(self.index, self.replica.entry_count)
+                    announced_indices = await self.log.log.announce(self.index)
                     self.links.record_poll(self.state.list_supervisor_contacts(coordinators).values())
                     poll_count += 1
-                    heard_polls |= dict.fromkeys(archived_counts, poll_count)
+                    heard_polls |= dict.fromkeys(announced_indices, poll_count)
                     # A busy coordinator can miss its heartbeats, but unlike a crashed one it keeps its connections.
                     heard = {index for index, count in heard_polls.items() if count >= poll_count - extra_poll_count}
                     heard |= self.links.list_contacts().keys() & self.state.supervisor_indices
                     connected = {i for i in indices if self.endpoint.get_connection(coordinators[i].node_id)}
-                    live_indices = [i for i in indices if i in archived_counts or i in heard & connected]
+                    live_indices = [i for i in indices if i in announced_indices or i in heard & connected]
                     if live_indices != self.live_indices:  # after a partition, workers need time to reach it again
                         self.live_indices, self._role_change_time = live_indices, time.monotonic()
                     may_elect = (
-                        len(archived_counts) == len(indices)
+                        len(announced_indices) == len(indices)
                         or self.state.leader_index >= 0
                         or time.monotonic() > start_time + FIRST_ELECTION_WAIT_S
                     )

@@ -9,7 +9,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.runlog import stored_log
 from swarmpipe.runlog.decoding import decode_entry
-from swarmpipe.runlog.entries import Entry, Proposal
+from swarmpipe.runlog.entries import Entry, KeyIssued, Proposal
 from swarmpipe.runlog.lab_directories import RunDescription
 from swarmpipe.runlog.messages import CountEntries, LogAdvanced
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
@@ -126,7 +126,7 @@ class ReplicatedLog:
             position, (entry, records) = self.replica.position, proposal
             data = encode(entry)
             try:
-                if reason := self.find_missing_witness():
+                if (reason := self.find_missing_witness()) and not isinstance(entry, KeyIssued):  # of a new referee
                     raise UnavailableError(reason)
                 await stored_log.put_records(self._store, records)
                 if is_appended := await self.log.append(position.entry_count, data, position.add_entry(data).digest):
@@ -199,8 +199,6 @@ class ReplicatedLog:
 
     async def _handle_count(self, connection: Connection, message: CountEntries) -> int:
         if message.needs_quorum:
-            if reason := self.find_missing_witness():
-                raise UnavailableError(reason)
             await complete_despite_cancellation(self.catch_up())
         return self.replica.entry_count
 

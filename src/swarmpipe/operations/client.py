@@ -1,7 +1,6 @@
 """The operator's authenticated connection to a live run."""
 
 import asyncio
-import sys
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, closing, suppress
@@ -13,7 +12,6 @@ import msgspec
 
 from swarmpipe.operations.messages import GetSettings, RunSettings
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.log_position import DivergedLogError
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import OperatorEntry
 from swarmpipe.runlog.lab_directories import LabDirectory
@@ -45,7 +43,7 @@ class LiveRun:
     async def connect(self) -> AsyncIterator["AdminClient"]:
         endpoint = Endpoint(self.admin.credentials)
         try:
-            yield AdminClient(endpoint, self.coordinators, self.admin.path / LOG_CACHE_FILE_NAME)
+            yield AdminClient(endpoint, self.coordinators)
         finally:
             await endpoint.close()
 
@@ -58,10 +56,9 @@ class LiveRun:
 
 
 class AdminClient(CoordinatorClient):
-    def __init__(self, endpoint: Endpoint, contacts: Sequence[Contact], cache_path: Path | None = None) -> None:
+    def __init__(self, endpoint: Endpoint, contacts: Sequence[Contact]) -> None:
         super().__init__(endpoint, contacts)
         self.store = GatewayStore(endpoint, contacts)
-        self._cache_path = cache_path
 
     async def query(self, message: msgspec.Struct, reply_type: type[T]) -> T:
         """Return the first coordinator's answer to a read-only request."""
@@ -83,30 +80,16 @@ class AdminClient(CoordinatorClient):
         return (await self.query(GetSettings(), RunSettings)).referees
 
     async def commit_entry(self, entry: OperatorEntry, is_confirmed: bool = False) -> None:
-        await self.commit_uncached_entry(entry, is_confirmed)
-        await self.cache_entries()
-
-    async def commit_uncached_entry(self, entry: OperatorEntry, is_confirmed: bool = False) -> None:
-        """Return once the leader has committed entry to the log. cache_entries must follow."""
+        """Return once the leader has committed entry to the log."""
         await self.wait_for_start()
         if rejection := await self.submit_entry(entry, is_confirmed, COMMIT_TIMEOUT_S):
             raise UserError(rejection)
-
-    async def cache_entries(self) -> None:
-        """Copy the committed entries to the cache, where a restore finds them. A new cache downloads the whole log."""
-        if self._cache_path:
-            try:
-                await update_log_cache(self, self._cache_path)
-            except (UserError, UnavailableError, OSError) as error:
-                print(f"swarmpipe: the command took effect, but {self._cache_path} lacks it: {error}", file=sys.stderr)
 
 
 async def update_log_cache(client: AdminClient, path: Path) -> None:
     with closing(Archive(path)) as cache:
         try:
             await _update_cache(cache, client)
-        except DivergedLogError as error:
-            raise DivergedLogError(f"{path} is no copy of the live log: {error}") from error
         except DamagedArchiveError as error:  # The caller takes an UnavailableError for a lab that is down.
             raise UserError(str(error)) from error
 
@@ -135,7 +118,7 @@ async def _update_cache(cache: Archive, client: AdminClient) -> None:
     while True:
         position = replica.position
         if (page := await call_first_available(client.contacts, read_page)).rejection:
-            raise DivergedLogError(page.rejection)
+            raise UserError(f"cannot update {cache.path}: {page.rejection}")
         await replica.extend(position.entry_count, page.items)
         if replica.entry_count >= entry_count:
             return

@@ -34,8 +34,7 @@ async def import_invites(client: AdminClient, admin: LabDirectory, table: Invite
     try:
         for start in range(0, len(invites), ENTRY_INVITE_COUNT):
             records = [record for record, _ in invites[start:][:ENTRY_INVITE_COUNT]]
-            await client.commit_uncached_entry(InvitesImported(records))
+            await client.commit_entry(InvitesImported(records))
         partial_path.rename(output_path)
     finally:
         partial_path.unlink(missing_ok=True)
-    await client.cache_entries()

@@ -38,12 +38,10 @@ def generate_invite(
 async def print_new_invite(
     client: AdminClient, admin: LabDirectory, account: str, max_node_count: int, is_trusted: bool
 ) -> None:
-    """The invite cannot be shown again, so it is printed before the update of the cache, which can be interrupted."""
     fingerprint = compute_fingerprint(admin.credentials.authority_pem)
     record, invite = generate_invite(admin.description.coordinators, fingerprint, account, max_node_count, is_trusted)
-    await client.commit_uncached_entry(InviteCreated(record))
+    await client.commit_entry(InviteCreated(record))
     print(invite, flush=True)
-    await client.cache_entries()
 
 
 async def list_invites(client: AdminClient) -> str:

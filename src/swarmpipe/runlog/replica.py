@@ -7,6 +7,7 @@ import functools
 import itertools
 import sys
 from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Set as AbstractSet
 
 from swarmpipe.ledger.transfers import Totals
 from swarmpipe.protocol.log_position import DivergedLogError
@@ -17,7 +18,7 @@ from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, RunFi
 from swarmpipe.runlog.ledger_index import Frame, LedgerIndex, create_frame
 from swarmpipe.runlog.snapshot import SnapshotCodec
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runlog.stored_log import fetch_entries, fetch_records
+from swarmpipe.runlog.stored_log import LOG_PREFIX, RECORD_PREFIX, EntryKey, fetch_entries, fetch_records
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive, DamagedArchiveError, TableRow
 from swarmpipe.store.base import Store
@@ -226,6 +227,17 @@ async def repair_archive(store: Store, archive: Archive) -> None:
         await copy_records(store, archive, sorted(archive.missing_digests))
 
 
+def read_stored_object(archive: Archive, key: str) -> bytes | None:
+    """Return the archive's copy of the entry or stage record that the store keeps under key."""
+    if key.startswith(RECORD_PREFIX):
+        return archive.get_blob(bytes.fromhex(key.rpartition("/")[2]))
+    if key.startswith(LOG_PREFIX):
+        entry_key = EntryKey.parse(key)
+        if archive.read_position(entry_key.entry_index + 1).digest.hex() == entry_key.digest:
+            return archive.read_entries(entry_key.entry_index, 1)[0]
+    return None
+
+
 class LogReplica:
     """Archives each entry with its stage records, then applies it and calls the listeners."""
 
@@ -284,9 +296,12 @@ class LogReplica:
                 if self._replay.is_snapshot_due:
                     await self._replay.save_snapshot_in_thread()
 
-    async def run_repairs(self) -> None:
-        """Fetch again whatever a read of the archive finds damaged."""
+    async def run_repairs(self, damaged_keys: AbstractSet[str] = frozenset()) -> None:
+        """Repair the archive from the store, and the store's damaged_keys, which may have no other copy, from it."""
         while True:
             await asyncio.sleep(REPAIR_INTERVAL_S)
             with contextlib.suppress(UnavailableError, OSError):
+                for key in sorted(damaged_keys):
+                    if data := await self.archive.run_in_thread(read_stored_object, self.archive, key):
+                        await self._store.put(key, data)
                 await repair_archive(self._store, self.archive)

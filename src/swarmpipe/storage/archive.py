@@ -19,23 +19,12 @@ Result = TypeVar("Result")
 
 THREAD_COUNT = 4
 VERIFY_ENTRY_COUNT = 256  # in each transaction of find_damaged_index
-_DIGESTS_VERSION = 2  # the first version that has the table of digests
 _REMEDY = "it is only a cache, so stop its process and move the file away with its -wal file"
 # A damaged header can give a value any type.
 _ENTRIES_QUERY = (
     "SELECT entry_index, CAST(COALESCE(data, '') AS BLOB) FROM entries "
     "WHERE entry_index >= ? AND entry_index < ? ORDER BY entry_index"
 )
-
-
-def _add_digests(connection: sqlite3.Connection) -> None:
-    """Hash the entries of a version 1 file. Its snapshot and index have no checksums, so a replay replaces them."""
-    if not connection.execute("SELECT 1 FROM digests").fetchone():
-        position = LogPosition()
-        for _, data in connection.execute(_ENTRIES_QUERY, (0, _count_rows(connection, "entries"))):
-            _write_digest(connection, position := position.add_entry(data))
-        connection.execute("DELETE FROM snapshot")
-        connection.execute("DROP TABLE IF EXISTS index_rows")
 
 
 _SCHEMA = Schema(
@@ -48,8 +37,6 @@ _SCHEMA = Schema(
         "CREATE TABLE IF NOT EXISTS blobs (digest BLOB PRIMARY KEY, data BLOB NOT NULL)",
         "CREATE TABLE IF NOT EXISTS snapshot (id INTEGER PRIMARY KEY, entry_count INTEGER, digest BLOB, data BLOB)",
     ],
-    migrate=_add_digests,
-    remedy=_REMEDY,
 )
 # The first snapshot creates these tables. Like the snapshot, they are derived from the log.
 _SNAPSHOT_STATEMENTS = (
@@ -89,7 +76,6 @@ class Archive:
         self._is_closed = False
         self._pin: tuple[Snapshot | None, int] | None = None  # with the entry count
         self._database = Database(path, _SCHEMA, read_only=read_only)
-        self._has_digests = self._database.version >= _DIGESTS_VERSION
         self._executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="archive")
 
     @classmethod
@@ -256,9 +242,7 @@ class Archive:
             return int(connection.execute(query, (after_kind,)).fetchone()[0]) if has_rows else 0
 
     def load_snapshot(self) -> Snapshot | None:
-        """Return None if the snapshot is missing or its data is corrupt, or if its index has no checksums."""
-        if not self._has_digests:
-            return None
+        """Return None if the snapshot is missing or its data is corrupt."""
         if self._pin:
             return (
                 pinned._replace(tables={i: dict(rows) for i, rows in pinned.tables.items()})
@@ -286,12 +270,12 @@ class Archive:
     def _count_entries(self, connection: sqlite3.Connection) -> int:
         if self._pin:
             return self._pin[1]
-        return max(_count_rows(connection, "entries"), _count_rows(connection, "digests") if self._has_digests else 0)
+        return max(_count_rows(connection, "entries"), _count_rows(connection, "digests"))
 
     def _read_position(self, connection: sqlite3.Connection, entry_count: int | None) -> LogPosition:
         stored_count = self._count_entries(connection)
         stop = stored_count if entry_count is None else min(entry_count, stored_count)
-        start = max(0, stop - 1) if self._has_digests else 0
+        start = max(0, stop - 1)
         position = LogPosition(start, _read_digest(connection, start))
         for entry in self._iterate_entries(connection, start, stop):
             position = position.add_entry(entry)
@@ -300,10 +284,10 @@ class Archive:
     def _iterate_entries(self, connection: sqlite3.Connection, start: int, stop: int) -> Iterator[bytes]:
         if start >= (stop := min(stop, self._count_entries(connection))):
             return
-        position = LogPosition(start, _read_digest(connection, start) if self._has_digests else b"")
+        position = LogPosition(start, _read_digest(connection, start))
         for index, entry in connection.execute(_ENTRIES_QUERY, (start, stop)):
             digest = position.add_entry(entry).digest
-            if index != position.entry_count or (self._has_digests and digest != _read_digest(connection, index + 1)):
+            if index != position.entry_count or digest != _read_digest(connection, index + 1):
                 break
             position = LogPosition(index + 1, digest)
             yield entry
@@ -313,7 +297,7 @@ class Archive:
 
     def _query_index(self, condition: str, kind: str, *bounds: int) -> list[tuple[int, bytes]]:
         with self._database.begin_read() as connection:
-            if not self._has_digests or not _has_table(connection, "index_rows"):
+            if not _has_table(connection, "index_rows"):
                 return []
             columns = "entry_index, digest, CAST(COALESCE(data, '') AS BLOB)"
             query = f"SELECT {columns} FROM index_rows WHERE kind = ? AND {condition}"

@@ -5,7 +5,7 @@ import os
 import sqlite3
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,18 +20,31 @@ class Schema(NamedTuple):
     name: str
     application_id: int
     version: int
-    statements: Sequence[str]  # also executed on a file of an earlier version
-    migrate: Callable[[sqlite3.Connection], None] | None = None  # follows statements, in the same transaction
-    remedy: str = ""  # for a corrupt file
+    statements: Sequence[str]
+    fill: Callable[[sqlite3.Connection], None] | None = None  # follows statements, in the same transaction
+
+
+class _DiscardedError(UserError):
+    """The file was corrupt, and has been moved away."""
 
 
 class Database:
-    """Usable from any thread. I/O failures raise OSError; a corrupt, foreign or newer file raises UserError."""
+    """Usable from any thread. I/O failures raise OSError; a corrupt, foreign or newer file raises UserError.
+
+    Every such file can be rebuilt from the store's objects, so a writer moves a corrupt one away and starts a new one.
+    """
 
     def __init__(self, path: Path, schema: Schema, *, read_only: bool = False) -> None:
         self._path = path
-        self._remedy = schema.remedy
+        self._is_discardable = not read_only
         self._lock = threading.Lock()
+        try:
+            self._connect(schema, read_only)
+        except _DiscardedError:
+            self._connect(schema, read_only)
+
+    def _connect(self, schema: Schema, read_only: bool) -> None:
+        path = self._path
         try:
             if not read_only:
                 create_directory(path.parent)
@@ -97,8 +110,8 @@ class Database:
         with self.begin_write() as connection:
             for statement in schema.statements:
                 connection.execute(statement)
-            if schema.migrate:
-                schema.migrate(connection)
+            if schema.fill:
+                schema.fill(connection)
             connection.execute(f"PRAGMA application_id = {schema.application_id}")
             connection.execute(f"PRAGMA user_version = {schema.version}")
         sync_directory(self._path.parent)
@@ -114,4 +127,9 @@ class Database:
         except sqlite3.DatabaseError as error:
             if type(error) is not sqlite3.DatabaseError:  # The subclasses report programming errors.
                 raise
-            raise UserError(f"{self._path} is corrupt: {error}{self._remedy and '; ' + self._remedy}") from error
+            if not self._is_discardable:
+                raise UserError(f"{self._path} is corrupt: {error}; move it away with its -wal file") from error
+            for suffix in ("-wal", "-shm", ""):
+                with suppress(FileNotFoundError):
+                    os.replace(f"{self._path}{suffix}", f"{self._path}.corrupt{suffix}")
+            raise _DiscardedError(f"{self._path} was corrupt: {error}; the next start rebuilds it") from error

@@ -4,11 +4,10 @@ Keys under the prefix, with decimal values:
 
     format          FORMAT_VERSION
     end             the number of entries ever appended; absent at 0
-    first           only in an upgraded log, where it makes releases up to 0.4.0 treat every entry as compacted
     entries/INDEX   one entry, unless it is compacted
     sizes/INDEX     its length, because etcd can limit a range only by key count
     digests/INDEX   the binary digest of the LogPosition after it; the last compacted entry keeps it
-    heartbeats/I    coordinator I's archived_count; its mod_revision changes with each heartbeat
+    heartbeats/I    empty; its mod_revision changes with each heartbeat
 """
 
 import asyncio
@@ -21,7 +20,7 @@ from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.etcd_client import EtcdClient, EtcdTls, Json, RevisionCompactedError
 from swarmpipe.storage.files import check_format_version
-from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
+from swarmpipe.storage.liveness import LivenessTracker
 from swarmpipe.storage.log import CompactedError, check_entry_size, verify_page
 
 __all__ = ["EtcdLog", "EtcdTls"]
@@ -46,14 +45,13 @@ class EtcdLog:
         self._prefix = prefix.rstrip("/")
         self._format_key = self._get_key("format")
         self._end_key = self._get_key("end")
-        self._format_version: int | None = None  # None until it is read
+        self._is_format_checked = False
         self._liveness = LivenessTracker()
         self._compacted_revision = 0
         self._history_compaction: asyncio.Task[None] | None = None
 
     async def append(self, index: int, entry: bytes, digest: bytes = b"") -> bool:
         check_entry_size(entry)
-        await self._upgrade_format(REQUEST_TIMEOUT_S)
         key = self._get_indexed_key("entries", index)
         # Comparing the absence of key instead would accept compacted indices and gaps.
         reply = await self._run_transaction(
@@ -96,21 +94,17 @@ class EtcdLog:
         """The transaction has no put, which etcd refuses when its quota is exceeded."""
         await self._run_transaction(success=self._delete_entries(min(index, await self._read_end())))
 
-    async def announce(self, coordinator_index: int, archived_count: int) -> dict[int, int]:
+    async def announce(self, coordinator_index: int) -> list[int]:
         operations = [
-            _put_value(self._get_key(f"heartbeats/{coordinator_index}"), b"%d" % archived_count),
+            _put_value(self._get_key(f"heartbeats/{coordinator_index}"), b""),
             _get_range(self._get_key("heartbeats/0"), self._get_key("heartbeats/:")),  # ":" follows "9".
         ]
         try:
-            await self._upgrade_format(ANNOUNCE_TIMEOUT_S)
             reply = await self._run_transaction(success=operations, timeout_s=ANNOUNCE_TIMEOUT_S)
         except BaseException:
             self._liveness.record_outage()
             raise
-        heartbeats = {
-            _decode_index(pair): Heartbeat(int(pair["mod_revision"]), int(_decode_value(pair)))
-            for pair in _get_pairs(reply, 1)
-        }
+        heartbeats = {_decode_index(pair): int(pair["mod_revision"]) for pair in _get_pairs(reply, 1)}
         self._schedule_history_compaction(int(reply["header"]["revision"]))
         return self._liveness.observe_heartbeats(heartbeats, time.monotonic(), int(reply["header"]["raft_term"]))
 
@@ -148,7 +142,7 @@ class EtcdLog:
         ]
 
     async def _run_transaction(self, *, timeout_s: float = REQUEST_TIMEOUT_S, **transaction: list[Json]) -> Json:
-        if self._format_version is None:
+        if not self._is_format_checked:
             await self._check_format(timeout_s)
         return await self._client.call("kv/txn", transaction, timeout_s)
 
@@ -160,28 +154,7 @@ class EtcdLog:
             transaction = {"compare": [_compare_version(self._format_key, 0)], "success": initialization}
             await self._client.call("kv/txn", transaction, timeout_s)
         check_format_version(f"The etcd log under {self._prefix!r}", version, FORMAT_VERSION)
-        self._format_version = version or FORMAT_VERSION
-
-    async def _upgrade_format(self, timeout_s: float) -> None:
-        """Exclude the coordinators of earlier releases, which would apply their rules to this release's entries.
-
-        One that starts refuses FORMAT_VERSION. One that runs appends only while the version of "end" equals its value,
-        and reads only from the index in "first".
-        """
-        while self._format_version != FORMAT_VERSION:
-            reply = await self._run_transaction(success=[_get_range(self._end_key)], timeout_s=timeout_s)
-            if self._format_version == FORMAT_VERSION:
-                return
-            end_index = _decode_integer(reply, 0)
-            operations = [
-                _put_value(self._format_key, b"%d" % FORMAT_VERSION),
-                _put_value(self._get_key("first"), _encode_index(1 << 62)),
-                *([_put_value(self._end_key, b"%d" % end_index)] if end_index else []),
-            ]
-            comparisons = [self._compare_end(end_index)]
-            reply = await self._run_transaction(compare=comparisons, success=operations, timeout_s=timeout_s)
-            if reply.get("succeeded"):
-                self._format_version = FORMAT_VERSION
+        self._is_format_checked = True
 
     def _schedule_history_compaction(self, current_revision: int) -> None:
         revision = current_revision - RETAINED_REVISION_COUNT

@@ -1,17 +1,11 @@
 """Failure detection from heartbeat revisions. Performs no I/O and compares no clocks of different machines."""
 
 from collections.abc import Mapping
-from typing import NamedTuple
 
 LIVENESS_TIMEOUT_S = 2.0
 # An observer that was paused or starved has no evidence that others could write meanwhile. With this cap, a
 # coordinator is dropped only after the observer has completed at least 4 heartbeats since that coordinator's last.
 MAX_COUNTED_INTERVAL_S = 0.5
-
-
-class Heartbeat(NamedTuple):
-    revision: int  # Changes with each heartbeat of one coordinator.
-    archived_count: int
 
 
 class LivenessTracker:
@@ -31,18 +25,14 @@ class LivenessTracker:
     def record_outage(self) -> None:
         self._previous_time_s = None
 
-    def observe_heartbeats(self, heartbeats: Mapping[int, Heartbeat], now_s: float, term: int = 0) -> dict[int, int]:
-        """Return the archived_count of each live coordinator."""
+    def observe_heartbeats(self, revisions: Mapping[int, int], now_s: float, term: int = 0) -> list[int]:
+        """Return the indices of the live coordinators. A coordinator's revision changes with each heartbeat."""
         interval_s = 0.0
         if self._previous_time_s is not None and term == self._previous_term:
             interval_s = min(now_s - self._previous_time_s, MAX_COUNTED_INTERVAL_S)
         self._previous_time_s, self._previous_term = now_s, term
-        for index, heartbeat in heartbeats.items():
-            is_unchanged = self._revisions.get(index) == heartbeat.revision
+        for index, revision in revisions.items():
+            is_unchanged = self._revisions.get(index) == revision
             self._silence_s[index] = self._silence_s[index] + interval_s if is_unchanged else 0.0
-            self._revisions[index] = heartbeat.revision
-        return {
-            index: heartbeat.archived_count
-            for index, heartbeat in heartbeats.items()
-            if self._silence_s[index] < LIVENESS_TIMEOUT_S
-        }
+            self._revisions[index] = revision
+        return [index for index in revisions if self._silence_s[index] < LIVENESS_TIMEOUT_S]

@@ -1,4 +1,4 @@
-"""The ordered compare-and-swap log that holds every durable decision."""
+"""The ordered compare-and-swap log that orders every durable decision."""
 
 from collections.abc import Mapping, Sequence
 from typing import Protocol
@@ -7,11 +7,11 @@ from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 
 # etcd refuses requests above 1.5 MiB by default. Both backends enforce one limit, so that they are interchangeable.
 MAX_ENTRY_BYTES = 1 << 20
-LOST_LOG_HINT = "check the etcd endpoints and the data directories, or use `swarmpipe admin restore`"
+LOST_LOG_HINT = "check the etcd endpoints; at its next start, a log that is empty or old continues from the store"
 
 
 class CompactedError(Exception):
-    """The requested entry is compacted or damaged. The caller must fetch entries below first_index from an archive."""
+    """The requested entry is compacted or damaged. The caller must fetch entries below first_index from the store."""
 
     def __init__(self, start: int, first_index: int) -> None:
         super().__init__(
@@ -30,7 +30,7 @@ class OrderedLog(Protocol):
         UnavailableError or cancellation the write may still happen at any later time, until index is taken. Two
         writers that append identical bytes both get True, so an entry that confers a right must name its writer.
 
-        digest is that of the LogPosition after entry. The entries of releases before 0.5.0 have none.
+        digest is that of the LogPosition after entry.
         """
 
     async def read(self, start: int, limit: int = 256, digest: bytes = b"") -> list[bytes]:
@@ -45,8 +45,8 @@ class OrderedLog(Protocol):
     async def compact(self, index: int) -> None:
         """Drop the existing entries below index."""
 
-    async def announce(self, coordinator_index: int, archived_count: int) -> dict[int, int]:
-        """Publish a heartbeat and return the archived_count of each live coordinator, the caller included.
+    async def announce(self, coordinator_index: int) -> list[int]:
+        """Publish a heartbeat and return the indices of the live coordinators, the caller included.
 
         Call it every 0.4 s, from one task. See LivenessTracker for the definition of live.
         """

@@ -10,8 +10,8 @@ from typing import TypeVar
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.database import Database, Schema
-from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
-from swarmpipe.storage.log import LOST_LOG_HINT, CompactedError, check_entry_size, verify_page
+from swarmpipe.storage.liveness import LivenessTracker
+from swarmpipe.storage.log import CompactedError, check_entry_size, verify_page
 
 Result = TypeVar("Result")
 
@@ -24,10 +24,8 @@ _SCHEMA = Schema(
         "CREATE TABLE IF NOT EXISTS digests (entry_index INTEGER PRIMARY KEY, digest BLOB NOT NULL)",
         "CREATE TABLE IF NOT EXISTS bounds (id INTEGER PRIMARY KEY, first_index INTEGER, end_index INTEGER)",
         "INSERT OR IGNORE INTO bounds VALUES (0, 0, 0)",
-        "CREATE TABLE IF NOT EXISTS heartbeats "
-        "(coordinator_index INTEGER PRIMARY KEY, revision INTEGER, archived_count INTEGER)",
+        "CREATE TABLE IF NOT EXISTS heartbeats (coordinator_index INTEGER PRIMARY KEY, revision INTEGER)",
     ],
-    remedy=LOST_LOG_HINT,
 )
 
 
@@ -52,8 +50,8 @@ class SqliteLog:
     async def compact(self, index: int) -> None:
         await self._run_transaction(lambda: self._delete_entries(index))
 
-    async def announce(self, coordinator_index: int, archived_count: int) -> dict[int, int]:
-        heartbeats = await self._run_transaction(lambda: self._exchange_heartbeats(coordinator_index, archived_count))
+    async def announce(self, coordinator_index: int) -> list[int]:
+        heartbeats = await self._run_transaction(lambda: self._exchange_heartbeats(coordinator_index))
         return self._liveness.observe_heartbeats(heartbeats, time.monotonic())
 
     async def close(self) -> None:
@@ -106,12 +104,11 @@ class SqliteLog:
             connection.execute("DELETE FROM entries WHERE entry_index < ?", (index,))
             connection.execute("DELETE FROM digests WHERE entry_index < (SELECT first_index - 1 FROM bounds)")
 
-    def _exchange_heartbeats(self, coordinator_index: int, archived_count: int) -> dict[int, Heartbeat]:
+    def _exchange_heartbeats(self, coordinator_index: int) -> dict[int, int]:
         with self._database.begin_write(durable=False) as connection:
             connection.execute(
-                "INSERT INTO heartbeats VALUES (?, 0, ?) ON CONFLICT (coordinator_index) "
-                "DO UPDATE SET revision = revision + 1, archived_count = excluded.archived_count",
-                (coordinator_index, archived_count),
+                "INSERT INTO heartbeats VALUES (?, 0) ON CONFLICT (coordinator_index) "
+                "DO UPDATE SET revision = revision + 1",
+                (coordinator_index,),
             )
-            rows = connection.execute("SELECT coordinator_index, revision, archived_count FROM heartbeats")
-            return {index: Heartbeat(revision, count) for index, revision, count in rows}
+            return dict(connection.execute("SELECT coordinator_index, revision FROM heartbeats"))

@@ -28,7 +28,7 @@ _COMPLETE_ID = -1  # The table of cursors has this row while the directory is co
 
 
 class ObjectDirectory:
-    """Usable from any thread. I/O failures raise OSError. A missing index is rebuilt from the files.
+    """Usable from any thread. I/O failures raise OSError. A missing or corrupt index is rebuilt from the files.
 
     A directory is complete if it has every change that its node has ever acknowledged, as far as anyone knows.
     """
@@ -37,8 +37,7 @@ class ObjectDirectory:
         self.path = path
         self.damaged_keys: set[str] = set()  # that reads have found, for a later repair
         self._locks = [threading.Lock() for _ in range(LOCK_COUNT)]
-        remedy = "delete that file, and the next start rebuilds it"
-        schema = Schema("store index", int.from_bytes(b"SWPS"), 1, _STATEMENTS, self._index_files, remedy)
+        schema = Schema("store index", int.from_bytes(b"SWPS"), 1, _STATEMENTS, self._index_files)
         self._index = Database((index_directory or path) / INDEX_FILE_NAME, schema, read_only=read_only)
         if not (read_only or index_directory):
             create_directory(path / OBJECTS_DIRECTORY_NAME)

@@ -44,6 +44,7 @@ class StoreNode:
     def __init__(self, path: Path, endpoint: Endpoint, peers: Sequence[Contact]) -> None:
         self._directory = ObjectDirectory(path)
         self.member = LocalMember(self._directory)
+        self.damaged_keys = self._directory.damaged_keys
         self._endpoint = endpoint
         self._peers = peers
         self._unasked_peers = set(peers)
@@ -161,7 +162,7 @@ class StoreNode:
     async def _repair_objects(self) -> None:
         for peer in self._peers:
             with contextlib.suppress(UnavailableError):
-                for key in sorted(self._directory.damaged_keys.copy()) if not self.member.refusal else ():
+                for key in sorted(self.damaged_keys.copy()) if not self.member.refusal else ():
                     await self._copy_change(
                         peer, key, await self.member.run_in_thread(self._directory.get_version, key)
                     )

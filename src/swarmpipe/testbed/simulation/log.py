@@ -1,12 +1,13 @@
 """A model of the compare-and-swap log, in place of etcd."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.storage.liveness import Heartbeat, LivenessTracker
+from swarmpipe.storage.liveness import LivenessTracker
 from swarmpipe.storage.log import CompactedError, check_entry_size
 from swarmpipe.testbed.simulation.network import Network
 from swarmpipe.testbed.simulation.scheduler import Machine
@@ -23,7 +24,7 @@ class ModelLog:
         self.network = network
         self.entries: list[bytes] = []
         self.first_index = 0
-        self.heartbeats: dict[int, Heartbeat] = {}
+        self.heartbeats: Counter[int] = Counter()
         self.lost_reply_rate = self.late_write_rate = 0.0
         self.is_next_reply_lost = False
         self.listeners: list[Callable[[int, bytes], None]] = []  # take the writer's index and each new entry
@@ -52,9 +53,8 @@ class ModelLog:
     def compact_entries(self, index: int) -> None:
         self.first_index = max(self.first_index, min(index, len(self.entries)))
 
-    def record_heartbeat(self, coordinator_index: int, archived_count: int) -> dict[int, Heartbeat]:
-        revision = self.heartbeats.get(coordinator_index, Heartbeat(0, 0)).revision + 1
-        self.heartbeats[coordinator_index] = Heartbeat(revision, archived_count)
+    def record_heartbeat(self, coordinator_index: int) -> dict[int, int]:
+        self.heartbeats[coordinator_index] += 1
         return dict(self.heartbeats)
 
 
@@ -87,9 +87,9 @@ class ModelLogClient:
     async def compact(self, index: int) -> None:
         await self._request(self._log.compact_entries, index)
 
-    async def announce(self, coordinator_index: int, archived_count: int) -> dict[int, int]:
+    async def announce(self, coordinator_index: int) -> list[int]:
         try:
-            heartbeats = await self._request(self._log.record_heartbeat, coordinator_index, archived_count)
+            heartbeats = await self._request(self._log.record_heartbeat, coordinator_index)
         except UnavailableError:
             self._liveness.record_outage()
             raise

@@ -49,7 +49,8 @@ def test_coordinator_with_an_old_disk_waits_for_the_referee_and_then_refuses(tmp
 
         run.start_command("image", "coordinator", tmp_path / "image")
         run.wait_for_status(lambda status: "waiting for a referee" in status["pause_reasons"][0])
-        assert "waiting for a referee" in get_error("ledger", "export", run.lab / "admin")
+        shutil.copytree(run.lab / "admin", tmp_path / "admin", ignore=shutil.ignore_patterns("log-cache.sqlite*"))
+        assert "waiting for a referee" in get_error("ledger", "export", tmp_path / "admin")
         position = read_position(tmp_path / "image")
         run.start_lab("referee")
         assert run.wait_for_exit("image") == 1

@@ -110,7 +110,8 @@ def pass_referee_replays(stage):
     send = stage.context.send
 
     def answer_as_referee(node_id, message):
-        if node_id == REFEREE_ID and isinstance(message, AuditAssignment):
+        is_replay = isinstance(message, AuditAssignment) and message.task_id == get_replay_id(message.task.statement)
+        if node_id == REFEREE_ID and is_replay:
             reports.append(AuditReport(message.task_id, 1, Verdict("passed")))
         send(node_id, message)
 
@@ -143,6 +144,7 @@ def test_aggregator_that_ignores_each_first_auditor_loses_that_duty(stage):
 
 
 def test_false_accusation_suspends_no_aggregator(stage):
+    pass_referee_replays(stage)
     for member in stage.members.values():
         member.get_replay_outcome = lambda verifier_id: "failed" if verifier_id == 101 else "passed"
     stage.save_steps(3)
@@ -181,7 +183,8 @@ def test_aggregator_that_withholds_its_tiles_from_the_replicas_too_still_gets_a_
     assert list_checked_ids(stage) == [SUBJECT_ID]
 
 
-def test_false_accuser_pauses_only_one_node_while_no_referee_decides(stage):
+def test_false_accuser_pauses_only_one_node_until_its_dispute_is_decided(stage):
+    pass_referee_replays(stage)
     for member in stage.members.values():
         member.get_replay_outcome = lambda verifier_id: "failed" if verifier_id == 101 else "passed"
     record = stage.save_steps(12)[-1]

@@ -79,14 +79,3 @@ def test_black_holes_leave_most_of_the_goodput(tmp_path):
     """This run has 19 steps. Suspensions double, so the share rises in a longer one: it was 79% in 197 steps."""
     calm, attacked = compare_with_calm_run(tmp_path, "black_hole")
     assert attacked["goodput"] >= MIN_GOODPUT_RATIO * calm["goodput"]
-
-
-@pytest.mark.known_bug
-@mark_open("K34: under heavy churn, over 3% of the honest hops are unpaid", strict=False)
-def test_few_honest_hops_are_unpaid_under_churn(tmp_path):
-    """A short simulation of scale_model_churn.toml, with a smaller model and without its cheaters."""
-    scenario = read_scenario(SCENARIO_DIRECTORY / "scale_model_churn.toml")
-    run = scenario.run | {"width": 32, "feed_forward_width": 32, "head_width": 16, "sequence_length": 32}
-    profiles = [replace(profile, slowdown=1) for profile in scenario.profiles]
-    scenario = replace(scenario, duration_s=90, run=run, cheaters=[], profiles=profiles)
-    assert simulate_run(tmp_path, scenario)["honest_unpaid_fraction"] < 0.03

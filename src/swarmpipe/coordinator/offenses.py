@@ -36,10 +36,9 @@ class OffenseRule:
     # From this level on, the penalty covers all nodes of the account, and before it only those admitted later.
     # None suits what a slow link or a crash causes, so that an account is not penalized for its size.
     account_level: int | None = None
-    doubling_count: int = 1  # of each repetition
 
     def count_steps(self, level: int) -> int:
-        return self.step_count << (self.doubling_count * level)
+        return self.step_count << level
 
 
 OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
@@ -51,10 +50,9 @@ OFFENSE_RULES: dict[OffenseKind, OffenseRule] = {
     "storing": OffenseRule(("hold",), 10),
     "auditing": OffenseRule(("audit",), 10),
     "registering": OffenseRule(("aggregate", "hold", "wire"), 2),
-    # A forger can feign the crash. Aggregation is unpaid, so a long suspension costs an honest node nothing.
-    "keeping_tiles": OffenseRule(("aggregate",), 10, doubling_count=6),
+    "keeping_tiles": OffenseRule(("aggregate",), 10),
     "serving_evidence": OffenseRule(ALL_DUTIES, 10, account_level=2),
-    "serving_screens": OffenseRule(("wire",), 10),  # Each unserved screen defers the updates of every stage.
+    "serving_screens": OffenseRule(("wire",), 10),  # Each unserved screen occupies a referee.
 }
 
 

@@ -4,11 +4,13 @@ A flag abandons the rounds that depend on its node. They start again only after 
 flag of the same step follows. Flags therefore repeat a round at most once; journal/late-flags.md.
 """
 
-from collections.abc import Collection, Mapping
+import statistics
+from collections.abc import Callable, Collection, Iterable, Mapping
 
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission, admit_updates
 from swarmpipe.coordinator.supervisor.round import Round
+from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog.entries import StageRecord
 
 SALVAGE_RATIO = 0.4  # A stage waits for repeated passes at most this share of the time in which they were computed.
@@ -27,8 +29,11 @@ class Repetition:
         self._has_round_started = False
         self._flag_time: float | None = None  # of the first flag after the start of a round
         min_version = stage.state.step - 1 - stage.config.pipeline.max_staleness
-        versions = (update.version for work in (record.work if record else ()) for update in work.updates)
-        self._expects_expiring_hops = min_version in versions
+        hop_counts = [
+            sum(len(update.batch_ids) for update in work.updates if update.version == min_version)
+            for work in (record.work if record else ())
+        ]
+        self._usual_expiring_count = statistics.median_high(hop_counts or [0])  # of one replica's hops in a step
 
     @property
     def awaits_leader(self) -> bool:
@@ -46,16 +51,15 @@ class Repetition:
         if self._has_round_started and self._flag_time is None:
             self._flag_time = stage.now
         start_time = min(stage.now, scheduled_time) if self._flag_time is None else self._flag_time
-        if self._expects_expiring_hops and not self._has_round_started:  # Some of them are not submitted yet.
-            return start_time + SALVAGE_RATIO * stage.state.step_interval_s
         wait_s = max((self._estimate_salvage_s(member, start_time) for member in stage.members.values()), default=0.0)
         return start_time + wait_s if wait_s else 0.0
 
-    def subtract_updates(self, admissions: dict[int, NodeAdmission]) -> dict[int, NodeAdmission]:
-        """Reduce a cutoff's admissions to the first round's valid contributions, which the aggregators still have.
+    def reduce_admissions(self, admissions: dict[int, NodeAdmission]) -> dict[int, NodeAdmission]:
+        """Leave for the next step what would make this one slower or false, unless it would expire."""
+        return self._omit_convicted_work(self._subtract_updates(admissions))
 
-        Other contributions enter only if they would expire, or if the first round has lost most of its hops.
-        """
+    def _subtract_updates(self, admissions: dict[int, NodeAdmission]) -> dict[int, NodeAdmission]:
+        """Keep the first round's valid contributions, which the aggregators have, unless it has lost most hops."""
         if (first := self.first_round) is None:
             return admissions
         admitted = {node_id: item.admitted for node_id, item in admissions.items()}
@@ -66,13 +70,27 @@ class Repetition:
         for node_id, updates in admitted.items():
             if any(self._is_expiring(update.header.version) for update in updates[len(kept.get(node_id, ())) :]):
                 max_sequences[node_id] = admissions[node_id].resolved_sequence
-        members = [self._stage.members[node_id] for node_id in admissions if node_id in max_sequences]
-        return admit_updates(
-            self._stage.state,
-            self._stage.stage_index,
-            members,
-            lambda update: update.header.sequence > max_sequences[update.node_id],
-        )
+        node_ids = [node_id for node_id in admissions if node_id in max_sequences]
+        return self._admit_updates(node_ids, lambda update: update.header.sequence > max_sequences[update.node_id])
+
+    def _omit_convicted_work(self, admissions: dict[int, NodeAdmission]) -> dict[int, NodeAdmission]:
+        """Only a saved step flags the convicted nodes, so a stage that has no other work keeps theirs."""
+        if not (convicted_ids := self._stage.state.convictions.keys()):
+            return admissions
+
+        def is_blocked(update: SubmittedUpdate) -> bool:
+            is_false = not convicted_ids.isdisjoint(unpack_ids(update.header.dependencies))
+            is_omitted = update.header.sequence > admissions[update.node_id].resolved_sequence
+            return is_omitted or (is_false and not self._is_expiring(update.header.version))
+
+        reduced = self._admit_updates(admissions, is_blocked)
+        return reduced if any(item.admitted for item in reduced.values()) else admissions
+
+    def _admit_updates(
+        self, node_ids: Iterable[int], is_blocked: Callable[[SubmittedUpdate], bool]
+    ) -> dict[int, NodeAdmission]:
+        stage = self._stage
+        return admit_updates(stage.state, stage.stage_index, [stage.members[key] for key in node_ids], is_blocked)
 
     def _estimate_salvage_s(self, member: Member, start_time: float) -> float:
         """Return how long member needs to learn of the flag, repeat its expiring hops and submit them, or 0."""
@@ -84,10 +102,11 @@ class Repetition:
             for grant in update.grants
             if self._is_expiring(grant.version) and not state.depends_on_flagged(grant.path)
         ]
-        if not arrival_times:
-            return 0.0
-        expected_s = len(arrival_times) * member.service_s + 2 * member.pipeline.submit_margin_s
-        return min(expected_s, SALVAGE_RATIO * max(state.step_interval_s, start_time - min(arrival_times)))
+        # Before the cutoff, a replica also drops hops that it has not submitted.
+        hop_count = max(len(arrival_times), 0 if self._has_round_started else self._usual_expiring_count)
+        expected_s = hop_count * member.service_s + member.pipeline.link_s + member.pipeline.submit_margin_s
+        age_s = start_time - min(arrival_times, default=start_time)
+        return hop_count and min(expected_s, SALVAGE_RATIO * max(state.step_interval_s, age_s))
 
     def _is_expiring(self, version: int) -> bool:
         """Return whether the next step is the last that can admit a hop of this version."""

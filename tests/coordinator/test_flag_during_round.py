@@ -1,7 +1,9 @@
 """A flag restarts only the rounds that it invalidates, and flags restart each once."""
 
 import pytest
+from msgspec.structs import replace
 
+from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.runlog import entries
 from tests.coordinator.scripted_stage import CONFIG, UPSTREAM_ID, ScriptedStage
 
@@ -104,3 +106,17 @@ def test_wait_for_repeated_passes_counts_from_the_first_flag_and_grows_with_the_
         flag_node(stage, node_id)
     stage.prepare_record()
     assert expected_s <= stage.context.now - flag_time <= expected_s + 0.6
+
+
+@pytest.mark.parametrize(("is_expiring", "has_other_work"), [(False, True), (True, True), (False, False)])
+def test_round_that_starts_after_a_conviction_omits_its_work_if_a_later_step_can_salvage_it(
+    is_expiring, has_other_work
+):
+    stage = ScriptedStage()
+    stage.save_steps(4)
+    stage.apply_entry(entries.RoundsRepeated(stage.state.next_step))
+    stage.apply_entry(entries.NodesConvicted([entries.Flag(100 if has_other_work else UPSTREAM_ID, "forward", b"")]))
+    update = stage.submit_update(101, 50, version=stage.state.step - is_expiring * CONFIG.pipeline.max_staleness)
+    update.header = replace(update.header, dependencies=pack_ids([UPSTREAM_ID, 100, 101]))
+    saved_ids = list_saved_ids(stage.prepare_record())
+    assert 102 in saved_ids and (101 in saved_ids) == (is_expiring or not has_other_work)

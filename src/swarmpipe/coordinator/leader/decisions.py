@@ -146,7 +146,7 @@ class Leader:
         return entries.TrainingEnded() if (state.has_last_step and not state.is_paused) or is_forgone else None
 
     def _propose_flags(self) -> entries.NodesFlagged | entries.NodesConvicted | None:
-        """Once a step has repeated its rounds, further flags wait for it, unless it will have no work."""
+        """Once a step has repeated its rounds, further flags wait for it, unless a rollback or the end replaces it."""
         state = self.state
         self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if state.accepts_flag(flag)}
         flags = list(self.pending_flags.values())

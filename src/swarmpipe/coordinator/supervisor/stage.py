@@ -456,7 +456,7 @@ class Supervisor:
             }
             replicas = self.partitions.select_replicas(replicas)
             admissions = self.admission.select_updates(item for item in replicas if item.node_id not in omitted_ids)
-            admissions, first_round = self._repetition.subtract_updates(admissions), self._repetition.first_round
+            admissions, first_round = self._repetition.reduce_admissions(admissions), self._repetition.first_round
             contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
             candidates = self.partitions.select_aggregating_side(replicas, contributors)
             first_owners = first_round.list_owners() if first_round else []

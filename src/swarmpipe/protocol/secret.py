@@ -14,6 +14,8 @@ from swarmpipe.protocol.work import Grant, Lease, Ticket
 
 PROBE_BATCH_COUNT = 256
 
+SAVE_LABEL = "save in log format 4"  # An upgrade changes the record digests, so it must invalidate the receipts.
+
 
 class RunSecret:
     """A keyed hash. Its results survive failover and cannot be predicted by workers."""
@@ -41,11 +43,11 @@ class RunSecret:
 
     def create_save_receipt(self, step: int, record_digests: Sequence[bytes]) -> SaveReceipt:
         digest = hash_bytes(b"".join(record_digests))
-        return SaveReceipt(step, digest, self.derive("save", step, digest))
+        return SaveReceipt(step, digest, self.derive(SAVE_LABEL, step, digest))
 
     def is_authentic(self, receipt: SaveReceipt) -> bool:
         """A restored lab has another secret, so it ignores the receipts of its predecessor."""
-        return hmac.compare_digest(receipt.tag, self.derive("save", receipt.step, receipt.records_digest))
+        return hmac.compare_digest(receipt.tag, self.derive(SAVE_LABEL, receipt.step, receipt.records_digest))
 
     def get_probe_index(self, batch_id: int, lease_step: int, probe_rate: float) -> int | None:
         """Return the held-out batch that this lease carries in place of training data, or None."""

@@ -281,20 +281,20 @@ def run_compensate(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.log_writer import open_log_writer
     from swarmpipe.reports.explanation import select_node_ids
     from swarmpipe.reports.statements import require_state
-    from swarmpipe.reports.unverified import is_unanswered
+    from swarmpipe.reports.unverified import list_compensable_credits
     from swarmpipe.runlog.entries import CreditCompensated
 
     if not arguments.reason.strip():
         raise UserError("--reason is empty")
     with open_log_writer(get_run_location(arguments)) as writer:
         state, credits = require_state(writer.archive), dict[bool, dict[int, int]]()
-        for node_id in state.nodes if arguments.all else select_node_ids(state, arguments.account, arguments.node):
-            balance = state.ledger.read_balance(node_id)
-            includes_forfeited = not arguments.all and (node_id == arguments.node or node_id in state.appeals)
-            is_routine = arguments.all and not is_unanswered(state, balance)
-            if not is_routine and (credit := balance.sum_compensable_credit(includes_forfeited)):
+        if arguments.all:
+            credits[False] = list_compensable_credits(state)
+        for node_id in () if arguments.all else select_node_ids(state, arguments.account, arguments.node):
+            includes_forfeited = node_id == arguments.node or node_id in state.appeals
+            if credit := state.ledger.read_balance(node_id).sum_compensable_credit(includes_forfeited):
                 credits.setdefault(includes_forfeited, {})[node_id] = credit
-        if not credits:
+        if not any(credits.values()):
             raise UserError(
                 "these nodes have no credit to compensate; see `swarmpipe ledger unverified`. "
                 "Forfeited credit needs --node, or --account and an appeal"

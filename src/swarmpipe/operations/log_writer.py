@@ -9,7 +9,7 @@ from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog.entries import OperatorEntry
-from swarmpipe.runlog.stored_log import append_entries, read_generation
+from swarmpipe.runlog.stored_log import append_entries
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import lock_directory
@@ -33,13 +33,13 @@ def open_log_writer(location: RunLocation) -> Iterator[LogWriter]:
         for directory in sorted(path.glob("lab/coordinator*/")):
             stack.enter_context(lock_directory(directory))
         archive = location.open_archive()
-        position = archive.read_position()
+        generation, position = location.load_description().generation, archive.read_position()
 
         async def append_to_store(entries: Sequence[OperatorEntry]) -> None:
             nonlocal position
-            async with open_store(path, writable=True) as store:
+            async with open_store(location.store_location, writable=True) as store:
                 encoded_entries = list(map(encode, entries))
-                await append_entries(store, await read_generation(store) or 0, position, encoded_entries)
+                await append_entries(store, generation, position, encoded_entries)
             for data in encoded_entries:
                 position = position.add_entry(data)
 

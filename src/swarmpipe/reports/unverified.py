@@ -24,6 +24,13 @@ def is_unanswered(state: RunState, balance: Balance) -> bool:
     return balance.has_overdue_check or state.phase == "finished" or not balance.open_checks
 
 
+def list_compensable_credits(state: RunState) -> dict[int, int]:
+    """Return by node id what `admin compensate --all` pays."""
+    balances = (item for item in map(state.ledger.read_balance, state.ledger.balances) if is_unanswered(state, item))
+    credits = ((item.escrow.node_id, item.sum_compensable_credit(includes_forfeited=False)) for item in balances)
+    return {node_id: credit for node_id, credit in credits if credit}
+
+
 def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
     rows = []
     for node_id in state.ledger.balances:

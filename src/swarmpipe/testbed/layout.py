@@ -35,6 +35,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     first_worker_port: int = 0  # 0 uses ephemeral ports
     machine_index: int = 0
     network_namespaces: dict[str, str] = {}  # by node name; other nodes share the launcher's
+    is_simulated: bool = False  # Its signatures are keyed hashes.
     is_merged: bool = False  # assembled from bundles: workers have sampled events and DISK_FILE_NAME only
     sampling_stride: int = 1  # of a merged directory; see bundle.is_sampled
     missing_machine_indices: list[int] = []  # of a merged directory: machines without a bundle

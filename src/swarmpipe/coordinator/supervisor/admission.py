@@ -8,7 +8,7 @@ from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.protocol.blobs import Blob
-from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.session_messages import SubmitUpdate
 from swarmpipe.protocol.work import Admission, HopRecord, UpdateHeader, is_arithmetic_allowed
 from swarmpipe.runlog.entries import RefusalReason
@@ -83,7 +83,9 @@ def find_refusal(
 ) -> RefusalReason | None:
     """Return why update may not enter the next step beside the batches in planned_ids."""
     header = update.header
-    if state.depends_on_flagged(header.dependencies):
+    overturned_ids = state.ledger.list_overturned_ids(header.version)
+    is_unchecked = overturned_ids and overturned_ids & {update.node_id, *unpack_ids(header.dependencies)}
+    if is_unchecked or state.depends_on_flagged(header.dependencies):
         return "flagged_dependency"
     balance = state.ledger.get_balance(update.node_id)
     if balance.is_forfeited(header.sequence):

@@ -117,7 +117,8 @@ def _examine_ledger(directory: Path) -> Findings:
     findings, truth = Findings(), GroundTruth(directory, load_manifest(directory))
     with _open_archives(directory, truth) as archives:
         log_entries = iterate_log(archives, Findings())  # _examine_steps reports differences between archives
-        credit = CreditRules(require_creation(directory, log_entries), truth.host_ids, findings)
+        creation, has_signatures = require_creation(directory, log_entries), not truth.manifest.is_simulated
+        credit = CreditRules(creation, truth.host_ids, findings, has_signatures)
         for entry, records in log_entries:
             truth.add_admitted_workers(entry)
             credit.check_entry(entry, records)

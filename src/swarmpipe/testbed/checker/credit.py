@@ -101,7 +101,10 @@ def count_products(config: RunConfig, stage_index: int) -> int:
 
 
 class CreditRules:
-    def __init__(self, run: entries.RunCreated, host_ids: Mapping[int, str], findings: Findings) -> None:
+    def __init__(
+        self, run: entries.RunCreated, host_ids: Mapping[int, str], findings: Findings, has_signatures: bool = True
+    ) -> None:
+        self._has_signatures = has_signatures
         self._config: RunConfig = run.config
         self._batches_per_epoch = run.batches_per_epoch
         self._host_ids = host_ids
@@ -297,8 +300,9 @@ class CreditRules:
 
     def _check_forfeit(self, closed: entries.CheckClosed) -> None:
         with contextlib.suppress(ProtocolError):
-            public_key = self._public_keys.get(closed.node_id, b"")
-            if closed.forfeit and closed.forfeit.verify(Forfeit, public_key).check_id == closed.check_id:
+            if (signed := closed.forfeit) and self._has_signatures:
+                signed.verify_signature(self._public_keys.get(closed.node_id, b""))
+            if signed and (signed.signer_id, signed.read(Forfeit).check_id) == (closed.node_id, closed.check_id):
                 return
         self._report(f"the credit of node {closed.node_id} became void without its signed forfeit of the check")
 

@@ -9,7 +9,7 @@ from swarmpipe.operations.runs import RunLocation
 from swarmpipe.operations.saved_steps import SavedStep, download_evidence, read_store
 from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.reports.statements import WHOLE_RUN, Period, Statements
-from swarmpipe.reports.unverified import list_unverified_rows
+from swarmpipe.reports.unverified import list_compensable_credits
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -53,12 +53,11 @@ def _check_periods(statements: Statements, findings: Findings) -> None:
 
 
 def _check_unverified_credit(state: RunState, findings: Findings) -> None:
-    """The log does not show whether the lab or the node was unreachable, so the operator must decide."""
-    rows = list_unverified_rows(state)
-    if credits := {row.node_id: row.unverified - row.compensation for row in rows if row.unverified > row.compensation}:
+    """Only a late answer or the operator can pay it."""
+    if credits := list_compensable_credits(state):
         findings.add_warning(
             f"{sum(credits.values())} credits of {len(credits)} nodes, such as node {min(credits)}, are unpaid because "
-            "the lab could not verify them; if it caused that, use `swarmpipe admin compensate`"
+            "their checks have no answer; see `swarmpipe ledger unverified`"
         )
 
 

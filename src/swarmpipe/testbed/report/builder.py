@@ -195,7 +195,8 @@ class ReportBuilder:
             records_by_index[record["event_index"]].append(record)
         for records in records_by_index.values():
             names = [name for record in records for name in record["names"]]
-            yield {"seconds": round(records[0]["seconds"], 3), "action": records[0]["action"], "names": names}
+            seconds = records[0].get("seconds", self._clock.convert_time(records[0]["time"]))  # A simulation has none.
+            yield {"seconds": round(seconds, 3), "action": records[0]["action"], "names": names}
 
 
 def _group_records(records: list[Record]) -> defaultdict[str, list[Record]]:

@@ -60,7 +60,9 @@ def prepare_directory(world: World) -> None:
     create_lab_directories(directory / layout.LAB_DIRECTORY_NAME, config, dataset, coordinators, referees, relays)
     for machine in map(world.machines.__getitem__, world.plan.get_names("supervisor")):
         create_supervisor_directory(directory, machine.node, (world.network.interfaces[machine].address, LAB_PORT))
-    layout.save_manifest(directory, layout.Manifest(run_id="", scenario=scenario, addresses=["lab"], etcd_ports=[]))
+    layout.save_manifest(
+        directory, layout.Manifest(run_id="", scenario=scenario, addresses=["lab"], etcd_ports=[], is_simulated=True)
+    )
     for node in world.plan.nodes.values():
         fields = {"role": node.role, "host_id": node.host_id, "stage_index": node.stage_index}
         append_history(directory, "planned", name=node.name, **fields, strategy=node.cheat and node.cheat.strategy)

@@ -6,6 +6,7 @@ from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog import entries
 from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
 from tests.verification.audit_harness import SUBJECT_ID, Harness
+from tests.verification.test_routine_checks import RARE_SAMPLES, end_training
 
 
 def test_updates_that_workers_dropped_at_a_flag_are_refused_after_its_overturn():
@@ -20,14 +21,18 @@ def test_updates_that_workers_dropped_at_a_flag_are_refused_after_its_overturn()
     assert [(item.admitted, item.refused_hops) for item in admissions.values()] == [([], {"flagged_dependency": 1})] * 8
 
 
-def test_valid_hop_of_a_dropped_update_is_admitted_again_after_an_overturn():
+def test_unsaved_hop_from_before_the_flag_stays_refused_and_later_ones_are_admitted():
     harness = Harness()
     receipt = harness.sign_receipt()
     harness.submit(receipts=[receipt], upstream_id=103)
     harness.stage.state.apply_entry(entries.NodesFlagged([entries.Flag(103, "forward", b"")]))
     harness.admission.refuse_flagged_updates()
     harness.stage.state.apply_entry(entries.FlagOverturned(103))
-    assert harness.list_admitted() == [] and [harness.submit(receipts=[receipt])] == harness.list_admitted()
+    harness.submit(receipts=[receipt], upstream_id=103)
+    harness.submit(node_id=103)
+    assert harness.list_admitted() == []
+    harness.save_step()
+    assert [harness.submit(upstream_id=103)] == harness.list_admitted() and harness.is_allowed("wire")
 
 
 def test_attestation_from_before_a_flag_never_reaches_the_referee_again():
@@ -62,5 +67,43 @@ def test_update_whose_pass_failed_stays_void_after_an_overturn(has_failover, mon
     earned_credit = harness.get_credit().pending
     harness.stage.state.apply_entry(entries.NodesFlagged([entries.Flag(SUBJECT_ID, "forward", b"", 0, sequence)]))
     harness.stage.state.apply_entry(entries.FlagOverturned(SUBJECT_ID))
-    assert harness.stage.state.ledger.get_balance(SUBJECT_ID).get_void_reasons() == {sequence: "unverified"}
+    (transfer,) = harness.stage.state.ledger.entry_transfers
+    assert transfer.target == "pending" and transfer.sequences and sequence not in transfer.sequences
     assert 0 < harness.get_credit().pending < earned_credit
+
+
+def overturn_new_flag(harness):
+    harness.stage.state.apply_entry(entries.NodesFlagged([entries.Flag(SUBJECT_ID, "forward", b"")]))
+    harness.audits.follow_log()
+    harness.stage.state.apply_entry(entries.FlagOverturned(SUBJECT_ID))
+
+
+@pytest.mark.parametrize("precedes_flag", [True, False])
+@pytest.mark.parametrize("restart_process", [None, Harness.restart_member, Harness.start_scheduler])
+def test_last_update_is_checked_only_if_it_follows_the_flag(precedes_flag, restart_process):
+    harness = Harness(**RARE_SAMPLES)
+    if not precedes_flag:
+        overturn_new_flag(harness)
+    harness.save_step()
+    harness.submit()
+    harness.save_step()
+    if precedes_flag:
+        overturn_new_flag(harness)
+    if restart_process:
+        restart_process(harness)
+        harness.register_member(last_update=harness.submission.header)
+    end_training(harness)
+    assert harness.count_tasks() == (0 if precedes_flag else 1)
+
+
+@pytest.mark.parametrize("precedes_flag", [True, False])
+def test_unmatched_receipt_is_checked_only_if_it_follows_the_flag(precedes_flag):
+    harness = Harness(audit_rate=1.0)
+    if not precedes_flag:
+        overturn_new_flag(harness)
+    harness.save_step()
+    harness.consume_receipt(harness.sign_receipt())
+    if precedes_flag:
+        overturn_new_flag(harness)
+    harness.save_step(harness.stage.config.pipeline.max_staleness + 1)
+    assert harness.count_tasks() == (0 if precedes_flag else 1)

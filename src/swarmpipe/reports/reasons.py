@@ -5,7 +5,6 @@ REFUSAL_DESCRIPTIONS = {
     "duplicate_batch": "another replica had used the batch",
     "unleased_batch": "the batch's lease had expired",
     "flagged_dependency": "computed from a flagged node's output",
-    "unverified_input": "computed from the output of a suspect that did not serve its audit evidence",
     "wrong_arithmetic": "not computed in the run's arithmetic; a GPU needs the operator's permission",
     "forfeited": "submitted before the node forfeited its escrow",
     "mismatch": "a replay differed slightly; test this machine's memory",
@@ -14,7 +13,7 @@ REFUSAL_DESCRIPTIONS = {
 }
 VOID_DESCRIPTIONS = {
     "flagged": "the referee proved a statement of this node false",
-    "forfeited": "the node signed that it had lost the evidence of a check; the operator may compensate it",
+    "forfeited": "`join --forfeit-audits` gave it up for a check without evidence; the operator may compensate it",
 }
 
 

@@ -44,6 +44,7 @@ def test_attestation_from_before_a_flag_never_reaches_the_referee_again():
     harness.audits.follow_log()
     harness.stage.state.apply_entry(entries.FlagOverturned(auditor_id))
     harness.audits.on_referee_started()
+    harness.advance(0)
     verifier_id, assignment = harness.pop_task()
     assert (verifier_id, assignment.attestations) == (REFEREE_ID, [])
 

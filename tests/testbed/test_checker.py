@@ -8,9 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.cli.main import main
+from swarmpipe.ledger.escrow import Escrow
 from swarmpipe.reports.hops import iterate_hops
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.credit import accounting
+from swarmpipe.runlog.credit import Ledger
 from swarmpipe.testbed.checker import check
 from swarmpipe.testbed.checker.findings import MAX_FINDINGS_PER_PROMISE, Promise
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
@@ -296,7 +297,7 @@ def test_credit_for_work_that_was_not_done(run, event, expected):
         (lambda rows: [*rows[:-1], replace(rows[-1], epoch=7)], "differ from its saved hops"),
         (lambda rows: [*rows, replace(rows[-1], sequence=99)], "is in no saved step"),
         (lambda rows: [*rows[:-1], replace(rows[-1], state="final")], "was released after only 0 later updates"),
-        (lambda rows: [*rows[:-1], replace(rows[-1], state="void")], "has no flag or expired audit"),
+        (lambda rows: [*rows[:-1], replace(rows[-1], state="void")], "has no flag or forfeit"),
         (lambda rows: [*rows[:-1], replace(rows[-1], verification="replayed")], "without a passed audit"),
     ],
     ids=["doubled", "lost", "other_epoch", "unsaved", "early", "void", "unaudited"],
@@ -310,14 +311,16 @@ def test_ledger_that_ignores_an_open_audit(run, monkeypatch):
     for batch_id in range(4, 7):
         run.train_batch(batch_id, is_sampled=batch_id == 4)
     assert list_violations(run) == []
-    monkeypatch.setattr(accounting, "release_credit", lambda _, balance, step: balance.release_lots(int(step > 2)))
+    monkeypatch.setattr(
+        Escrow, "release_credit", lambda self, *_: self._create_transfers(self._take_lots(), "pending", "final")
+    )
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "has a sampled audit that has not passed")
 
 
 def test_ledger_that_ignores_a_flag(run, monkeypatch):
     run.train_batch(4, [run.cheater_id, run.path[1]])
     run.flag_node(run.cheater_id)
-    monkeypatch.setattr(accounting.Ledger, "apply_flag", lambda *arguments: None)
+    monkeypatch.setattr(Ledger, "apply_flag", lambda *arguments: None)
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "was not voided")
 
 
@@ -326,8 +329,8 @@ def test_audit_paid_twice(run, monkeypatch):
         close_check(ledger, step, balance, closed)
         balance.closed_checks.clear()
 
-    close_check = accounting.Ledger._close_check
-    monkeypatch.setattr(accounting.Ledger, "_close_check", close_check_without_memory)
+    close_check = Ledger._close_check
+    monkeypatch.setattr(Ledger, "_close_check", close_check_without_memory)
     audits = entries.AuditOutcomes(complete_check(run.path[0], 1, auditor_ids=[run.holder_ids[0][1]], audit_amount=100))
     run.edit_record(2, 0, audits=audits)
     assert list_violations(run) == []

@@ -4,19 +4,15 @@ import shutil
 
 import pytest
 from msgspec.structs import replace
-from swarmpipe.verification.evidence_directory import get_evidence_path
 
 from swarmpipe.cli.main import main
-from swarmpipe.operations.runs import locate_run
-from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, REFEREE_IDS, Contact
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.reports.hops import iterate_hops
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker import check
 from swarmpipe.testbed.checker.findings import Promise, Rule
-from swarmpipe.testbed.checker.real_run import examine_log
-from swarmpipe.verification.evidence_format import EARLIER_MAGIC, PREFIX
+from tests.ledger.run_log import complete_check
 from tests.testbed.synthetic_run import STEP_INTERVAL_S, SyntheticRun
 
 
@@ -155,45 +151,17 @@ def test_partial_weight_gradient_that_passes_its_audit(tmp_path):
     assert_violation(run, Rule.CHEATING_LOSES_MONEY, "passed an audit")
 
 
-@pytest.mark.parametrize("fault", [None, "fill_disk", "crash", "departure"])
-def test_honest_credit_that_expires(run, fault):
-    name = run.nodes[run.path[0]].name
-    run.advance_step()
-    run.edit_record(
-        run.step, 0, audits=replace(run.records[run.step, 0].audits, checks=create_check(run.path[0], -1, "expired"))
-    )
-    if fault == "departure":
-        run.history.append({"event": "killed", "time": -run.config.verification.audit_deadline_s, "name": name})
-        assert_clean(run)
-    elif fault == "crash":
-        run.history += [{"event": "killed", "time": 5, "name": name}, {"event": "started", "time": 6, "name": name}]
-        assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its pending credit")
-    else:
-        run.history += [{"event": "event_started", "time": 5, "action": fault, "names": [name]}] if fault else []
-        assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its pending credit")
-
-
-def test_cancelled_check_that_voids_an_update_of_a_node_without_a_fault(run):
-    run.advance_step()
-    opened, closed = create_check(run.path[0], -1, "cancelled")
-    checks = [opened, replace(closed, void_sequence=0)]
-    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, checks=checks))
-    assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "although the node had no fault")
-
-
-@pytest.mark.parametrize("action", ["partition", "cut_links"])
-@pytest.mark.parametrize("is_long", [False, True])
-def test_cut_excuses_an_expiry_only_if_it_lasts_for_the_audit_deadline(run, action, is_long):
-    run.advance_step()
-    checks = create_check(run.path[0], -1, "expired")
-    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, checks=checks))
-    fields = {"action": action, "names": [run.nodes[run.cheater_id].name], "event_index": 0, "direction": "both"}
-    start_time = -run.config.verification.audit_deadline_s if is_long else 5
-    run.history.append({"event": "event_started", "time": start_time, **fields})
-    if is_long:
-        assert_clean(run)
-    else:
-        assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its pending credit")
+@pytest.mark.parametrize("action", [None, "fill_disk", "partition", "cut_links", "departure"])
+def test_no_fault_excuses_void_credit_of_an_honest_node(run, action):
+    fields = {"time": -1e6, "names": [name := run.nodes[run.path[0]].name], "event_index": 0, "direction": "both"}
+    if action:
+        is_departure = action == "departure"
+        run.history.append(
+            {"event": "killed" if is_departure else "event_started", "action": action, "name": name, **fields}
+        )
+    checks = complete_check(run.path[0], -1, "forfeited")
+    run.log.append(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=checks)))
+    assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its escrow")
 
 
 def set_prices(run, prices, **fields):
@@ -496,55 +464,13 @@ def test_flag_without_evidence(run, capsys):
     assert status == 3 and "1 of 2 referee directories" in output
 
 
-def write_minimal_evidence(directory, node_id):
-    """Return the flag of a file in the format of 0.3.0, of which only the header is hashed."""
-    (path := get_evidence_path(directory, node_id)).parent.mkdir(exist_ok=True)
-    path.write_bytes(PREFIX.pack(EARLIER_MAGIC, 6) + b"header")
-    return entries.Flag(node_id, "wrong output", hash_bytes(b"header"))
-
-
-@pytest.mark.parametrize("holder_name", ["coordinator-0", "referee"])
-@pytest.mark.parametrize("has_unused_directory", [False, True])
-def test_evidence_is_read_from_any_lab_directory(run, capsys, holder_name, has_unused_directory):
-    """A referee that runs on another machine leaves a directory without an archive."""
-    run.write_files()
-    shutil.copytree(run.directory / "lab/coordinator-0", run.directory / "lab/referee")
-    if has_unused_directory:
-        (run.directory / "lab/referee-1").mkdir()
-    run.log.append(entries.NodesFlagged([write_minimal_evidence(run.directory, run.cheater_id)]))
-    run.write_files()
-    write_minimal_evidence(run.directory / "lab" / holder_name, run.cheater_id)
-    assert main(["check", str(run.directory / "lab")]) == 0
-    assert "1 flags of earlier releases" in capsys.readouterr().out
-
-
 # Failures of the lab
 
 
-def test_credit_that_is_voided_while_the_lab_is_cut_off(run):
-    run.emit("coordinator-0", "member_lost", stage_index=0, member_id=run.path[0], time=50)
-    run.emit("coordinator-0", "audit_unverified", stage_index=0, subject_id=run.path[0], time=60)
-    assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "while the lab reached no worker of stage 0")
-    run.emit("coordinator-1", "member_joined", stage_index=0, member_id=run.path[0], time=55)
-    assert_clean(run)
-
-
-def test_credit_that_a_deposed_supervisor_has_voided(run):
-    node_id = run.path[0]
-    checks = [entries.CheckOpened(b"check", node_id, 1, -1, b""), entries.CheckClosed(b"check", node_id, "expired")]
-    run.log.append(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=checks), False))
-    for index, expected_count in ((1, 1), (0, 0)):
-        run.emit(f"coordinator-{index}", "audit_forfeited", node_id=1 + index, stage_index=0, subject_id=node_id)
-        run.write_files()
-        violations = examine_log(locate_run(str(run.directory / "lab"))).list_violations()
-        assert sum("deposed supervisor 2" in violation for violation in violations) == expected_count
-
-
-@pytest.mark.parametrize("opening_event", ["audit_verdict", "tile_disputed"])
 @pytest.mark.parametrize("event", ["audit_verdict", "dispute_judged", "flagged"])
-def test_dispute_that_is_forgotten_at_the_end_of_the_run(run, opening_event, event):
+def test_dispute_that_is_forgotten_at_the_end_of_the_run(run, event):
     verdict = {"task": "UpdateTask", "check_id": "01", "subject_id": run.cheater_id}
-    run.emit("coordinator-0", opening_event, **verdict, verifier_id=run.path[0], outcome="failed")
+    run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=run.path[0], outcome="failed")
     run.emit("coordinator-0", "audit_verdict", **verdict, verifier_id=run.holder_ids[0][1], outcome="passed")
     assert_clean(run)
     run.log += [entries.TrainingEnded(), entries.RunFinished()]

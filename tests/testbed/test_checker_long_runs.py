@@ -94,9 +94,8 @@ def test_one_void_update_does_not_excuse_other_void_credit(run, monkeypatch):
         return [replace(row, pending=0, void=row.void + row.pending) if row.void else row for row in rows]
 
     (work,) = run.records[run.step, 0].work
-    opened = entries.CheckOpened(b"check", work.node_id, run.step, -1, b"")
-    closed = entries.CheckClosed(b"check", work.node_id, "cancelled", void_sequence=work.resolved_sequence)
-    run.log.append(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=[opened, closed]), False))
+    flag = entries.Flag(work.node_id, "forward mismatch", b"evidence", update_sequence=work.resolved_sequence)
+    run.log += [entries.NodesFlagged([flag]), entries.FlagOverturned(work.node_id)]
     assert examine(run).list_violations() == []
     monkeypatch.setattr(check, "compute_node_rows", void_pending_credit)
     assert "without a flag" in examine(run).list_violations()[0]

@@ -53,6 +53,7 @@ class Member:
     is_audit_only: bool = False
     is_paused: bool = False  # It accepted no work when it last held the latest step.
     is_drained: bool = False  # it is about to move, and reports no unsaved work
+    has_unsubmitted_work: bool = False
     is_leaving: bool = False  # It has asked for a handover, so its copy is not counted on.
     is_confirmed: bool = False  # it has sent a heartbeat since it registered
     is_cut_off: bool = False  # It exchanged no tiles in one round, and has stored no round's result since.

@@ -146,6 +146,7 @@ class Heartbeat(Message, frozen=True):
     has_unsaved_work: bool = True
     former_stage_indices: Annotated[list[Count], msgspec.Meta(max_length=MAX_FORMER_STAGES)] = []  # It has their files.
     is_audit_only: bool = False  # It downloads no step, as after its traffic cap is spent.
+    has_unsubmitted_work: bool = False  # The last step of a pause waits for it.
 
 
 class Leave(Message, frozen=True):

@@ -76,9 +76,14 @@ class Replica:
 
     @property
     def has_unsaved_work(self) -> bool:
+        return self.has_unsubmitted_work or bool(self.trainer.updates)
+
+    @property
+    def has_unsubmitted_work(self) -> bool:
         """While the compute thread closes an update, neither the accumulator nor the updates hold its hops."""
         trainer, is_busy = self.trainer, self.pipeline.state.open_hops or self.compute.queued_count
-        return bool(is_busy or trainer.hops or trainer.updates or trainer.salvaged_hops)
+        is_syncing = any(update.header.sequence > self._submitted_sequence for update in trainer.updates)
+        return bool(is_busy or is_syncing or trainer.hops or trainer.salvaged_hops)
 
     async def run(self) -> None:
         tasks, self.saver.restorer.is_enabled = self.context.tasks, not self.is_audit_only
@@ -178,6 +183,7 @@ class Replica:
             report,
             self.context.endpoint.max_connections,
             has_unsaved_work=self.has_unsaved_work,
+            has_unsubmitted_work=self.has_unsubmitted_work,
             former_stage_indices=self.auditor.list_former_stages()[:MAX_FORMER_STAGES],
             is_audit_only=self.is_audit_only,
         )

@@ -308,9 +308,9 @@ class Supervisor:
         delay_s = max(stage.state.step_interval_s, status.traffic.round_trip_s if status else 0.0)
         self._cutoff_time = self._scheduled_time = stage.now + delay_s
 
-    def _has_waiting_update(self) -> bool:
+    def _has_waiting_work(self) -> bool:
         admissions = self.admission.select_updates(members := self._list_replicas())
-        return any(has_unresolved_update(member, admissions) for member in members)
+        return any(member.has_unsubmitted_work or has_unresolved_update(member, admissions) for member in members)
 
     def _check_liveness(self) -> None:
         stage, timeout_s = self.stage, self.stage.config.membership.heartbeat_timeout_s
@@ -352,6 +352,7 @@ class Supervisor:
         member.step = max(-1, min(message.step, self.stage.state.step))
         member.is_drained = member.node_id in self.stage.state.drain_end_steps and not message.has_unsaved_work
         member.is_audit_only = message.is_audit_only
+        member.has_unsubmitted_work = message.has_unsubmitted_work
         member.service_s, member.return_s = message.service_s, message.return_s
         member.pipeline, member.max_connection_count = message.pipeline, message.max_connection_count
         self._wiring.handle_report(member.node_id, message.pipeline)
@@ -411,7 +412,7 @@ class Supervisor:
         if stage.now < self._cutoff_time or self._repetition.awaits_leader:
             return False
         is_early = stage.now < self._cutoff_time + stage.state.step_interval_s
-        if stage.state.pause_entry_count and is_early and self._has_waiting_update():  # No later step can save it.
+        if stage.state.pause_entry_count and is_early and self._has_waiting_work():  # No later step can save it.
             return False
         is_waiting = (
             stage.layout.is_first

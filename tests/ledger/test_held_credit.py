@@ -26,7 +26,9 @@ def test_credit_stays_held_through_a_restart_a_restore_and_the_finish_until_the_
     lab.finish_run()
     assert (get_columns(lab, 100), get_columns(lab, 101)) == ({"final": 2, "pending": 2, "held": 2}, {"final": 4})
     assert lab.state.ledger.get_credit(100).held == lab.export_rows("--accounts")[0]["held"] == 2
-    assert "Start the worker with the same directory" in run_command("ledger", "explain", "lab:1", "--node", 100)
+    assert ("from before an upgrade or a restore", "with the same directory")[is_complete] in run_command(
+        "ledger", "explain", "lab:1", "--node", 100
+    )
     assert not check_credit_rules(lab)
     lab.record_checks(close_check(100, 2, auditor_ids=[101], audit_amount=200))
     assert (get_columns(lab, 100), get_columns(lab, 101)) == ({"final": 4}, {"final": 6})
@@ -100,3 +102,25 @@ def test_balances_are_the_sums_of_the_exported_transfers(lab):
         }.items():
             signs = ((item["target"] == state) - (item["source"] == state) for item in own_transfers)
             assert sum(sign * item["credit"] for sign, item in zip(signs, own_transfers, strict=True)) == row[column]
+
+
+@pytest.mark.parametrize(
+    ("outcome", "expected"),
+    [("passed", {"final": 6}), ("flagged", {"final": 4, "void": 2}), ("compensated", {"final": 4, "compensation": 2})],
+)
+def test_check_whose_result_a_restore_may_have_lost_holds_no_later_credit(lab, outcome, expected):
+    lab.record_checks(open_check(100, 2))
+    lab.append_entry(create_restore(is_complete=False))
+    lab.save_work()
+    for _ in range(3):
+        lab.save_step()
+    assert get_columns(lab, 100) == {"final": 4, "pending": 2, "held": 2} and not check_credit_rules(lab)
+    assert "2 credits are held by checks from before" in run_command("ledger", "explain", "lab:1", "--node", 100)
+    if outcome == "passed":
+        lab.record_checks(close_check(100, 2))
+    elif outcome == "flagged":
+        lab.flag_node(100)
+    else:
+        lab.compensate()
+    lab.save_step()
+    assert get_columns(lab, 100) == expected and not check_credit_rules(lab)

@@ -207,3 +207,11 @@ def test_restore_keeps_the_logged_payouts(lab, is_complete, options):
     lab.append_entry(create_restore(is_complete))
     release_credit(lab)
     assert lab.pay_budget("100", *options) == dict.fromkeys("abcd", (2, "25.00"))
+
+
+@pytest.mark.parametrize(("paid_step", "expected_credit"), [(5, 5), (6, 3), (99, 3)])
+def test_period_that_only_a_lost_lab_has_paid_covers_the_credit_that_was_pending(lab, paid_step, expected_credit):
+    lab.append_entry(create_restore(is_complete=False))
+    lab.save_work(hop_count=3)
+    release_credit(lab)
+    assert lab.pay_budget("100", "--last-payout=none", f"--paid-through={paid_step}")["a"][0] == expected_credit

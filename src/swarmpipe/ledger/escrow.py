@@ -40,7 +40,12 @@ class Escrow(msgspec.Struct, array_like=True, gc=False):
     flagged_lots: list[Lot] | None = None  # While the node is flagged: the credit that an overturn returns.
     forfeited_credit: int = 0  # Void credit that no overturn returns, and that no compensation has paid.
     unverified_credit: int = 0  # Likewise, of the state "unverified".
-    imported_lots: list[Lot] = []  # Held for good, by audits of an earlier release that this one cannot replay.
+    detached_lots: list[Lot] = []  # Pending credit outside the queue, until all checks of detached_ids have passed.
+    detached_ids: list[bytes] = []
+
+    @property
+    def detached_credit(self) -> int:
+        return sum_credit(self.detached_lots)
 
     def earn_hops(self, hop_counts: Sequence[tuple[int, int]], price: int) -> list[Transfer]:
         """hop_counts has the sequence and the paid hops of each saved update."""
@@ -64,8 +69,22 @@ class Escrow(msgspec.Struct, array_like=True, gc=False):
         return [Transfer(self.node_id, "unearned", "pending", 0, credit)]
 
     def add_hold(self, check_id: bytes) -> None:
-        """Keep the stake, and all later credit, pending until the caller deletes check_id from holds."""
+        """Keep the stake, and all later credit, pending until remove_hold."""
         self.holds[check_id] = self.removed_count + self.matured_count
+
+    def remove_hold(self, check_id: bytes) -> None:
+        self.holds.pop(check_id, None)
+        if check_id in self.detached_ids:
+            self.detached_ids.remove(check_id)
+            if not self.detached_ids:
+                self._add_lots(self._take_detached_lots(), "pending")
+
+    def detach_holds(self) -> None:
+        """Let the open checks hold only the present credit, because even an honest node may be unable to answer."""
+        if self.holds:
+            self.detached_lots += self._take_lots()
+            self.detached_ids += self.holds
+            self.holds = {}
 
     def confirm_update(self, sequence: int) -> None:
         """Record that the update with this sequence has passed a check."""
@@ -96,11 +115,11 @@ class Escrow(msgspec.Struct, array_like=True, gc=False):
 
     def apply_forfeit(self, last_sequence: int) -> list[Transfer]:
         self.forfeited_sequence = max(self.forfeited_sequence, last_sequence)
-        return self._forfeit_lots(self._take_lots(), "pending")
+        return self._forfeit_lots(self._take_detached_lots() + self._take_lots(), "pending")
 
     def apply_flag(self) -> list[Transfer]:
         self.flagged_lots, self.holds = self.flagged_lots or [], {}
-        return self._add_lots(self._take_lots(), "pending")
+        return self._add_lots(self._take_detached_lots() + self._take_lots(), "pending")
 
     def apply_overturn(self, disputed_sequences: Sequence[int]) -> list[Transfer]:
         """Return the flagged credit to the escrow, except the hops of disputed_sequences, which no check has passed."""
@@ -113,7 +132,7 @@ class Escrow(msgspec.Struct, array_like=True, gc=False):
 
     def pay_compensation(self, includes_forfeited: bool) -> list[Transfer]:
         """Held credit leaves the escrow, so that a later answer releases nothing. Void credit stays void."""
-        lots, self.imported_lots = self.imported_lots + (self._take_lots() if self.holds else []), []
+        lots = self._take_detached_lots() + (self._take_lots() if self.holds else [])
         transfers = self._create_transfers(lots, "pending", "compensated", "held")
         if credit := self.unverified_credit + self.forfeited_credit * includes_forfeited:
             transfers.append(Transfer(self.node_id, "unearned", "compensated", credit, reason="void"))
@@ -137,6 +156,10 @@ class Escrow(msgspec.Struct, array_like=True, gc=False):
         lots = self.lots.take_lots(len(self.lots))
         self.removed_count += len(lots)
         self.stake = self.matured_count = 0
+        return lots
+
+    def _take_detached_lots(self) -> list[Lot]:
+        lots, self.detached_lots, self.detached_ids = self.detached_lots, [], []
         return lots
 
     def _create_transfers(

@@ -125,10 +125,12 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
         _cover_credit(given, paid.rows.values())
         paid = given
     if isinstance(request.paid_through, int):
-        statements.check_last_step(request.paid_through)
+        # The lost lab may have paid later steps, and with them all that was pending when this log lost its entries.
+        is_lost = book.has_lost_history and request.paid_through > state.backups.lost_step
+        statements.check_last_step(last_step := state.backups.lost_step if is_lost else request.paid_through)
         credits = Counter[str]()
-        for row in statements.compute_node_rows(Period(0, request.paid_through)):
-            credits[row.account] += row.payable + row.compensation
+        for row in statements.compute_node_rows(Period(0, last_step)):
+            credits[row.account] += row.payable + row.compensation + row.pending * is_lost
         names = credits.keys() - list_lab_accounts(state)
         _cover_credit(paid, (PayoutRow(name, total_credit=credits[name]) for name in names if credits[name]))
     if paid.currency != currency:

@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 from datetime import UTC, datetime
 
-from swarmpipe.ledger.lots import sum_credit
 from swarmpipe.ledger.transfers import Totals
 from swarmpipe.reports.reasons import VOID_DESCRIPTIONS, describe_refusals
 from swarmpipe.reports.statements import NO_TOTALS, Period, Statements
@@ -75,12 +74,12 @@ def describe_node(state: RunState, node_id: int) -> list[str]:
 def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
     balance, credit = state.ledger.get_balance(node_id), state.ledger.get_credit(node_id)
     lines = [] if node_id in state.flags else list(filter(None, [state.get_rejection(node_id)]))
-    if amount := sum_credit(balance.escrow.imported_lots):
+    if amount := balance.escrow.detached_credit:
         lines.append(
-            f"{amount:,} credits are held by audits of an earlier release, which this one cannot replay; ask the "
-            "operator to compensate them (`swarmpipe volunteer appeal`)"
+            f"{amount:,} credits are held by checks from before an upgrade or a restore, which may have no answer; "
+            "if they stay held, ask the operator to compensate them (`swarmpipe volunteer appeal`)"
         )
-    if balance.open_checks:
+    if balance.escrow.holds:
         lines.append(_describe_hold(state, node_id))
     elif credit.pending > credit.held:
         final_step = balance.last_work_step + state.config.verification.holding_steps

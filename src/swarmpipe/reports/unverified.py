@@ -21,7 +21,7 @@ class UnverifiedRow(msgspec.Struct):
 
 def is_unanswered(state: RunState, balance: Balance) -> bool:
     """Return whether the node's held credit waits for more than a routine check in progress."""
-    return balance.has_overdue_check or state.phase == "finished" or not balance.open_checks
+    return balance.has_overdue_check or state.phase == "finished" or not balance.escrow.holds
 
 
 def list_compensable_credits(state: RunState) -> dict[int, int]:

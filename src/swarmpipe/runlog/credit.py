@@ -24,6 +24,7 @@ FULLY_PAID_RATIO = 0.9  # of the median delivered_share
 UNDELIVERED_REASON = "undelivered"
 TRAINING_ENDED_REASON = "training_ended"
 MAX_NOTICE_COUNT = 16
+IMPORTED_CHECK_ID = b""  # It stands for the audits of an earlier release that this one cannot replay.
 
 
 def is_delivered(work: NodeWork) -> bool:
@@ -165,6 +166,12 @@ class Ledger(msgspec.Struct):
                     sorted(self.holding_ids, key=lambda node_id: self.read_balance(node_id).last_work_step)
                 )
 
+    def apply_loss(self, entry_index: int) -> None:
+        """A restore lacks later entries. They may have had payouts, and have released the evidence of open checks."""
+        self.payouts.record_loss(entry_index)
+        for node_id in sorted(self.audited_ids):
+            self._open_balance(node_id).escrow.detach_holds()
+
     def apply_step(self, step: int, records: Sequence[StageRecord]) -> None:
         for record in records:
             self.apply_outcomes(step, record.stage_index, record.audits)
@@ -271,8 +278,8 @@ class Ledger(msgspec.Struct):
         changes = []
         for node_id, previous in self.previous_totals.items():
             totals, escrow = (balance := self.balances[node_id]).totals, balance.escrow
-            if escrow.holds or totals.held or escrow.imported_lots:
-                totals.held = totals.pending if escrow.holds else sum_credit(escrow.imported_lots)
+            if escrow.holds or totals.held or escrow.detached_lots:
+                totals.held = totals.pending if escrow.holds else escrow.detached_credit
             changes.append((node_id, previous, totals))
         return changes
 
@@ -302,7 +309,7 @@ class Ledger(msgspec.Struct):
 
     def _close_check(self, step: int, balance: Balance, closed: CheckClosed) -> None:
         sequence = balance.open_checks.pop(closed.check_id).opened.sequence
-        del balance.escrow.holds[closed.check_id]
+        balance.escrow.remove_hold(closed.check_id)
         balance.closed_checks[closed.check_id] = step, sequence
         if not balance.open_checks:
             self.audited_ids.discard(closed.node_id)
@@ -350,5 +357,6 @@ class Ledger(msgspec.Struct):
             flagged_lots=list(map(copy.copy, imported.flagged_lots)) if balance.is_flagged else None,
             forfeited_credit=imported.forfeited_credit,
             unverified_credit=imported.unverified_credit,
-            imported_lots=imported.held_lots,
+            detached_lots=list(map(copy.copy, imported.held_lots)),
+            detached_ids=[IMPORTED_CHECK_ID] if imported.held_lots else [],
         )

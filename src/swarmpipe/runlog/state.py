@@ -426,7 +426,7 @@ class RunState(msgspec.Struct):
             case entries.RunRestored():
                 self.removed_referee_ids = set()
                 if not entry.is_complete:
-                    self.ledger.payouts.record_loss(self.entry_count)
+                    self.ledger.apply_loss(self.entry_count)
                 self.backups.apply_entry(entry, self.step)
                 self.leader_index, self.supervisor_indices, self.supervisor_hosts, self.added_referees = -1, [], [], []
                 self.revoked_invite_ids.update(self.invites if entry.revokes_invites else ())

@@ -54,6 +54,7 @@ class NodeHistory(msgspec.Struct, array_like=True):
     open_steps: dict[bytes, int] = {}  # the step that recorded each open check
     imported_credit: int = 0  # what an earlier release's rules had earned it
     imported_held_credit: int = 0  # the part that only a compensation can pay
+    lost_steps: dict[bytes, int] = {}  # by open check: the step of a lossy restore, after which it holds no new credit
     # The next two count units of 1 / PRICE_SCALE.
     hop_amount: int = 0
     audit_amount: int = 0
@@ -156,12 +157,15 @@ class CreditRules:
                     node.imported_held_credit = sum(lot.credit for lot in escrow.held_lots)
             case entries.ImportFinished():
                 self._imported_step = self._step
+            case entries.RunRestored(is_complete=False):
+                for node in self._nodes.values():
+                    node.lost_steps = {key: node.lost_steps.get(key, self._step) for key in node.open_steps}
             case entries.RunFinished():
                 self._is_settled = True
         for flag in entries.list_flags(entry):
             node = self._nodes[flag.node_id]
             node.disputed_sequences.update(node.list_open_sequences(), [flag.update_sequence])
-            node.flag_step, node.open_steps = self._step, {}
+            node.flag_step, node.open_steps, node.imported_held_credit = self._step, {}, 0
             if not flag.evidence_id:
                 self._report(f"the flag of node {flag.node_id} names no evidence")
 
@@ -224,7 +228,8 @@ class CreditRules:
             max_compensation = earned - row.final - row.pending if node.compensation_step >= 0 else node.imported_credit
             if compensation > max(0, max_compensation):
                 self._report(f"node {node_id} has {compensation=}, but at most {max_compensation} credits allow it")
-            if row.held != (row.pending if node.open_steps else node.imported_held_credit):
+            min_held = row.pending if node.open_steps.keys() - node.lost_steps.keys() else node.imported_held_credit
+            if not min_held <= row.held <= (row.pending if node.open_steps else min_held):
                 self._report(f"node {node_id} has held={row.held}, which its open checks do not explain")
             is_closed = node.flag_step is not None or (self._is_settled and not node.open_steps)
             if is_closed and row.pending > node.imported_held_credit:
@@ -288,7 +293,7 @@ class CreditRules:
         del node.open_steps[closed.check_id]
         if closed.outcome == "forfeited":
             self._check_forfeit(closed)
-            node.forfeit_step = step
+            node.forfeit_step, node.imported_held_credit = step, 0
             node.forfeited_sequence = max(node.forfeited_sequence, closed.last_sequence, sequence)
         elif closed.outcome == "passed":
             node.sampled_sequences.discard(sequence)
@@ -357,7 +362,7 @@ class CreditRules:
             return "" if has_cause else "has no flag or forfeit as its cause"
         if row.sequence in node.sampled_sequences or row.sequence in node.disputed_sequences:
             return "has a sampled audit that has not passed"
-        if node.open_steps and work.step >= min(node.open_steps.values()):
+        if any(step <= work.step <= node.lost_steps.get(key, work.step) for key, step in node.open_steps.items()):
             return "was released although an audit of its node has been open since it was saved"
         return "" if self._is_settled else self._find_escrow_fault(row.sequence, work, node)
 

@@ -202,6 +202,8 @@ class Leader:
         upload_s = max((item.traffic.step_upload_s for item in self._statuses.values()), default=0.0)
         # Replicas learn of the cutoff from this commit. An update that then misses it can be stale at the next one.
         margin_s = max((item.traffic.submit_margin_s for item in self._statuses.values()), default=0.0)
+        if state.is_step_repeated and now > superseded_time + return_s + interval_s:
+            margin_s = 0.0  # Such updates were submitted long ago, and a step's worth of others is waiting.
         cutoff_time = max(
             self._cutoff_time
             + max(config.optimizer.step_interval_s, min(upload_s / MAX_STEP_UPLOAD_SHARE, max_delay_s)),

@@ -392,7 +392,7 @@ def test_restore_that_reuses_a_step_number(run):
     ("entry", "allowed_count", "cause"),
     [
         (entries.PauseChanged(is_paused=True), 1, "a pause"),
-        (entries.HeldoutMeasured(1, 9.0, "the loss diverged"), 0, "a divergence"),
+        (entries.HeldoutMeasured(1, 9.0, "the loss diverged"), 1, "a divergence"),
         (entries.FinishRequested(), 1, "the request to finish"),
         (entries.TrainingEnded(), 0, "the end of training"),
     ],

@@ -11,14 +11,14 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.testbed.launch.preparation import find_free_ports
 from swarmpipe.testbed.s3_server import BUCKET, PORT_COUNT, S3Server
-from tests.cli.commands import capture_command, get_error, run_command
+from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
 from tests.cli.stored_lab import read_state
 from tests.cli.test_restore import describe_credit
 
 pytestmark = pytest.mark.swarm
 
-SETTINGS = "step_interval_s = 1.0\nholding_steps = 3\nsnapshot_steps = 4\nretained_steps = 8\naudit_rate = 0.5\n"
+SETTINGS = "step_interval_s = 1.0\nholding_steps = 3\nsnapshot_steps = 4\nretained_steps = 16\naudit_rate = 0.5\n"
 COORDINATORS = [f"coordinator-{index}" for index in range(3)]
 
 
@@ -73,11 +73,16 @@ def test_restore_under_load_keeps_the_credit_and_the_old_lab_saves_nothing(tmp_p
         run.start_command("old-referee", "referee", old_lab / "referee")
         for name in COORDINATORS[1:]:
             run.processes[name].send_signal(signal.SIGCONT)
+        for name in COORDINATORS[1:]:
             run.wait_until(lambda name=name: "a restore has replaced this lab" in run.read_log(name))
-        assert capture_command("admin", "pause", old_lab)[0] != 0
+        assert "a restore has replaced this lab" in get_error("admin", "pause", old_lab)
         run.stop_process("old-referee", signal.SIGKILL)
         run.start_lab("coordinator-0", "referee", "relay-0")
-        run.wait_for_status(lambda status: status["step"] >= restored.step + 8 and status["worker_count"] == 6)
+        run.wait_for_status(
+            lambda status: (
+                status["step"] >= restored.step + 8 and sum(len(stage["replicas"]) for stage in status["stages"]) == 6
+            )
+        )
         open_ids = {check.opened.check_id for check in restored.ledger.iterate_open_checks()}
         run.wait_until(
             lambda: open_ids.isdisjoint(c.opened.check_id for c in read_state(run.lab).ledger.iterate_open_checks())

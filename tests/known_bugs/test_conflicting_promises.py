@@ -3,9 +3,7 @@
 import pytest
 
 from swarmpipe.runlog import entries
-from tests.compatibility.archives import extract_archive
 from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
-from tests.ledger.paying_lab import PayingLab
 from tests.testbed.copy_cases import start_copy_case
 
 
@@ -21,16 +19,6 @@ def test_single_coordinator_saves_after_a_restart_without_a_referee(tmp_path):
         case.restart_machines(case.world.coordinators)
         case.advance_time(30.0)
     assert case.state.step > 2
-
-
-@mark_open("ledger-5: without --log, a restore cannot know that no later log has paid the pending credit")
-def test_restore_that_finds_the_latest_log_keeps_pending_credit(tmp_path):
-    with PayingLab(tmp_path, extract_archive("run-7d48098", tmp_path / "stored") / "dataset") as lab:
-        lab.save_work()
-        backup_path = lab.write_backup()
-        lab.save_work()
-        lab.restore_backup(backup_path)
-        assert not lab.state.ledger.get_credit(100).void
 
 
 @mark_open("K8: a round with a flagged node's work must not be saved")

@@ -25,7 +25,7 @@ RETAINED_ENTRY_COUNT = 1000
 WRITER_WAIT_S = 0.2  # for the writer's word that an entry is stored. SeaweedFS delays two puts of one key by 1 s.
 STORE_PROBE_INTERVAL_S = 2.0
 STORE_PROBE_TIMEOUT_S = 6.0
-_OLD_STORE_HINT = "start the lab on its current disks or bucket, or use `swarmpipe admin restore`"
+_OLD_STORE_HINT = "start the lab on its current disks or bucket, or use `swarmpipe admin restore --outdated`"
 
 
 class ReplicatedLog:
@@ -198,7 +198,7 @@ class ReplicatedLog:
             raise DivergedLogError(f"the store lacks entry {position.entry_count - 1} of {holder}; {_OLD_STORE_HINT}")
 
     async def _handle_count(self, connection: Connection, message: CountEntries) -> int:
-        if message.needs_quorum:
+        if message.needs_quorum or self._is_fenced:
             await complete_despite_cancellation(self.catch_up())
         return self.replica.entry_count
 

@@ -33,7 +33,7 @@ from swarmpipe.runlog.entries import PeriodClosed, RunCreated, RunRestored
 from swarmpipe.runlog.lab_directories import AUTHORITY_DIRECTORY_NAME, LabDirectory
 from swarmpipe.runlog.replica import update_archive
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runlog.stored_log import append_entries, get_marker_key, read_generation, write_marker
+from swarmpipe.runlog.stored_log import check_generation, get_marker_key, read_generation, write_marker
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import write_durably
@@ -99,23 +99,18 @@ class _Restore:
         target = await self._stack.enter_async_context(open_store(location, writable=True))
         if not is_in_place:
             await copy_objects(source.store, target, self._report)
-        await self._complete_objects(target, given, state, is_in_place)
+        await self._complete_objects(target, given, is_in_place)
         generation = await self._fence_old_stores(state)
-        if not (source.is_backup or request.is_outdated):
-            await update_archive(archive, source.store)
-        state = require_state(archive)
         self._require_confirmation(state)
-        await self._complete_objects(target, given, state, is_in_place)
+        state = await self._complete_objects(target, given, is_in_place)
 
         self._write_lab(run_file, state, predecessor, generation)
         grant_key = LabDirectory.open(node_directory).load_secret().grant_signer.public_key
         entry = RunRestored(generation, grant_key, not self._loss_reasons, revokes_invites=predecessor is None)
-        if is_in_place:
-            await append_entries(target, generation, archive.read_position(), [encode(entry)])
-        else:
-            archive.append_entries(state.entry_count, [encode(entry)])
-            await copy_log(archive, target, generation, 0)
-            await write_marker(target, generation)
+        archive.append_entries(state.entry_count, [encode(entry)])
+        await copy_log(archive, target, generation, state.entry_count if is_in_place else 0)
+        await write_marker(target, generation)  # last, since it makes a new store look complete
+        await check_generation(target, generation)
         successor = Successor(generation, os.fsencode(request.output_directory.resolve()), run_file.store)
         for old in self._old_stores:
             with contextlib.suppress(*SOURCE_ERRORS):
@@ -214,8 +209,10 @@ class _Restore:
             f"{', and '.join(self._loss_reasons)}: later steps, credit, payouts, invites, revocations and flags."
         )
 
-    async def _complete_objects(self, target: Store, given: Source, state: RunState, is_in_place: bool) -> None:
-        """Copy the objects that are still missing. The backup replaces those that the lab's store has lost."""
+    async def _complete_objects(self, target: Store, given: Source, is_in_place: bool) -> RunState:
+        """Read the log to its end, and copy the missing objects. The backup replaces those that the store has lost."""
+        await update_archive(self._archive, self._source.store, self._source.entry_count)
+        state = require_state(self._archive)
         damaged_keys = [] if is_in_place else await copy_objects(self._source.store, target, self._report)
         if given is not self._source and (damaged_keys or await find_missing_step([target], self._archive, state)):
             await copy_objects(given.store, target, self._report)
@@ -227,6 +224,7 @@ class _Restore:
             raise UserError(
                 f"{describe_damage(damaged_keys)}; the latest step is intact, so --yes continues without them"
             )
+        return state
 
     async def _fence_old_stores(self, state: RunState) -> int:
         """Return the new generation. The clock orders it after the restores that no reachable store records."""

@@ -80,6 +80,10 @@ def test_update_with_total_steps_replaces_the_default_length(path):
     assert "total_tokens" not in find_changes(load_run_file(path, stored, is_update=True), stored)
     set_value(path, "total_steps = 100000")
     assert find_changes(load_run_file(path, stored, is_update=True), stored)["total_tokens"] == 0
+    stored = load_run_file(path).config
+    path.write_text(path.read_text().replace("total_steps = 100000", "total_tokens = 1e9"))
+    changes = find_changes(load_run_file(path, stored, is_update=True), stored)
+    assert changes == {"total_steps": 0, "total_tokens": 1e9}
 
 
 def test_template_names_every_key(path):
@@ -113,6 +117,7 @@ def test_file_saved_on_windows_gives_the_same_run(path):
         ("vocabulary_size = 100", "set vocabulary_size = 256"),
         ("audit_rate = 0.9\nprobation_audit_rate = 0.5", "is below audit_rate=0.9"),
         ("total_steps = 1\nwarmup_steps = 2", "must exceed warmup_steps"),
+        ("total_tokens = 1e6\nwarmup_steps = 5000", "must exceed one microbatch"),
         ("microbatch_size = 50000", "make an activation and gradient of"),
         ('coordinators = ["a:1", "b:1"]', "1, 3 or 5"),
         ('coordinators = ["0.0.0.0:7400"]', "cannot be dialled"),

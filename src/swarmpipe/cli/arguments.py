@@ -53,7 +53,7 @@ def parse_path(text: str) -> Path:
         raise argparse.ArgumentTypeError(f"expected a local path, but got a URL that starts with {match[0]}")
     if not text:
         raise argparse.ArgumentTypeError("expected a path, but got an empty string")
-    return Path(text).expanduser()
+    return Path(text)
 
 
 def parse_positive_number(text: str) -> float:

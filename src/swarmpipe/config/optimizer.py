@@ -46,4 +46,7 @@ class OptimizerConfig(msgspec.Struct, frozen=True, kw_only=True):
         if self.published_bits not in (0.5, 1, 2, 4, 8):
             raise ValueError(f"published_bits={self.published_bits} must be 0.5, 1, 2, 4 or 8")
         if self.decay_start_step and self.decay_start_step >= self.total_steps:
-            raise ValueError(f"decay_start_step={self.decay_start_step} must be below total_steps={self.total_steps}")
+            raise ValueError(
+                f"decay_start_step={self.decay_start_step} must be below total_steps={self.total_steps}; "
+                "a length in tokens or seconds uses decay_fraction instead"
+            )

@@ -98,7 +98,10 @@ def _stage_files(output_directory: Path) -> Iterator[Path]:
             for path in paths:
                 sync_file(path)
             _check_output_directory(output_directory)
-            write_durably(directory / MOVED_NAMES_FILE_NAME, ["\n".join(path.name for path in paths).encode()])
+            write_durably(
+                directory / MOVED_NAMES_FILE_NAME,
+                [json.dumps({path.name: _get_file_identity(path) for path in paths}).encode()],
+            )
             for path in paths:
                 path.rename(output_directory / path.name)
                 sync_directory(output_directory)
@@ -125,12 +128,18 @@ def _delete_unfinished_export(directory: Path) -> None:
     """Delete the staged files, and those that were moved unless config.json followed them."""
     names_path = directory / MOVED_NAMES_FILE_NAME
     if names_path.exists() and (directory / "config.json").exists():
-        for name in names_path.read_text().splitlines():
-            if not (directory / name).exists():
-                (directory.parent / name).unlink(missing_ok=True)
+        for name, identity in json.loads(names_path.read_bytes()).items():
+            if (path := directory.parent / name).exists() and _get_file_identity(path) == identity:
+                path.unlink()
     names_path.unlink(missing_ok=True)
     for path in _list_staged_files(directory):
         path.unlink()
+
+
+def _get_file_identity(path: Path) -> list[int]:
+    """A rename keeps these values, and a file that the user has put there since has others."""
+    status = path.stat()
+    return [status.st_size, status.st_mtime_ns]
 
 
 def _list_staged_files(directory: Path) -> list[Path]:

@@ -115,8 +115,8 @@ def parse_run_file(
             raise UserError(f"{key}={value} must be finite" + "; 0 sets no limit" * (key in LENGTH_KEYS))
         if isinstance(value, int) and value.bit_length() > 63:
             raise UserError(f"{key}={value} must fit into a signed 64-bit integer")
-    if document.run.keys() & LENGTH_KEYS:  # A written length also replaces the default one of a running run.
-        document.run.setdefault("total_tokens", 0)
+    if document.run.keys() & LENGTH_KEYS:  # The written lengths replace all those of a running run.
+        document.run = dict.fromkeys(LENGTH_KEYS, 0) | document.run
     if stored_config:
         ignored_keys = ("initial_weights", *(() if is_update else CHANGEABLE_KEYS))
         file_values = {key: value for key, value in document.run.items() if key not in ignored_keys}
@@ -166,6 +166,11 @@ def check_config(config: RunConfig) -> None:
         raise UserError(
             f"total_steps={config.optimizer.total_steps} "
             f"must exceed warmup_steps={config.optimizer.warmup_steps}, or be 0"
+        )
+    if 0 < config.optimizer.total_tokens <= (config.optimizer.warmup_steps + 1) * config.microbatch_tokens:
+        raise UserError(
+            f"total_tokens={config.optimizer.total_tokens:g} must exceed one microbatch of {config.microbatch_tokens} "
+            f"tokens for each of warmup_steps={config.optimizer.warmup_steps} and one more step, or be 0"
         )
     if (repair_size := get_max_repair_size(config)) > MAX_REPAIR_BYTES:
         raise UserError(

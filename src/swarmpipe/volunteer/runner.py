@@ -128,6 +128,11 @@ class VolunteerRunner:
             self._is_offer_withdrawn = self._may_have_audits = True
 
     def _check_usage(self) -> None:
+        if measure_private_memory() > (
+            self.limits.memory_bytes or math.inf
+        ):  # Memory that is kept for reuse goes first.
+            POOL.release_free_buffers()
+            release_free_memory()
         try:
             self.limits.check_usage(measure_private_memory(), self._disk_bytes)
         except UserError as error:

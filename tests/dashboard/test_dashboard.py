@@ -190,10 +190,13 @@ def test_first_steps_of_a_deep_pipeline_are_no_stall(small_run):
     assert not small_run.get_status(seconds_since_save=6000).alerts
 
 
-def test_dataset_without_a_heldout_loss_is_an_alert(small_run):
+def test_dataset_without_a_heldout_loss_is_an_alert_only_after_the_next_evaluation(small_run):
     log = small_run.log
-    log.append_entry(entries.SettingsChanged({}, [*log.state.data_phases[0].datasets, DatasetRecord("/code", b"1", 3)]))
+    log.append_entry(entries.HeldoutMeasured(12, 2.0, "", [entries.DatasetLoss(0, 2.0, 0.004)]))
+    datasets = [*log.state.data_phases[0].datasets, DatasetRecord("/code", b"1", 3)]
+    log.append_entry(entries.SettingsChanged({}, datasets, keeps_baseline=True))
     small_run.save_steps(1)
+    assert not small_run.get_status().alerts
     log.append_entry(entries.HeldoutMeasured(13, 2.0, "", [entries.DatasetLoss(0, 2.0, 0.004)]))
     assert [alert.summary for alert in small_run.get_status().alerts] == ["Dataset /code has no held-out loss"]
     assert "(25% of the batches): 2.0000, standard error of its change 0.0040" in render_status(small_run.get_status())

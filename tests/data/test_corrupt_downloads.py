@@ -28,7 +28,7 @@ def test_corrupt_file_is_read_again_with_a_backoff(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("failure", ["transfer", "cache"])
 def test_download_that_breaks_or_cannot_be_stored_is_repeated_with_a_backoff(tmp_path, monkeypatch, failure):
-    def open_url(url, timeout):
+    def open_url(request):
         stream = MagicMock()
         stream.__enter__().read.side_effect = [
             b"correct",
@@ -37,7 +37,7 @@ def test_download_that_breaks_or_cannot_be_stored_is_repeated_with_a_backoff(tmp
         return stream
 
     monkeypatch.setattr(source, "time", clock := SimpleNamespace(monotonic=Mock()))
-    monkeypatch.setattr(source.urllib.request, "urlopen", requests := Mock(wraps=open_url))
+    monkeypatch.setattr(source, "open_url", requests := Mock(wraps=open_url))
     monkeypatch.setattr(source, "write_atomically", Mock(side_effect=OSError("No space left on device")))
     dataset_source = source.DatasetSource("http://127.0.0.1", tmp_path)
     for index in range(600):

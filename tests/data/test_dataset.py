@@ -134,7 +134,7 @@ def test_http_dataset_equals_the_directory_and_downloads_each_shard_once(directo
     config, local = create_test_config(microbatch_size=1), Dataset.open(str(directory))
     remote = Dataset.open(server.url, tmp_path / "cache")
     remote.read_batch(config, 0)
-    assert len(server.requested_paths) == 2
+    assert len(server.requested_paths) == 3  # with manifest.json and rules.json
     assert np.array_equal(read_epoch(remote, config), read_epoch(local, config))
     assert (remote.digest, remote.tokenizer_json) == (local.digest, '{"name": "é"}')
     assert len(server.requested_paths) == len(set(server.requested_paths))
@@ -148,7 +148,7 @@ def test_cache_of_downloads_is_bounded(directory, server, tmp_path, monkeypatch)
     dataset, local = Dataset.open(server.url, tmp_path / "cache"), Dataset.open(str(directory))
     assert all(np.array_equal(dataset.read_batch(config, i), local.read_batch(config, i)) for i in range(20))
     assert len(set(server.requested_paths)) > 6 and len(list((tmp_path / "cache").glob("*.tokens"))) == 3
-    assert len(list((tmp_path / "cache").iterdir())) == 4  # with the manifest
+    assert len(list((tmp_path / "cache").iterdir())) == 5  # with manifest.json and rules.json
 
 
 def test_corrupt_cached_shard_is_downloaded_again(server, tmp_path):
@@ -158,7 +158,7 @@ def test_corrupt_cached_shard_is_downloaded_again(server, tmp_path):
     path.write_bytes(b"truncated")
     server.requested_paths.clear()
     assert np.array_equal(read_epoch(Dataset.open(server.url, tmp_path / "cache"), config), expected)
-    assert server.requested_paths == ["/dataset/manifest.json", f"/dataset/{path.name}"]
+    assert server.requested_paths == ["/dataset/manifest.json", "/dataset/rules.json", f"/dataset/{path.name}"]
 
 
 @pytest.mark.parametrize("is_remote", [False, True])

@@ -38,6 +38,6 @@ def test_json_escapes_do_not_count_towards_the_document_length(tmp_path, monkeyp
             read_documents(path)
 
 
-def test_line_endings_of_a_file_are_ignored_and_those_in_a_text_field_are_kept(tmp_path):
-    (tmp_path / "a.jsonl").write_text(json.dumps({"text": "first\r\nsecond"}) + "\r\n")
-    assert read_documents(tmp_path) == ["first\r\nsecond"]
+def test_line_endings_of_a_file_and_of_a_text_field_are_ignored(tmp_path):
+    (tmp_path / "a.jsonl").write_text(json.dumps({"text": "first\r\nsecond\rthird"}) + "\r\n")
+    assert read_documents(tmp_path) == ["first\nsecond\nthird"]

@@ -2,9 +2,8 @@
 
 import pytest
 
-from swarmpipe.config.defaults import create_config
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.data.mixture import check_compatibility
+from swarmpipe.data.mixture import check_run_rules
 from swarmpipe.data.tokenization import create_encoder
 from swarmpipe.data.tokenizer_export import export_tokenizer
 from swarmpipe.data.writer import write_dataset
@@ -21,11 +20,9 @@ def test_mix_ignores_the_post_processor_but_not_the_end_token(tmp_path):
         return Dataset.open(str(tmp_path / name))
 
     create_llama_2_tokenizer().save(str(path := tmp_path / "tokenizer.json"))
-    first, config = prepare_dataset("first", path), create_config({"model": "tiny", "stage_count": 2})
+    first = prepare_dataset("first", path)
     (export_directory := tmp_path / "export").mkdir()
     export_tokenizer(first.read_tokenizer(), 64, export_directory)
-    second = prepare_dataset("second", export_directory)
-    assert check_compatibility(first, str(tmp_path / "second"), config) == second.digest
-    prepare_dataset("third", export_directory, "<s>")
+    assert prepare_dataset("second", export_directory).tokenizer_digest == first.tokenizer_digest
     with pytest.raises(UserError, match="another tokenizer or end token"):
-        check_compatibility(first, str(tmp_path / "third"), config)
+        check_run_rules(first, prepare_dataset("third", export_directory, "<s>"))

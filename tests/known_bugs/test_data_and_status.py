@@ -1,14 +1,8 @@
-"""Open bugs of datasets, of retention and of the dashboard."""
+"""Open bugs of the dashboard."""
 
 import pytest
 
 from tests.dashboard.synthetic_run import SyntheticRun
-from tests.data.test_shared_documents import assert_report_documents_unused
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="client-5: multiline documents in bytes are not compared")
-def test_mix_does_not_train_on_the_report_documents_of_another_dataset(tmp_path):
-    assert_report_documents_unused(tmp_path, b"title\ndocument %d\n")
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="dashboard-8: the chart has one count for each step")

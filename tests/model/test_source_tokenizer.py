@@ -31,6 +31,11 @@ def create_byte_level_tokenizer():
     return tokenizer
 
 
+def create_tokenizer_with_plain_added_tokens():
+    (tokenizer := create_byte_level_tokenizer()).add_tokens(["<think>", "</think>"])
+    return tokenizer
+
+
 def create_llama_2_tokenizer():
     tokens = [*SPECIAL_TOKENS, *(f"<0x{value:02X}>" for value in range(256)), "▁", *string.ascii_lowercase, "▁a"]
     tokenizer = Tokenizer(models.BPE({text: i for i, text in enumerate(tokens)}, [("▁", "a")], byte_fallback=True))
@@ -51,6 +56,7 @@ ADDED_TOKENS = {
     index: {"content": text, "special": index < 259, "normalized": False}
     for index, text in enumerate([*SPECIAL_TOKENS, "<think>", "</think>"], 256)
 }
+FLAGGED_TOKEN = ADDED_TOKENS[260] | {"rstrip": True}
 SOURCES = {
     "added_tokens_decoder": (
         create_byte_level_tokenizer,
@@ -65,6 +71,10 @@ SOURCES = {
         create_llama_2_tokenizer,
         {"tokenizer_config": GENERIC | {"tokenizer_class": "LlamaTokenizer", "legacy": False}},
     ),
+    "flags_of_tokenizer_config": (
+        create_tokenizer_with_plain_added_tokens,
+        {"tokenizer_config": GENERIC | {"added_tokens_decoder": ADDED_TOKENS | {260: FLAGGED_TOKEN}}},
+    ),
     "no_class": (create_llama_2_tokenizer, {"tokenizer_config": {"eos_token": "</s>", "add_prefix_space": False}}),
 }
 
@@ -74,6 +84,10 @@ SOURCES = {
 def test_dataset_and_export_have_the_ids_of_the_source(tmp_path, name, architecture):
     create_tokenizer, documents = SOURCES[name]
     save_source(source := tmp_path / "model", create_tokenizer(), architecture, **documents)
+    if (architecture, name) == ("Qwen3", "no_class"):  # Its byte-level class finds no token for a space.
+        with pytest.raises(UserError, match="class Qwen2Tokenizer, which loses text"):
+            create_encoder(str(source))
+        return
     expected, encoder = AutoTokenizer.from_pretrained(source), create_encoder(str(source))
     for document, tokens in zip(DOCUMENTS, encoder.encode_documents(DOCUMENTS), strict=True):
         token_ids = np.frombuffer(tokens, get_token_dtype(encoder.vocabulary_size)).tolist()
@@ -83,7 +97,10 @@ def test_dataset_and_export_have_the_ids_of_the_source(tmp_path, name, architect
     config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
     stored = StoredTokenizer(encoder.tokenizer_json, expected.eos_token_id)
     export_model(config, lambda i: create_initial_weights(create_layout(config, i)), stored, tmp_path / "export")
-    exported, texts = AutoTokenizer.from_pretrained(tmp_path / "export"), [*DOCUMENTS, "<s>a cab</s>a bad cab"]
+    exported, texts = (
+        AutoTokenizer.from_pretrained(tmp_path / "export"),
+        [*DOCUMENTS, "<s>a cab</s>a bad cab", "</think>  a"],
+    )
     assert exported(texts).input_ids == expected(texts).input_ids
     assert exported.special_tokens_map == expected.special_tokens_map
 
@@ -102,6 +119,16 @@ def test_dataset_of_the_tokenizer_file_alone_is_accepted(tmp_path):
     encoder = create_encoder(str(tmp_path / "tokenizer.json"))
     assert encoder.tokenizer_json == tokenizer.to_str() != create_encoder(str(tmp_path)).tokenizer_json
     PretrainedModel(str(tmp_path)).check_tokenizer(encoder.tokenizer_json)
+
+
+def test_export_has_the_ids_of_the_dataset_and_not_those_of_the_class(tmp_path):
+    save_source(source := tmp_path / "model", tokenizer := create_llama_2_tokenizer(), **SOURCES["llama_class"][1])
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    stored = StoredTokenizer(create_encoder(str(source / "tokenizer.json")).tokenizer_json, 2)
+    export_model(config, lambda i: create_initial_weights(create_layout(config, i)), stored, tmp_path / "export")
+    expected = [encoding.ids for encoding in tokenizer.encode_batch(DOCUMENTS)]
+    assert AutoTokenizer.from_pretrained(tmp_path / "export")(DOCUMENTS).input_ids == expected
+    assert AutoTokenizer.from_pretrained(source)(DOCUMENTS).input_ids != expected
 
 
 @pytest.mark.parametrize("name", ["", "tokenizer.json"])
@@ -143,7 +170,9 @@ def test_dataset_that_was_replaced_after_init_is_refused(tmp_path):
     save_source(source := tmp_path / "model", create_byte_level_tokenizer(), **SOURCES["added_tokens_decoder"][1])
     config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
     check_vocabulary(config, SimpleNamespace(tokenizer_json=create_encoder(str(source)).tokenizer_json))
-    for tokenizer_json in (None, create_llama_2_tokenizer().to_str()):
+    other = Tokenizer.from_str(create_encoder(str(source)).tokenizer_json)
+    other.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=True)
+    for tokenizer_json in (None, create_llama_2_tokenizer().to_str(), other.to_str()):
         with pytest.raises(UserError, match="does not have the tokenizer"):
             check_vocabulary(config, SimpleNamespace(tokenizer_json=tokenizer_json))
 

@@ -48,6 +48,9 @@ def add_commands(subparsers: "argparse._SubParsersAction[argparse.ArgumentParser
         "--end-token", metavar="TOKEN", help="terminates each document (default: the tokenizer's end-of-text token)"
     )
     parser.add_argument(
+        "--allow-text-loss", action="store_true", help="accept and count documents whose text the tokenizer changes"
+    )
+    parser.add_argument(
         "--format",
         choices=["lines", "files", "jsonl", "parquet"],
         help="lines: each line of text is a document; files: each text file is a document "
@@ -92,6 +95,7 @@ def run_prepare(arguments: argparse.Namespace) -> None:
     from swarmpipe.data.dataset import Dataset
     from swarmpipe.data.documents import InputOptions
     from swarmpipe.data.encoding_pool import SegmentEncoder
+    from swarmpipe.data.file_copies import remove_copies
     from swarmpipe.data.input_files import list_input_files
     from swarmpipe.data.manifest import HELDOUT_DIRECTORY
     from swarmpipe.data.preparation import prepare_dataset
@@ -107,10 +111,11 @@ def run_prepare(arguments: argparse.Namespace) -> None:
     options = InputOptions(format=arguments.format, text_field=arguments.text_field, encoding=arguments.encoding)
     files, skipped_paths = list_input_files(arguments.inputs, options.format, arguments.output_directory)
     encoder, directory = create_encoder(arguments.tokenizer, arguments.end_token), arguments.output_directory
+    files, copied_paths = remove_copies(files, options)
     result = prepare_dataset(
         arguments.inputs,
         files,
-        SegmentEncoder(encoder, options, arguments.heldout_fraction),
+        SegmentEncoder(encoder, options, arguments.heldout_fraction, arguments.allow_text_loss),
         directory,
         arguments.jobs or count_usable_cpus(),
         ProgressLog(sum(file.byte_count for file in files)).report_progress,
@@ -122,8 +127,11 @@ def run_prepare(arguments: argparse.Namespace) -> None:
     print(f"digest           {Dataset.open(str(directory)).digest.hex()}")
     print(f"documents        {result.document_count:,} from {len(files):,} files")
     print(f"skipped records  {result.null_count:,} null, {result.blank_count:,} blank")
+    if result.changed_count:
+        print(f"changed text     {result.changed_count:,} documents")
     for label, paths in (
         ("skipped files", skipped_paths),
+        ("skipped copies", copied_paths),
         ("empty files", [f.path for f in files if not f.byte_count]),
     ):
         if paths:

@@ -24,12 +24,13 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     parser.set_defaults(run=run_create)
 
-    parser = add_command(commands, "import", "create an invite for each row of a CSV file")
+    parser = add_command(commands, "import", "create an invite for each row of a CSV file whose account has none")
     add_run_arguments(parser)
     parser.add_argument("path", metavar="FILE", type=Path, help="has the column account, and optionally max_nodes")
-    parser.add_argument("--output", metavar="FILE", type=Path, required=True, help="the same table with the invites")
+    parser.add_argument("--output", metavar="FILE", type=Path, required=True, help="those rows with their invites")
     add_limit_argument(parser)
     parser.add_argument("--encoding", default="utf-8", help="of FILE (default: utf-8)")
+    parser.add_argument("--include-revoked", action="store_true", help="also invite accounts that were revoked")
     parser.set_defaults(run=run_import)
 
     parser = add_command(commands, "list", "print the invites and their use")
@@ -64,9 +65,16 @@ def run_import(arguments: argparse.Namespace) -> None:
 
     table = read_invite_table(arguments.path, arguments.encoding, arguments.max_nodes)
     live = get_run_location(arguments).require_live()
-    live.execute(lambda client: import_invites(client, live.admin, table, arguments.output))
+    options = (live.admin, table, arguments.output, arguments.include_revoked)
+    result = live.execute(lambda client: import_invites(client, *options))
     limit = "from the column max_nodes" if table.has_limits else f"of {arguments.max_nodes} (no column max_nodes)"
-    print(f"Wrote {len(table.rows):,} invites with node limits {limit} to {arguments.output}. Keep it private.")
+    print(f"Wrote {result.written_count:,} invites with node limits {limit} to {arguments.output}. Keep it private.")
+    for names, reason in [
+        (result.invited_accounts, "already have an invite"),
+        (result.revoked_accounts, "were revoked; --include-revoked invites them again"),
+    ]:
+        if names:
+            print(f"Omitted {len(names):,} accounts, such as {names[0]!r}, that {reason}.")
 
 
 def run_list(arguments: argparse.Namespace) -> None:

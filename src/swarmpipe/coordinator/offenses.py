@@ -129,7 +129,7 @@ class OffenseTracker:
             if latest in self.unsaved or latest.until_step - rule.count_steps(latest.level) >= state.step:
                 return
         if rule.account_level is not None:
-            histories += [table.accounts.get(account) for table in tables]
+            histories += [table.get_account_history(account) for table in tables]
         levels = [
             history.get_next_level(kind, state.step)
             for history in histories

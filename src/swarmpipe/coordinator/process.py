@@ -188,7 +188,7 @@ class Coordinator:
                 if self.replica.state is None:
                     check_vocabulary(config, dataset)
                     weights = self.lab.description.weights
-                    mix = create_mix(dataset, weights, config) if len(weights) > 1 else []
+                    mix = create_mix(dataset, weights, config, self.lab.create_keyring()) if len(weights) > 1 else []
                     batch_count = dataset.count_batches(config)
                     created = entries.RunCreated(entries.LOG_FORMAT_VERSION, config, batch_count, dataset.digest, mix)
                     await self.log.create_run(created, self._update_referees(), self.lab.has_log_marker())
@@ -223,7 +223,9 @@ class Coordinator:
 
     async def _serve(self, dataset: Dataset) -> None:
         statuses, state = self.stage_statuses, self.state
-        self.mixture = Mixture(dataset, state.config, state.data_phases, self.settings.directory / "shards")
+        self.mixture = Mixture(
+            dataset, state.config, state.data_phases, self.settings.directory / "shards", self.lab.create_keyring()
+        )
         leader = LeaderService(self.lab, self.state, self.log, self.endpoint, statuses, self.events, self.get_unix_time)
         supervisors = SupervisorService(
             self.lab, self.state, self.endpoint, self.mixture, statuses, leader, self.events

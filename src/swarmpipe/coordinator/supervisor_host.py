@@ -83,7 +83,9 @@ class SupervisorHost:
         if state.dataset_digest != dataset.digest:
             raise UserError("the dataset differs from the one that this run was created with")
         self._events.emit("caught_up", step=state.step)
-        mixture = Mixture(dataset, state.config, state.data_phases, self.settings.directory / "shards")
+        mixture = Mixture(
+            dataset, state.config, state.data_phases, self.settings.directory / "shards", self.lab.create_keyring()
+        )
         self.supervisors = supervisors = SupervisorService(
             self.lab, state, self._endpoint, mixture, {}, None, self._events
         )

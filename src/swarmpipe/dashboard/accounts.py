@@ -11,6 +11,7 @@ import msgspec
 
 from swarmpipe.dashboard.status import AccountDetails, AccountMatches, AppealRow, FlagRow, NodeDetails
 from swarmpipe.ledger.explanation import list_balance_reasons
+from swarmpipe.protocol.account_names import canonicalize_account_name
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 
@@ -19,11 +20,12 @@ MAX_NODE_COUNT = 32  # of one account
 
 
 async def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatus], query: str) -> AccountMatches:
-    query = _fold_name(query.strip())
+    query = _fold_name(query)
     match = re.fullmatch(r"(?:node)?\s*(\d{1,10})", query)
     node = state.nodes.get(int(match[1])) if match else None
     owner, queried_id = (node.account, node.node_id) if node else (None, None)
-    all_names = list(state.accounts.table) if query else []
+    owner = owner and canonicalize_account_name(owner)
+    all_names = list(state.accounts.spellings) if query else []
 
     def match_names() -> tuple[int, list[str]]:
         names = [name for name in all_names if query in _fold_name(name) or name == owner]
@@ -35,7 +37,7 @@ async def find_accounts(state: RunState, stage_statuses: Mapping[int, StageStatu
         replica.contact.node_id: replica.condition for status in stage_statuses.values() for replica in status.replicas
     }
     accounts = []
-    for name in list(dict.fromkeys(listed_names))[:MAX_ACCOUNT_COUNT]:
+    for name in map(state.accounts.resolve_name, list(dict.fromkeys(listed_names))[:MAX_ACCOUNT_COUNT]):
         account = state.accounts.get_account(name)
         credit = msgspec.structs.asdict(account.credit)
         listed_ids = sorted(account.node_ids, key=lambda node_id: (node_id != queried_id, node_id not in state.flags))
@@ -105,10 +107,10 @@ def _list_review_actions(node_id: int) -> list[str]:
 
 
 def _fold_name(name: str) -> str:
-    """Remove case and diacritics."""
-    if name.isascii():
-        return name.lower()
-    return "".join(itertools.filterfalse(unicodedata.combining, unicodedata.normalize("NFKD", name))).casefold()
+    """Return the canonical name without diacritics."""
+    if (name := canonicalize_account_name(name)).isascii():
+        return name
+    return "".join(itertools.filterfalse(unicodedata.combining, unicodedata.normalize("NFD", name)))
 
 
 def _get_credit(state: RunState, node_id: int) -> dict[str, int]:

@@ -151,7 +151,7 @@ def _iterate_heldout_alerts(state: RunState) -> Iterator[Alert]:
         yield Alert("heldout", summary, "Give the referees more cores, or lower `heldout_token_count`.")
     measured_indices = {item.dataset_index for item in state.progress.dataset_losses}
     for index, record in enumerate(state.data_phases[-1].datasets):
-        is_expected = record.weight and measured_indices and state.evaluated_step > state.baseline_step
+        is_expected = record.weight and measured_indices and state.evaluated_step > state.mix_step
         if is_expected and index not in measured_indices:
             action = "Each referee needs it at that location, with heldout/. Its events.jsonl has the reason."
             yield Alert("heldout", f"Dataset {record.location} has no held-out loss", action)

@@ -65,7 +65,7 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
     median_capacity = statistics.median_high(stage.capacity_tokens_per_s for stage in stages)
     bottleneck = min(stages, key=lambda stage: stage.capacity_tokens_per_s)
     last_status = statuses.get(len(stages) - 1)
-    leaders = {name: state.accounts.get_account(name) for name in state.accounts.leaders}
+    leaders = {name: state.accounts.table.read_value(name) for name in state.accounts.leaders}
     scores = {node_id: score for node_id, score in observations.path_scores.items() if node_id in state.nodes}
     worst_nodes = [state.nodes[node_id] for node_id in heapq.nlargest(MAX_TABLE_ROWS, scores, scores.__getitem__)]
     return RunStatus(

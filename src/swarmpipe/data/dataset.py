@@ -1,11 +1,12 @@
 """Reads training batches and held-out sequences from a prepared dataset."""
 
+import contextlib
 import itertools
 import math
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from pathlib import Path
-from typing import Self
+from typing import Self, get_args
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,22 +15,26 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.data.manifest import (
     HELDOUT_DIRECTORY,
     MANIFEST_NAME,
+    RULES_NAME,
     TOKENIZER_NAME,
+    DatasetRules,
     HeldoutManifest,
     HeldoutSplit,
     Manifest,
     Shard,
     StoredTokenizer,
     compute_digest,
+    compute_quantile,
     decode_manifest,
     get_token_dtype,
 )
 from swarmpipe.data.sample_order import SampleOrder
 from swarmpipe.data.source import DatasetSource
+from swarmpipe.data.tokenizer_artifact import compute_tokenizer_digest
 from swarmpipe.runtime.errors import UserError
 
 HELDOUT_SEED = 0  # independent of config.seed, so that runs with different seeds report comparable losses
-COMPARED_SHARD_COUNT = 8  # of a held-out split; this bounds the time and memory of a comparison of two datasets
+SAMPLED_SHARD_COUNT = 8  # of each held-out split of a dataset without RULES_NAME; this bounds the time of reading it
 
 
 class _SplitReader:
@@ -61,12 +66,13 @@ class _SplitReader:
         return np.frombuffer(b"".join(samples), self._dtype).astype(np.uint32).reshape(-1, sequence_length + 1)
 
     def sample_documents(self, end_token_id: int) -> Iterator[bytes]:
-        """The tokens before a shard's first end token are omitted, since their document may start in another shard."""
-        for shard in self._shards[:: math.ceil(len(self._shards) / COMPARED_SHARD_COUNT)]:
+        """The first document of a later shard is omitted, since it may start in the previous one."""
+        for shard in self._shards[:: math.ceil(len(self._shards) / SAMPLED_SHARD_COUNT)]:
             byte_count = shard.token_count * self._dtype.itemsize
             content = self._source.read_range(self._prefix + shard.name, shard.digest, 0, byte_count)
             tokens = np.frombuffer(content, self._dtype)
-            for start, stop in itertools.pairwise(np.flatnonzero(tokens == end_token_id) + 1):
+            starts = [0] * (shard is self._shards[0]) + (np.flatnonzero(tokens == end_token_id) + 1).tolist()
+            for start, stop in itertools.pairwise(starts):
                 yield tokens[start:stop].tobytes()
 
 
@@ -76,10 +82,12 @@ class Dataset:
     def __init__(self, source: DatasetSource) -> None:
         content = source.read_manifest(MANIFEST_NAME)
         self._source = source
+        self.location = source.location  # without credentials
         self._manifest = decode_manifest(content, Manifest, source.location)
         self.digest = bytes.fromhex(compute_digest(content))
         self.vocabulary_size = self._manifest.vocabulary_size
         self._training_reader = _SplitReader(source, "", self._manifest.shards, self.vocabulary_size)
+        self._rules = self._read_rules()  # at once, so that a mix can grow while this dataset is unreadable
 
     @classmethod
     def open(cls, location: str, cache_directory: Path | None = None) -> Self:
@@ -104,7 +112,7 @@ class Dataset:
         order = self._training_reader.get_order(config.model.sequence_length, config.model.seed)
         if order.sample_count < config.pipeline.microbatch_size:
             raise UserError(
-                f"dataset {self._source.location} has {order.sample_count} training sequences of "
+                f"dataset {self.location} has {order.sample_count} training sequences of "
                 f"sequence_length={config.model.sequence_length}, "
                 f"fewer than microbatch_size={config.pipeline.microbatch_size}"
             )
@@ -135,15 +143,47 @@ class Dataset:
         order = reader.get_order(config.model.sequence_length, HELDOUT_SEED)
         if order.sample_count == 0:
             raise UserError(
-                f"the {split} split of dataset {self._source.location} has no sequence of "
+                f"the {split} split of dataset {self.location} has no sequence of "
                 f"sequence_length={config.model.sequence_length}; prepare it with a larger --heldout-fraction"
             )
         indices = (index % order.sample_count for index in range(start, start + sequence_count))
         return reader.read_samples(map(order.locate_sample, indices), config.model.sequence_length)
 
-    def sample_documents(self, split: HeldoutSplit, end_token_id: int) -> Iterator[bytes]:
-        """Yield the whole documents in up to COMPARED_SHARD_COUNT evenly spaced shards of split."""
-        return self._heldout_readers[split].sample_documents(end_token_id)
+    @cached_property
+    def tokenizer_digest(self) -> str:
+        """Identifies the ids of a document, with its end token."""
+        if self._rules:
+            return self._rules.tokenizer_digest
+        tokenizer = self.read_tokenizer()
+        return compute_tokenizer_digest(self.tokenizer_json, tokenizer.end_token_id if tokenizer else None)
+
+    @cached_property
+    def heldout_fractions(self) -> tuple[float, float]:
+        """The lowest and the highest --heldout-fraction that select this dataset's splits.
+
+        Without RULES_NAME, which releases up to 0.5.0 did not write, the hashes of held-out documents bound it.
+        """
+        if self._rules:
+            return self._rules.heldout_fraction, self._rules.heldout_fraction
+        tokenizer = self.read_tokenizer()
+        end_token_id = tokenizer.end_token_id if tokenizer else ord("\n")
+        report, scoring = (
+            list(map(compute_quantile, self._heldout_readers[split].sample_documents(end_token_id)))
+            for split in get_args(HeldoutSplit)
+        )
+        lowest, highest = max([*report, max(scoring, default=1.0) / 2]), min(scoring, default=0.0)
+        if lowest >= highest:  # The end token also occurs within documents, as a newline can.
+            raise UserError(
+                f"dataset {self.location} has no {RULES_NAME}, and its shards do not show its --heldout-fraction, so "
+                "it cannot be mixed; run `swarmpipe data prepare` again with its arguments, and copy that file"
+            )
+        return math.nextafter(lowest, 1), highest
+
+    def _read_rules(self) -> DatasetRules | None:
+        with contextlib.suppress(UserError):
+            rules = decode_manifest(self._source.read_manifest(RULES_NAME), DatasetRules, self.location)
+            return rules if rules.dataset_digest == self.digest.hex() else None
+        return None
 
     @cached_property
     def _heldout_readers(self) -> dict[HeldoutSplit, _SplitReader]:
@@ -152,7 +192,7 @@ class Dataset:
             content = self._source.read_manifest(prefix + MANIFEST_NAME, self._manifest.heldout_digest)
         except UserError as error:
             raise UserError(f"held-out data needs a copy of the dataset that includes {prefix}: {error}") from error
-        splits = decode_manifest(content, HeldoutManifest, self._source.location).splits
+        splits = decode_manifest(content, HeldoutManifest, self.location).splits
         return {
             split: _SplitReader(self._source, prefix, shards, self.vocabulary_size) for split, shards in splits.items()
         }

@@ -7,6 +7,7 @@ import lzma
 import sys
 import zlib
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, BinaryIO
 
 if sys.version_info >= (3, 14):
@@ -57,3 +58,7 @@ DECOMPRESSORS: dict[str, Callable[[BinaryIO], Any]] = {
     ".xz": _open_streams(lzma.LZMADecompressor, padding=b"\0"),
     ".zst": _open_streams(lambda: zstd.ZstdDecompressor(options=_ZSTD_OPTIONS)),
 }
+
+
+def remove_compression_suffix(path: Path) -> Path:
+    return path.with_suffix("") if path.suffix.lower() in DECOMPRESSORS else path

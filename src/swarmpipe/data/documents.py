@@ -44,14 +44,26 @@ class _RecordError(Exception):
     """The cause of an invalid record, without its location."""
 
 
-def read_segments(file: InputFile, options: InputOptions) -> Iterator[Segment]:
+def read_documents(file: InputFile, options: InputOptions, segment_length: int | None = None) -> Iterator[str]:
+    for segment in read_segments(file, options, segment_length):
+        yield from select_documents(parse_segment(segment, options))
+
+
+def select_documents(records: list[str | None]) -> list[str]:
+    """Return the records that are neither null nor blank."""
+    return [text for text in records if text and not text.isspace()]
+
+
+def read_segments(file: InputFile, options: InputOptions, segment_length: int | None = None) -> Iterator[Segment]:
     record_number = 1
-    read_contents = _read_parquet if file.format == "parquet" else _read_text
     try:
         with file.path.open("rb") as raw_stream:
             decompress = DECOMPRESSORS.get(file.path.suffix.lower())
-            for content, character_count in read_contents(
-                file, decompress(raw_stream) if decompress else raw_stream, options
+            stream = decompress(raw_stream) if decompress else raw_stream
+            for content, character_count in (
+                _read_parquet(file, stream, options)
+                if file.format == "parquet"
+                else _read_text(file, stream, options, min(segment_length or SEGMENT_LENGTH, SEGMENT_LENGTH))
             ):
                 yield Segment(file, record_number, content, character_count, raw_stream.tell())
                 record_number += content.count("\n") if isinstance(content, str) else len(content)
@@ -86,11 +98,13 @@ def parse_segment(segment: Segment, options: InputOptions) -> list[str | None]:
     return texts
 
 
-def _read_text(file: InputFile, stream: BinaryIO, options: InputOptions) -> Iterator[tuple[str, int]]:
+def _read_text(
+    file: InputFile, stream: BinaryIO, options: InputOptions, segment_length: int
+) -> Iterator[tuple[str, int]]:
     # surrogateescape defers a decoding error from the buffer that contains it to its line.
     text_stream = io.TextIOWrapper(stream, options.encoding, errors="surrogateescape")
     read_rest = text_stream.read if file.format == "files" else text_stream.readline
-    while text := text_stream.read(SEGMENT_LENGTH):
+    while text := text_stream.read(segment_length):
         text += read_rest(_get_max_length(file.format) + 1)
         yield text, len(text)
 
@@ -141,7 +155,8 @@ def _validate_text(value: object, options: InputOptions) -> str | None:
     if not _is_valid_unicode(value):
         raise _RecordError(f"field {options.text_field!r} contains an unpaired surrogate")
     _check_length(value)
-    return value.lstrip("\ufeff")  # A converter may have kept the byte order mark of a source file.
+    # A converter may have kept the byte order mark and the line endings of a source file.
+    return value.lstrip("\ufeff").replace("\r\n", "\n").replace("\r", "\n")
 
 
 def _check_field(field_names: Collection[str], options: InputOptions) -> None:

@@ -9,10 +9,11 @@ from collections.abc import Generator, Iterable, Iterator
 from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor
 from dataclasses import dataclass
 from itertools import chain, islice
+from pathlib import Path
 from typing import ClassVar
 
 from swarmpipe.data import documents
-from swarmpipe.data.documents import InputOptions, Segment, parse_segment
+from swarmpipe.data.documents import InputOptions, Segment, parse_segment, select_documents
 from swarmpipe.data.manifest import Split
 from swarmpipe.data.tokenization import DocumentEncoder
 from swarmpipe.data.writer import select_split
@@ -28,6 +29,7 @@ class EncodedSegment:
     document_count: int
     null_count: int
     blank_count: int  # documents that contain only whitespace
+    changed_count: int  # documents whose text the tokenizer does not preserve
 
 
 @dataclass(frozen=True)
@@ -35,17 +37,31 @@ class SegmentEncoder:
     encoder: DocumentEncoder
     options: InputOptions
     heldout_fraction: float
+    allows_text_loss: bool = False
 
     process_instance: ClassVar["SegmentEncoder"]  # in a process of the pool
 
     def encode_segment(self, segment: Segment) -> EncodedSegment:
         records = parse_segment(segment, self.options)
-        texts = [text for text in records if text and not text.isspace()]
+        texts = select_documents(records)
+        results, changed_count = self.encode_documents(texts, segment.file.path)
         tokens: dict[Split, bytearray] = {"training": bytearray(), "report": bytearray(), "scoring": bytearray()}
-        for document in self.encoder.encode_documents(texts):
+        for document in results:
             tokens[select_split(document, self.heldout_fraction)] += document
         null_count = records.count(None)
-        return EncodedSegment(tokens, len(texts), null_count, len(records) - len(texts) - null_count)
+        return EncodedSegment(tokens, len(texts), null_count, len(records) - len(texts) - null_count, changed_count)
+
+    def encode_documents(self, texts: list[str], path: Path) -> tuple[list[bytes], int]:
+        """Return the tokens of each text, and how many texts cannot be recovered from them."""
+        results = self.encoder.encode_documents(texts)
+        changes = self.encoder.describe_changes(texts, results)
+        if changes and not self.allows_text_loss:
+            raise UserError(
+                f"{path}: the tokenizer changes {len(changes):,} of {len(texts):,} consecutive documents: "
+                f"{next(iter(changes.values()))}; choose a tokenizer that preserves the text, or accept such changes "
+                "with --allow-text-loss"
+            )
+        return results, len(changes)
 
 
 def encode_segments(

@@ -5,18 +5,36 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from swarmpipe.data.decompression import DECOMPRESSORS
-from swarmpipe.data.manifest import HELDOUT_DIRECTORY
+from swarmpipe.data.decompression import DECOMPRESSORS, remove_compression_suffix
+from swarmpipe.data.manifest import HELDOUT_DIRECTORY, MANIFEST_NAME
 from swarmpipe.runtime.errors import UserError
 
 FORMATS_BY_SUFFIX = {".txt": "lines", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl", ".parquet": "parquet"}
-# Written by Spark, Hadoop, `datasets`, checksum tools and file managers.
+# Written by Spark, Hadoop, `datasets`, DVC, checksum tools, editors, file managers and file systems.
 METADATA_PATTERN = re.compile(
-    r"\..*|_SUCCESS|_temporary|_(common_)?metadata|_(started|committed)_\d+|dataset_infos?\.json"
-    r"|(md5|sha\d+)sums(\.txt)?|.*\.(md5|sha\d+|crc)|__MACOSX|Thumbs\.db|desktop\.ini",
+    r"\..*|_SUCCESS|_temporary|_(common_)?metadata|_(started|committed)_\d+|_delta_log|dataset_(infos?|dict)\.json"
+    r"|(md5|sha\d*|check)[_-]?sums?(\.txt)?|.*\.(md5|sha\d+|crc|dvc|bak|orig)|.*~|~\$.*|#.*#|.*:Zone\.Identifier"
+    r"|__MACOSX|__pycache__|Thumbs\.db|desktop\.ini|\$RECYCLE\.BIN|System Volume Information|@eaDir|lost\+found",
     re.IGNORECASE,
 )
-DESCRIPTION_PATTERN = re.compile(r"(README|LICEN[CS]E|NOTICE|COPYING|CITATION)(\.(md|txt|rst|cff))?", re.IGNORECASE)
+DESCRIPTION_PATTERN = re.compile(
+    r"(?i:(README|LICEN[CS]E|NOTICE|COPYING|CITATION|CHANGELOG)(\.(md|txt|rst|cff))?|(requirements|robots)\.txt)"
+    r"|(README|LICEN[CS]E)[-_.][A-Za-z][\w.-]*(?<!\.json)(?<!\.jsonl)(?<!\.ndjson)(?<!\.parquet)"
+)
+UNFINISHED_SUFFIXES = (".incomplete", ".crdownload", ".aria2", ".partial", ".part")
+HEAD_BYTES = 1024
+# The start of a file that stands for content which is elsewhere, by what it is and its remedy.
+PLACEHOLDER_PATTERNS = {
+    "a Git LFS pointer; run `git lfs pull`": rb"version https?://(git-lfs\.github|hawser\.github|git-media)\S+\s+\S",
+    "a git-annex pointer; run `git annex get`": rb"(\S*\.git)?/annex/objects/\S+\s*\Z",
+    "a pointer of a Git extension; fetch its content": rb"# xet version \d|#\$# git-(fat|bigfile) ",
+    "a symbolic link that was stored as a file; copy its target": rb"!<symlink>|IntxLNK\x01|XSym\n\d{4}\n",
+    "the error message of a server; download it again": (
+        rb"(<\?xml[^>]*>\s*)?<Error>\s*<Code>|(40\d: Not Found|(Entry|Repository) not found"
+        rb"|Invalid username or password\.|Access to (dataset|model) \S+ is restricted.*)\s*\Z"
+    ),
+}
+WEB_PAGE_PATTERN = re.compile(rb"\s*<(!doctype html|html[\s>])", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -25,6 +43,7 @@ class InputFile:
     format: str  # lines, files, jsonl or parquet
     byte_count: int
     modification_time_ns: int
+    revision: Path | None = None  # its directory under snapshots/ of a Hub cache, if the arguments name none
 
 
 def list_input_files(
@@ -34,47 +53,84 @@ def list_input_files(
 
     file_format=None selects by file name suffix. With "files", a README is a document like any other text file.
     output_directory and every other prepared dataset under a directory are skipped: their shards, the held-out ones
-    included, are not documents.
+    included, are not documents. Of several paths to one file or directory, the first is used.
     """
     files: list[InputFile] = []
     skipped_paths: list[Path] = []
+    first_paths: dict[Path, Path] = {}  # by resolved path
 
-    def add_path(path: Path) -> None:
-        if path.is_dir():
-            for entry in sorted(path.iterdir()):
-                is_description = file_format != "files" and DESCRIPTION_PATTERN.fullmatch(entry.name)
-                is_dataset = entry.is_dir() and _is_dataset(entry, output_directory)
-                if METADATA_PATTERN.fullmatch(entry.name) or (is_description and entry.is_file()) or is_dataset:
-                    skipped_paths.append(entry)
-                else:
-                    add_path(entry)
-        elif path.is_file():
+    def add_path(path: Path, revision: Path | None) -> None:
+        if not (path.is_dir() or path.is_file()):
+            link = (
+                f"is a link to the absent {path.readlink()}; fetch that (`git annex get`)" if path.is_symlink() else ""
+            )
+            raise UserError(f"input {path} {link or 'does not exist or is not a regular file'}")
+        if (first_path := first_paths.get(resolved := path.resolve())) is not None:
+            skipped_paths.extend([path] if path.absolute() != first_path.absolute() else [])
+            return
+        first_paths[resolved] = path
+        if path.is_file():
+            _check_content(path, file_format)
             status = path.stat()
-            files.append(InputFile(path, file_format or _select_format(path), status.st_size, status.st_mtime_ns))
-        else:
-            raise UserError(f"input {path} does not exist or is not a regular file")
+            selected_format = file_format or _select_format(path)
+            files.append(InputFile(path, selected_format, status.st_size, status.st_mtime_ns, revision))
+            return
+        is_hub_cache, is_snapshots = (
+            _is_hub_cache(path),
+            resolved.name == "snapshots" and _is_hub_cache(resolved.parent),
+        )
+        for entry in sorted(path.iterdir()):
+            if _is_metadata(entry, file_format, output_directory) or (is_hub_cache and entry.name != "snapshots"):
+                skipped_paths.append(entry)
+            elif entry.suffix.lower() in UNFINISHED_SUFFIXES and entry.is_file():
+                raise UserError(f"{entry} is an unfinished download; complete it, delete it or pass it as an input")
+            else:
+                add_path(entry, entry if is_snapshots else revision)
 
     try:
         for path in paths:
             if output_directory is not None and path.resolve().is_relative_to(output_directory.resolve()):
                 raise UserError(f"input {path} is in --output-directory={output_directory}; choose another directory")
-            add_path(path)
-    except OSError as error:
+            add_path(path, None)
+    except (OSError, RuntimeError) as error:  # Before Python 3.13, a loop of links raises RuntimeError.
         raise UserError(f"cannot read the inputs: {error}") from error
-    for file in files:
-        if file.byte_count == 0 and file.path.suffix.lower() in DECOMPRESSORS:
-            raise UserError(f"{file.path} has 0 bytes, which is not a valid archive; replace or delete it")
-    # Overlapping arguments would put the same documents into an epoch twice.
-    return list({(file.path.parent.resolve(), file.path.name): file for file in files}.values()), skipped_paths
+    return files, skipped_paths
 
 
-def _is_dataset(directory: Path, output_directory: Path | None) -> bool:
-    is_output = output_directory is not None and directory.resolve() == output_directory.resolve()
-    return is_output or any((directory / HELDOUT_DIRECTORY).glob("*.tokens"))
+def _is_metadata(entry: Path, file_format: str | None, output_directory: Path | None) -> bool:
+    if METADATA_PATTERN.fullmatch(entry.name):
+        return True
+    if not entry.is_dir():
+        return file_format != "files" and bool(DESCRIPTION_PATTERN.fullmatch(remove_compression_suffix(entry).name))
+    is_output = output_directory is not None and entry.resolve() == output_directory.resolve()
+    is_public_copy = (entry / MANIFEST_NAME).exists() and any(entry.glob("?" * 64 + ".tokens"))
+    return is_output or is_public_copy or any((entry / HELDOUT_DIRECTORY).glob("*.tokens"))
+
+
+def _is_hub_cache(directory: Path) -> bool:
+    has_store = (directory / "blobs").is_dir() or directory.name.startswith(("datasets--", "models--"))
+    return has_store and (directory / "snapshots").is_dir()
+
+
+def _check_content(path: Path, file_format: str | None) -> None:
+    """Refuse a file that stands for a part of the corpus. Skipping it would give an incomplete dataset."""
+    with path.open("rb") as stream:
+        head = stream.read(HEAD_BYTES).removeprefix(b"\xef\xbb\xbf")
+    if not head and path.suffix.lower() in DECOMPRESSORS:
+        raise UserError(f"{path} has 0 bytes, which is not a valid archive; replace or delete it")
+    for description, pattern in PLACEHOLDER_PATTERNS.items():
+        if re.match(pattern, head):
+            raise UserError(f"{path} is not a part of the corpus, but {description}, or delete it")
+    if file_format is None and WEB_PAGE_PATTERN.match(head):
+        raise UserError(f"{path} is a web page, as after a failed download; replace it, or specify --format to read it")
+    # Where Git cannot create a symbolic link, it writes the target's path without a newline.
+    if re.fullmatch(rb"[\w./-]{1,200}", head) and (target := path.parent / head.decode()).is_file() and target != path:
+        raise UserError(
+            f"{path} only names {target}, as a symbolic link that Git stored as a file; replace or delete it"
+        )
 
 
 def _select_format(path: Path) -> str:
-    name = Path(path.stem) if path.suffix.lower() in DECOMPRESSORS else path
-    if (file_format := FORMATS_BY_SUFFIX.get(name.suffix.lower())) is None:
+    if (file_format := FORMATS_BY_SUFFIX.get(remove_compression_suffix(path).suffix.lower())) is None:
         raise UserError(f"{path}: the suffix is not one of {', '.join(FORMATS_BY_SUFFIX)}; specify --format")
     return file_format

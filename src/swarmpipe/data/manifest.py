@@ -1,5 +1,6 @@
 """The stored format of a dataset. docs/guides/data.md describes the directory layout."""
 
+import hashlib
 from typing import Annotated, Literal, TypeVar
 
 import blake3
@@ -11,6 +12,7 @@ from swarmpipe.runtime.errors import UserError
 
 FORMAT_VERSION = 1
 MANIFEST_NAME = "manifest.json"
+RULES_NAME = "rules.json"
 TOKENIZER_NAME = "tokenizer.json"
 HELDOUT_DIRECTORY = "heldout"
 BYTE_VOCABULARY_SIZE = 256
@@ -49,6 +51,14 @@ class HeldoutManifest(Versioned, frozen=True):
     splits: dict[HeldoutSplit, list[Shard]]
 
 
+class DatasetRules(Versioned, frozen=True):
+    """What the datasets of a mix must share. The digest omits this file, so it equals that of earlier releases."""
+
+    dataset_digest: Digest
+    tokenizer_digest: Digest  # of compute_tokenizer_digest, with the end token
+    heldout_fraction: float
+
+
 class StoredTokenizer(msgspec.Struct, frozen=True):
     """A dataset's Hugging Face tokenizer, and the token that terminates each of its documents."""
 
@@ -61,6 +71,11 @@ ManifestType = TypeVar("ManifestType", bound=Versioned)
 
 def compute_digest(content: bytes | bytearray) -> str:
     return blake3.blake3(content).hexdigest()
+
+
+def compute_quantile(document: bytes) -> float:
+    """Return the uniform value in [0, 1) that selects the split of a document's tokens."""
+    return int.from_bytes(hashlib.blake2b(document, digest_size=8).digest(), "little") / 2**64
 
 
 def get_token_dtype(vocabulary_size: int) -> np.dtype[np.unsignedinteger]:

@@ -3,10 +3,11 @@
 import msgspec
 
 
-class DatasetRecord(msgspec.Struct, frozen=True):
+class DatasetRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     location: str  # a directory or URL that every coordinator can read; "" for the run's first dataset
     digest: bytes
     weight: float
+    sealed_location: bytes = b""  # the encrypted URL, if location omits credentials
 
 
 class DataPhase(msgspec.Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 import bisect
 import functools
-import json
+import itertools
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -12,80 +12,57 @@ from numpy.typing import NDArray
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.data.manifest import compute_digest
+from swarmpipe.data.locations import LocationKeyring
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
-from swarmpipe.data.writer import compute_quantile
 from swarmpipe.runtime.errors import UserError
 
 CYCLE_LENGTH = 10_000  # batches; weights are exact to one batch of a cycle
 
 
-def create_mix(first: Dataset, weights: Mapping[str, float], config: RunConfig) -> list[DatasetRecord]:
+def create_mix(
+    first: Dataset, weights: Mapping[str, float], config: RunConfig, keyring: LocationKeyring | None = None
+) -> list[DatasetRecord]:
     """Open and check the datasets of weights, whose first key is the location of first."""
     first_weight, *_ = weights.values()
     records = [DatasetRecord("", first.digest, first_weight)]
     for location, weight in list(weights.items())[1:]:
-        digest = check_compatibility(first, location, config, [record.location for record in records[1:]])
-        if digest in [record.digest for record in records]:
-            raise UserError(f"dataset {location} is a copy of another dataset of the mix")
-        records.append(DatasetRecord(location, digest, weight))
+        dataset = Dataset.open(location)
+        if dataset.digest in [record.digest for record in records]:
+            raise UserError(f"dataset {dataset.location} is a copy of another dataset of the mix")
+        check_run_rules(first, dataset)
+        check_batch_shape(dataset, config)
+        records.append((keyring or LocationKeyring()).create_record(location, dataset.digest, weight))
     return records
 
 
-def check_compatibility(
-    first: Dataset,
-    location: str,
-    config: RunConfig,
-    other_locations: Sequence[str] = (),
-    active_digests: Sequence[bytes] = (),
-) -> bytes:
-    """Return the digest of the dataset at location, if it can be mixed with first and those at other_locations.
+def check_run_rules(first: Dataset, dataset: Dataset) -> None:
+    """Raise UserError unless dataset has the tokenizer and the held-out fraction of the run's first dataset.
 
-    A dataset with one of active_digests was compared when it was added, so the others need not be readable.
+    The hash of a document's tokens and that fraction select its split, so it has the same split in every dataset.
     """
-    dataset = Dataset.open(location)
-    encoding, is_active = _read_encoding(dataset), dataset.digest in active_digests
-    if not is_active and encoding != _read_encoding(first):
-        raise UserError(f"dataset {location} has another tokenizer or end token than the run's first dataset")
+    if (dataset.vocabulary_size, dataset.tokenizer_digest) != (first.vocabulary_size, first.tokenizer_digest):
+        raise UserError(
+            f"dataset {dataset.location} has another tokenizer or end token than the run's first dataset; prepare it "
+            "with that one's tokenizer.json as --tokenizer, if it has one, and with the same --end-token"
+        )
+    lowest, highest = dataset.heldout_fractions
+    if not lowest <= (fraction := _select_fraction(first)) <= highest:
+        raise UserError(
+            f"dataset {dataset.location} has --heldout-fraction={_select_fraction(dataset)}, so a document could be "
+            f"held out in one dataset and trained on in another; a mix needs the same --heldout-fraction={fraction}"
+        )
+
+
+def check_batch_shape(dataset: Dataset, config: RunConfig) -> None:
     dataset.count_batches(config)
     dataset.read_heldout(config, "report", 1)
-    if is_active:
-        return dataset.digest
-    report_digests, scoring_digests = _hash_heldout_documents(dataset)
-    others = {"the run's first dataset": first} | {f"dataset {name}": Dataset.open(name) for name in other_locations}
-    for name, other in others.items():
-        other_report_digests, other_scoring_digests = _hash_heldout_documents(other)
-        if report_digests & other_scoring_digests or scoring_digests & other_report_digests:
-            raise UserError(
-                f"dataset {location} shares documents with {name} but holds out others, so workers would "
-                "get documents of the held-out loss; prepare both with the same --heldout-fraction"
-            )
-    return dataset.digest
 
 
-def _read_encoding(dataset: Dataset) -> tuple[object, ...]:
-    """Return what determines the token ids. Preparation applies no post_processor, and an export replaces it."""
-    if (tokenizer := dataset.read_tokenizer()) is None:
-        return (dataset.vocabulary_size,)
-    return dataset.vocabulary_size, json.loads(tokenizer.json) | {"post_processor": None}, tokenizer.end_token_id
-
-
-def _hash_heldout_documents(dataset: Dataset) -> tuple[set[str], set[str]]:
-    """Return the digests of documents of the report split, and of the scoring split.
-
-    A document's hash selects its split. The scoring split is therefore a random sample of all documents that dataset
-    gives to workers, and with equal fractions it has no report document of any dataset.
-    """
-    tokenizer = dataset.read_tokenizer()
-    end_token_id = tokenizer.end_token_id if tokenizer else ord("\n")
-    report, scoring = (
-        {compute_digest(item): compute_quantile(item) for item in dataset.sample_documents(split, end_token_id)}
-        for split in ("report", "scoring")
-    )
-    # A newline can also occur within documents. The lines are whole documents only if their hashes select their splits.
-    if tokenizer is None and max(report.values(), default=1.0) >= min(scoring.values(), default=0.0):
-        return set(), set()
-    return set(report), set(scoring)
+def _select_fraction(dataset: Dataset) -> float:
+    """Return the shortest decimal fraction that selects the splits of dataset."""
+    lowest, highest = dataset.heldout_fractions
+    candidates = (round((lowest + highest) / 2, digit_count) for digit_count in itertools.count(1))
+    return next(fraction for fraction in candidates if lowest <= fraction <= highest)
 
 
 @functools.lru_cache(maxsize=64)
@@ -130,9 +107,15 @@ class Mixture:
     """phases may grow. Datasets are opened on first use, so one that is unavailable delays only its own batches."""
 
     def __init__(
-        self, first: Dataset, config: RunConfig, phases: Sequence[DataPhase], cache_directory: Path | None = None
+        self,
+        first: Dataset,
+        config: RunConfig,
+        phases: Sequence[DataPhase],
+        cache_directory: Path | None = None,
+        keyring: LocationKeyring | None = None,
     ) -> None:
         self.first = first
+        self.keyring = keyring or LocationKeyring()
         self._config = config
         self._phases = phases
         self._cache_directory = cache_directory
@@ -147,6 +130,21 @@ class Mixture:
         """Return the epoch and the index of the batch within its dataset. The index continues after a new shape."""
         dataset, config, start, offset = self._resolve_batch(batch_id)
         return start.locate_batch(offset, dataset.count_batches(config))
+
+    def check_addition(self, dataset: Dataset) -> None:
+        """Raise UserError if dataset is not in use yet, and may not join the mix."""
+        records = self._phases[-1].datasets
+        if dataset.digest in [record.digest for record in records if record.weight]:
+            return
+        check_run_rules(self.first, dataset)
+        for index, record in enumerate(records):  # Releases up to 0.5.0 admitted datasets with other fractions.
+            if index and record.weight:
+                try:
+                    member = self.open_dataset(index)
+                    member.heldout_fractions  # noqa: B018
+                except UserError:
+                    continue
+                check_run_rules(self.first, member)
 
     def _resolve_batch(self, batch_id: int) -> tuple[Dataset, RunConfig, _PhaseStart, int]:
         phase_index, index = _get_phase_index(self._phases, batch_id), get_dataset_index(self._phases, batch_id)
@@ -181,9 +179,9 @@ class Mixture:
         if index >= len(self._phases[-1].datasets):
             raise UserError(f"this copy of the log has no dataset with {index=} yet")
         record = self._phases[-1].datasets[index]
-        if (key := (record.location, record.digest)) not in self._datasets:
-            dataset = Dataset.open(record.location, self._cache_directory)
+        if (key := (location := self.keyring.get_location(record), record.digest)) not in self._datasets:
+            dataset = Dataset.open(location, self._cache_directory)
             if dataset.digest != record.digest:
-                raise UserError(f"dataset {record.location} has changed since it was added to the run")
+                raise UserError(f"dataset {dataset.location} has changed since it was added to the run")
             self._datasets[key] = dataset
         return self._datasets[key]

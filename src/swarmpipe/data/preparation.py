@@ -1,5 +1,6 @@
 """Streams a corpus through an encoder into a dataset. Neither --jobs nor interruptions change the result."""
 
+import math
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
@@ -8,7 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from swarmpipe.data.documents import Segment, read_segments
+from swarmpipe.data.documents import Segment, parse_segment, read_segments, select_documents
 from swarmpipe.data.encoding_pool import EncodedSegment, SegmentEncoder, encode_segments
 from swarmpipe.data.input_files import InputFile
 from swarmpipe.data.manifest import compute_digest
@@ -17,6 +18,8 @@ from swarmpipe.data.writer import DatasetWriter, open_output_directory
 from swarmpipe.runtime.errors import UserError
 
 CHECKPOINT_INTERVAL_S = 30.0
+SAMPLE_FILE_COUNT = 16
+SAMPLE_LENGTH = 1 << 16  # characters of each file
 
 
 def prepare_dataset(
@@ -34,6 +37,7 @@ def prepare_dataset(
     encoder, heldout_fraction = segment_encoder.encoder, segment_encoder.heldout_fraction
     if not 0 < heldout_fraction < 0.5:
         raise UserError(f"--heldout-fraction={heldout_fraction} must be above 0 and below 0.5")
+    _check_tokenizer(files, segment_encoder)
     writer = DatasetWriter(output_directory, encoder.vocabulary_size, encoder.tokenizer_json)
     checkpoint = CheckpointFile(output_directory, files, _describe_settings(paths, segment_encoder))
     file_indices = {id(file): index for index, file in enumerate(files)}
@@ -68,6 +72,7 @@ def prepare_dataset(
                     position.null_count + result.null_count,
                     position.blank_count + result.blank_count,
                     writer.get_token_counts(),
+                    position.changed_count + result.changed_count,
                 )
                 if time.monotonic() >= save_time + CHECKPOINT_INTERVAL_S:
                     checkpoint.save(writer, *file_starts, position)
@@ -80,6 +85,16 @@ def prepare_dataset(
         checkpoint.path.unlink(missing_ok=True)
         writer.delete_other_shards(shards)
     return position
+
+
+def _check_tokenizer(files: Sequence[InputFile], segment_encoder: SegmentEncoder) -> None:
+    """Test the tokenizer on the start of evenly spaced files, before anything is written."""
+    options = segment_encoder.options
+    for file in files[:: math.ceil(len(files) / SAMPLE_FILE_COUNT) or 1]:
+        for segment in islice(read_segments(file, options, SAMPLE_LENGTH), 1):
+            texts = select_documents(parse_segment(segment, options))
+            segment_encoder.encode_documents(texts, file.path)
+            segment_encoder.encoder.check_source_ids(texts)
 
 
 def _describe_settings(paths: Sequence[Path], segment_encoder: SegmentEncoder) -> dict[str, str]:

@@ -22,6 +22,7 @@ class Position(msgspec.Struct, frozen=True):
     null_count: int = 0
     blank_count: int = 0
     token_counts: dict[Split, int] = {}
+    changed_count: int = 0
 
 
 class _Checkpoint(msgspec.Struct, frozen=True):

@@ -8,18 +8,18 @@ import shutil
 import tempfile
 import threading
 import time
-import urllib.request
 import zlib
 from array import array
 from collections import OrderedDict
 from pathlib import Path
 from typing import NamedTuple
 
+from swarmpipe.data.http_client import open_url
+from swarmpipe.data.locations import create_request, is_url, redact_location
 from swarmpipe.data.manifest import Versioned, compute_digest, decode_manifest
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_atomically
 
-HTTP_TIMEOUT_S = 30.0
 MAX_CORRUPT_RETRY_DELAY_S = 60.0
 MAX_OPEN_FILES = 192
 MAX_CACHED_FILES = 512  # eight shuffle windows; a coordinator's cache shares its disk with the log
@@ -66,8 +66,9 @@ class DatasetSource:
     """Reads files by their path relative to location. The latest downloads are kept in cache_directory."""
 
     def __init__(self, location: str, cache_directory: Path | None) -> None:
-        self.location = location
-        self._is_remote = location.startswith(("http://", "https://"))
+        self.location = redact_location(location)
+        self._private_location = location
+        self._is_remote = is_url(location)
         self._files: OrderedDict[str, _VerifiedFile] = OrderedDict()  # the most recently read is last
         self._corruptions: dict[str, _Corruption] = {}  # by file name
         self._lock = threading.Lock()
@@ -80,7 +81,7 @@ class DatasetSource:
         error_type = UserError
         try:
             with (
-                urllib.request.urlopen(f"{self.location.rstrip('/')}/{name}", timeout=HTTP_TIMEOUT_S)
+                open_url(create_request(self._private_location, name))
                 if self._is_remote
                 else (self._directory / name).open("rb")
             ) as stream:
@@ -101,7 +102,7 @@ class DatasetSource:
         """Read a manifest. While a server fails, return the copy that was last read from it."""
         if not self._is_remote:
             return self.read_file(name, expected_digest)
-        path = self._directory / f"{compute_digest(f'{self.location}/{name}'.encode())}.json"
+        path = self._directory / f"{compute_digest(f'{self._private_location}/{name}'.encode())}.json"
         try:
             content = self.read_file(name, expected_digest)
             decode_manifest(content, Versioned, self.location)  # An error page can have status 200.

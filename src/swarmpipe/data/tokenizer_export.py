@@ -8,6 +8,7 @@ from typing import Any
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors
 
 from swarmpipe.data.manifest import TOKENIZER_NAME, StoredTokenizer
+from swarmpipe.data.tokenizer_artifact import create_training_tokenizer
 from swarmpipe.storage.files import write_atomically
 
 
@@ -23,7 +24,9 @@ def export_tokenizer(
 
     Training adds no start token, so only a continued model has a post_processor, which comes from its source.
     """
-    tokenizer = _create_byte_tokenizer() if stored is None else Tokenizer.from_str(stored.json)
+    tokenizer = (
+        _create_byte_tokenizer() if stored is None else create_training_tokenizer(stored.json, stored.end_token_id)
+    )
     tokenizer.post_processor = processors.Sequence([])
     document = json.loads(tokenizer.to_str()) | ({"post_processor": post_processor} if post_processor else {})
     document |= batch_options

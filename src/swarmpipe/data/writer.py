@@ -1,6 +1,5 @@
 """Writes tokenized documents into a new dataset directory."""
 
-import hashlib
 import shutil
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
@@ -14,22 +13,22 @@ from swarmpipe.data.manifest import (
     HELDOUT_DIRECTORY,
     MANIFEST_NAME,
     MAX_SHARD_TOKEN_COUNT,
+    RULES_NAME,
     TOKENIZER_NAME,
+    DatasetRules,
     HeldoutManifest,
     HeldoutSplit,
     Manifest,
     Shard,
     Split,
     compute_digest,
+    compute_quantile,
     get_token_dtype,
 )
 from swarmpipe.data.source import DatasetSource
+from swarmpipe.data.tokenizer_artifact import compute_tokenizer_digest
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import LOCK_FILE_NAME, TEMPORARY_SUFFIX, create_directory, lock_directory, write_durably
-
-
-def compute_quantile(document: bytes) -> float:
-    return int.from_bytes(hashlib.blake2b(document, digest_size=8).digest(), "little") / 2**64
 
 
 def select_split(document: bytes, heldout_fraction: float) -> Split:
@@ -130,7 +129,21 @@ class DatasetWriter:
         manifest = Manifest(
             FORMAT_VERSION, self._vocabulary_size, tokenizer_digest, compute_digest(heldout_content), shards["training"]
         )
-        write_durably(self._directory / MANIFEST_NAME, [msgspec.json.encode(manifest)])
+        content = msgspec.json.encode(manifest)
+        rules = DatasetRules(
+            FORMAT_VERSION,
+            compute_digest(content),
+            self._compute_tokenizer_digest(shards["training"][-1]),
+            heldout_fraction,
+        )
+        write_durably(self._directory / RULES_NAME, [msgspec.json.encode(rules)])
+        write_durably(self._directory / MANIFEST_NAME, [content])
+
+    def _compute_tokenizer_digest(self, last_shard: Shard) -> str:
+        """The end token is the last token of the last shard."""
+        token_size = get_token_dtype(self._vocabulary_size).itemsize
+        end_token_id = int.from_bytes((self._directory / last_shard.name).read_bytes()[-token_size:], "little")
+        return compute_tokenizer_digest(self._tokenizer_json, end_token_id)
 
 
 def write_dataset(
@@ -175,7 +188,7 @@ def open_output_directory(output_directory: Path, should_keep: Callable[[], bool
                 yield
         except BaseException:
             if not should_keep():
-                for pattern in (MANIFEST_NAME, TOKENIZER_NAME, "*.tokens"):
+                for pattern in (MANIFEST_NAME, RULES_NAME, TOKENIZER_NAME, "*.tokens"):
                     for path in output_directory.glob(pattern):
                         path.unlink()
                 shutil.rmtree(heldout_directory)

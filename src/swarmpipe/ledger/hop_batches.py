@@ -47,8 +47,8 @@ def _create_locator(state: RunState, read_location: Callable[[], str], report: C
     if len(shapes) == 1 and len(phases[-1].datasets) == 1:
         return lambda batch_id: divmod(batch_id, state.batches_per_epoch)
     try:
-        if (first := Dataset.open(location := read_location())).digest != state.dataset_digest:
-            raise UserError(f"dataset {location} has changed since the run was created")
+        if (first := Dataset.open(read_location())).digest != state.dataset_digest:
+            raise UserError(f"dataset {first.location} has changed since the run was created")
         mixture = Mixture(first, state.config, phases)
         for index in range(len(phases[-1].datasets)):
             mixture.open_dataset(index)

@@ -4,6 +4,7 @@ import contextlib
 import json
 import math
 from collections.abc import Iterator, Mapping
+from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
@@ -14,8 +15,9 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Count
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME, compute_digest
-from swarmpipe.data.model_tokenizer import download_files, has_same_ids, load_model_tokenizer
+from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME
+from swarmpipe.data.model_tokenizer import ResolvedTokenizer, read_tokenizer_file, resolve_tokenizer
+from swarmpipe.data.tokenizer_artifact import compute_tokenizer_digest
 from swarmpipe.model.layout import StageLayout, count_parameters, create_layout
 from swarmpipe.model.source_metadata import FILE_PATTERNS, SourceMetadata
 from swarmpipe.runtime.arrays import Floats
@@ -113,7 +115,7 @@ class PretrainedModel:
         self.location = location
         with self._report_errors():
             is_local = Path(location).is_absolute()
-            self.directory = Path(location) if is_local else download_files(location, HUB_FILE_PATTERNS)
+            self.directory = Path(location) if is_local else _download_model(location)
             if (self.directory / "adapter_config.json").exists():
                 raise ValueError("`transformers` would apply its adapter_config.json; merge the adapter first")
             self._file = msgspec.json.decode((self.directory / "config.json").read_text("utf-8-sig"), type=_ModelFile)
@@ -168,9 +170,8 @@ class PretrainedModel:
 
     def read_metadata(self) -> SourceMetadata:
         with self._report_errors():
-            has_tokenizer = self._read_vocabulary() is not None
-            digest = _hash_vocabulary(load_model_tokenizer(self.directory)[0].get_vocab() if has_tokenizer else None)
-            return msgspec.structs.replace(SourceMetadata.read(self.directory), vocabulary_digest=digest)
+            metadata = SourceMetadata.read(self.directory, self._tokenizer and self._tokenizer.auto_tokenizer)
+            return msgspec.structs.replace(metadata, tokenizer_digests=self._list_tokenizer_digests())
 
     def check_tensor_names(self, config: RunConfig) -> None:
         """Refuse a tensor that the run would drop. The rotary frequencies of old checkpoints follow from rope_theta."""
@@ -184,33 +185,37 @@ class PretrainedModel:
 
     def check_tokenizer(self, tokenizer_json: str | None) -> None:
         """Raise UserError unless a dataset with this tokenizer gives each token the id that the model knows."""
-        if not (self._read_vocabulary() is None if tokenizer_json is None else self._has_tokenizer(tokenizer_json)):
+        if compute_tokenizer_digest(tokenizer_json) not in self._list_tokenizer_digests():
+            remedy = f"create it with `swarmpipe data prepare --tokenizer {self.location}`"
             raise UserError(
                 f"the dataset does not have the tokenizer of initial_weights={self.location}; "
-                f"create it with `swarmpipe data prepare --tokenizer {self.location}`"
+                + ((self._tokenizer and self._tokenizer.rejection) or remedy)
             )
 
     def create_encoder(self) -> "DocumentEncoder | None":
         """Return None if the tokens are bytes."""
         from swarmpipe.data.tokenization import create_encoder
 
-        return None if self._read_vocabulary() is None else create_encoder(str(self.directory))
+        return None if self._tokenizer is None else create_encoder(self.location)
 
-    def _has_tokenizer(self, tokenizer_json: str) -> bool:
+    def _list_tokenizer_digests(self) -> list[str]:
         """The text may also be split as tokenizer.json alone does, which is what most models were trained with."""
-        from tokenizers import Tokenizer
+        if self._tokenizer is None:
+            return [compute_tokenizer_digest(None)]
+        resolved, stored = self._tokenizer.tokenizer, read_tokenizer_file(self.directory / TOKENIZER_NAME)
+        is_complete = self._tokenizer.own_ids.items() <= stored.get_vocab().items()
+        tokenizers = [resolved] * (not self._tokenizer.rejection) + [stored] * is_complete
+        if not tokenizers:
+            raise UserError(self._tokenizer.rejection)
+        return sorted({compute_tokenizer_digest(tokenizer.to_str()) for tokenizer in tokenizers})
 
+    @cached_property
+    def _tokenizer(self) -> ResolvedTokenizer | None:
+        """None for the export of a run on bytes."""
         with self._report_errors():
-            actual, (expected, _) = Tokenizer.from_str(tokenizer_json), load_model_tokenizer(self.directory)
-            stored = Tokenizer.from_str((self.directory / TOKENIZER_NAME).read_text("utf-8-sig"))
-            has_vocabulary: bool = actual.get_vocab() == expected.get_vocab()
-            return has_vocabulary and any(has_same_ids(actual, tokenizer) for tokenizer in (expected, stored))
-
-    def _read_vocabulary(self) -> dict[str, int] | None:
-        """Return None for the export of a run on bytes."""
-        with self._report_errors():
-            vocabulary = _parse_vocabulary((self.directory / TOKENIZER_NAME).read_text("utf-8-sig"))
-        return None if len(vocabulary) == BYTE_VOCABULARY_SIZE and vocabulary.get("A") == ord("A") else vocabulary
+            vocabulary = read_tokenizer_file(self.directory / TOKENIZER_NAME).get_vocab()
+        is_bytes = len(vocabulary) == BYTE_VOCABULARY_SIZE and vocabulary.get("A") == ord("A")
+        return None if is_bytes else resolve_tokenizer(self.location)
 
     def _read_tensor(self, name: str) -> Floats:
         import ml_dtypes  # noqa: F401  # gives numpy the type bfloat16
@@ -247,18 +252,19 @@ def resolve_initial_weights(values: Mapping[str, Any], base_directory: Path) -> 
 
 
 def check_vocabulary(config: RunConfig, dataset: Dataset) -> None:
-    """Repeat a part of check_tokenizer without the model, because the dataset can be replaced after `init`."""
-    if expected := SourceMetadata.decode_json(config.model.initial_weights_metadata).vocabulary_digest:
-        vocabulary = None if dataset.tokenizer_json is None else _parse_vocabulary(dataset.tokenizer_json)
-        if _hash_vocabulary(vocabulary) != expected:
-            raise UserError(
-                f"the dataset does not have the tokenizer of initial_weights={config.model.initial_weights}; "
-                "prepare it with that model as --tokenizer"
-            )
+    """Repeat check_tokenizer without the model, because the dataset can be replaced after `init`."""
+    digests = SourceMetadata.decode_json(config.model.initial_weights_metadata).tokenizer_digests
+    if digests and compute_tokenizer_digest(dataset.tokenizer_json) not in digests:
+        raise UserError(
+            f"the dataset does not have the tokenizer of initial_weights={config.model.initial_weights}; "
+            "prepare it with that model as --tokenizer"
+        )
 
 
-def _hash_vocabulary(vocabulary: Mapping[str, int] | None) -> str:
-    return compute_digest(json.dumps(vocabulary, sort_keys=True).encode())
+def _download_model(repository: str) -> Path:
+    from huggingface_hub import snapshot_download
+
+    return Path(snapshot_download(repository, allow_patterns=HUB_FILE_PATTERNS))
 
 
 def _select_step_interval(config: RunConfig) -> float:
@@ -272,9 +278,3 @@ def _list_tensor_names(path: Path) -> list[str]:
 
     with safe_open(path, "numpy") as file:
         return list(file.keys())
-
-
-def _parse_vocabulary(tokenizer_json: str) -> dict[str, int]:
-    from tokenizers import Tokenizer
-
-    return dict(Tokenizer.from_str(tokenizer_json).get_vocab())

@@ -1,24 +1,32 @@
 """What training does not change about the model that a run continues. The log holds it until the export."""
 
+import json
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
 
 from swarmpipe.data.manifest import TOKENIZER_NAME
-from swarmpipe.data.model_tokenizer import TOKENIZER_FILE_PATTERNS, read_document
+from swarmpipe.data.model_tokenizer import TOKENIZER_FILE_NAMES, read_document
 
-FILE_PATTERNS = [*TOKENIZER_FILE_PATTERNS, "chat_template.*", "additional_chat_templates/*.jinja"]
+FILE_PATTERNS = [
+    *TOKENIZER_FILE_NAMES,
+    "generation_config.json",
+    "chat_template.*",
+    "additional_chat_templates/*.jinja",
+]
 KEPT_CONFIG_KEYS = (
     "bos_token_id",
     "eos_token_id",
     "pad_token_id",
     "max_position_embeddings",
-    "tokenizer_class",
-    "model_type",  # AutoTokenizer selects its class by this too
+    "model_type",
 )
-# An export has the dataset's tokenizer.json, which lists every added token, and no code.
-DROPPED_TOKENIZER_KEYS = ("added_tokens_decoder", "auto_map", "tokenizer_file", "vocab_file")
+# An export has the dataset's tokenizer.json and the generic class, so that nothing rebuilds that file from these.
+DROPPED_TOKENIZER_KEYS = (
+    *("added_tokens_decoder", "auto_map", "tokenizer_file", "vocab_file", "tokenizer_class"),
+    *("add_prefix_space", "legacy", "add_bos_token", "add_eos_token", "fix_mistral_regex"),
+)
 
 
 class SourceMetadata(msgspec.Struct, frozen=True):
@@ -29,10 +37,11 @@ class SourceMetadata(msgspec.Struct, frozen=True):
     tokenizer_config: dict[str, Any] = {}
     post_processor: dict[str, Any] | None = None  # of tokenizer.json; it adds the start token
     batch_options: dict[str, Any] = {}  # padding and truncation of tokenizer.json, which a dataset's copy lacks
-    vocabulary_digest: str = ""  # that the first dataset must have; unknown in runs of earlier releases
+    tokenizer_digests: list[str] = []  # The first dataset must have one of them; unknown up to 0.5.0.
 
     @classmethod
-    def read(cls, directory: Path) -> Self:
+    def read(cls, directory: Path, auto_tokenizer: Any) -> Self:
+        """auto_tokenizer supplies the defaults of the source's class. It is None if the tokens are bytes."""
         from transformers import AutoConfig, GenerationConfig
 
         # These supply the defaults of absent keys, and the generation settings of older models from config.json.
@@ -43,7 +52,7 @@ class SourceMetadata(msgspec.Struct, frozen=True):
             for key, value in GenerationConfig.from_model_config(model_file).to_diff_dict().items()
             if key != "_from_model_config"
         }
-        defaults = {"tokenizer_class": None, "model_max_length": None}  # null has the effect of an absent key
+        defaults = {"model_max_length": None}  # null has the effect of an absent key
         tokenizer_config = defaults | read_document(directory / "chat_template.json")
         tokenizer_config |= read_document(directory / "tokenizer_config.json")
         if "added_tokens_decoder" not in tokenizer_config:  # otherwise `transformers` ignores this older file
@@ -55,6 +64,10 @@ class SourceMetadata(msgspec.Struct, frozen=True):
         if templates:
             tokenizer_config["chat_template"] = templates[0]["template"] if list(paths) == ["default"] else templates
         tokenizer_file = read_document(directory / TOKENIZER_NAME)
+        if auto_tokenizer is not None:
+            sides = {key: getattr(auto_tokenizer, key) for key in ("padding_side", "truncation_side")}
+            tokenizer_config = auto_tokenizer.special_tokens_map | sides | tokenizer_config
+            tokenizer_file["post_processor"] = json.loads(auto_tokenizer.backend_tokenizer.to_str())["post_processor"]
         return cls(
             {key: value for key, value in model_config.items() if key in KEPT_CONFIG_KEYS},
             generation_config,

@@ -85,7 +85,9 @@ def back_up_run(location: RunLocation, output_directory: Path, report_progress: 
                 report_progress(f"This backup lacks the target of the unsaved rollback: {error}")
         _copy_evidence(location, state, lambda stage_index: [directory], report_progress)
         _copy_log(archive, state, directory / ARCHIVE_FILE_NAME)
-        write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(location.load_description())])
+        write_durably(
+            directory / DESCRIPTION_FILE_NAME, [encode_json(location.load_description().remove_credentials())]
+        )
         for date in read_common_dates(path.parent for path in location.archive_paths):
             write_date([directory], date)
         origin = location.live.admin.path if location.live and not location.archive_paths else Path(location.name)
@@ -234,8 +236,8 @@ def _load_lab_file(path: Path, state: RunState) -> RunFile:
     """The file supplies the addresses and the first dataset. The log decides every run key, and the mix."""
     run_file = load_run_file(path, state.config)
     find_changes(run_file, state.config, "backup")
-    if Dataset.open(run_file.dataset).digest != state.dataset_digest:
-        raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
+    if (dataset := Dataset.open(run_file.dataset)).digest != state.dataset_digest:
+        raise UserError(f"dataset={dataset.location} is not the one that the backed-up run trained on")
     return run_file
 
 

@@ -3,12 +3,12 @@
 import csv
 import io
 import re
-import unicodedata
 from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.ledger.formats import escape_value
-from swarmpipe.operations.invites import check_account
+from swarmpipe.operations.invites import parse_account
+from swarmpipe.protocol.account_names import canonicalize_account_name, clean_account_name
 from swarmpipe.runtime.errors import UserError
 
 DELIMITERS = ",;\t"
@@ -53,13 +53,14 @@ def read_invite_table(path: Path, encoding: str, default_node_count: int) -> Inv
         if names.count(name) > max_count:
             raise UserError(f"{path} has {names.count(name)} columns named {name}; expected at most {max_count}")
     rows: list[InviteRow] = []
-    line_numbers: dict[str, int] = {}  # by account, ignoring case
+    line_numbers: dict[str, int] = {}  # by canonical account name
     for line_number, cells in records:
         if not any(cells) or list(map(_normalize_name, cells)) == names:
             continue
         try:
             row = _parse_row(names, cells, default_node_count)
-            if (first_number := line_numbers.setdefault(row.account.casefold(), line_number)) != line_number:
+            first_number = line_numbers.setdefault(canonicalize_account_name(row.account), line_number)
+            if first_number != line_number:
                 raise UserError(f"account={row.account!r} repeats line {first_number}")
         except UserError as error:
             raise UserError(f"{path}, line {line_number}: {error}") from error
@@ -95,10 +96,10 @@ def _parse_row(names: list[str], cells: list[str], default_node_count: int) -> I
         raise UserError(f"{len(cells)} cells under a header of {len(names)}; quote values that contain the delimiter")
     cells = (cells + [""] * len(names))[: len(names)]
     values = dict(zip(names, cells, strict=True))
-    account = unicodedata.normalize("NFC", values["account"].replace("\N{NO-BREAK SPACE}", " "))
+    account = clean_account_name(values["account"])
     if not account.startswith("'"):
         _check_unescaped_account(account)
-    check_account(account := account.removeprefix("'"))
+    account = parse_account(values["account"].replace("'", "", account.startswith("'")))
     cells[names.index("account")] = escape_value(account)
     limit = values.get("maxnodes") or str(default_node_count)
     if not (match := re.fullmatch(r"\+?(\d{1,10})([.,]00?)?", limit)) or not 0 < int(match[1]) <= MAX_NODE_COUNT:

@@ -4,6 +4,7 @@ import secrets
 
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.messages import GetRoster, InviteUsage, Roster
+from swarmpipe.protocol.account_names import canonicalize_account_name, clean_account_name, find_account_name_rejection
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite, format_invite
@@ -14,24 +15,21 @@ from swarmpipe.runtime.formatting import escape_text, format_table
 from swarmpipe.transport.certificates import compute_fingerprint
 
 TOKEN_BYTES = 16
-MAX_ACCOUNT_LENGTH = 64
 INVITE_ID_DIGITS = 12
 
 
-def check_account(account: str) -> None:
-    if not (0 < len(account) <= MAX_ACCOUNT_LENGTH and account.isprintable() and account == account.strip()):
-        raise UserError(
-            f"account={account!r} must have 1 to {MAX_ACCOUNT_LENGTH} printable characters and no surrounding space"
-        )
+def parse_account(name: str) -> str:
+    if rejection := find_account_name_rejection(name):
+        raise UserError(rejection)
+    return clean_account_name(name)
 
 
 def generate_invite(
     coordinators: list[Contact], fingerprint: bytes, account: str, max_node_count: int, is_trusted: bool = False
 ) -> tuple[InviteRecord, str]:
     """Return the record for the log, and the string for the volunteer."""
-    check_account(account)
     token = secrets.token_bytes(TOKEN_BYTES)
-    record = InviteRecord(hash_bytes(token), account, max_node_count, is_trusted)
+    record = InviteRecord(hash_bytes(token), parse_account(account), max_node_count, is_trusted)
     return record, format_invite(Invite(coordinators, fingerprint, token))
 
 
@@ -54,15 +52,16 @@ async def list_invites(client: AdminClient) -> str:
             f"{usage.node_count} of {usage.invite.max_node_count}",
             "revoked" if usage.is_revoked else "trusted" if usage.invite.is_trusted else "active",
         )
-        for usage in await _fetch_usages(client)
+        for usage in await fetch_usages(client)
     ]
     return format_table([("id", "account", "nodes", "state"), *rows], "<<><")
 
 
 async def revoke_invites(client: AdminClient, invite_id: str | None, account: str | None) -> list[str]:
-    """Revoke the invite with this id, or every invite of the account. Return their ids."""
-    usages = await _fetch_usages(client)
-    matches = [usage for usage in usages if _format_id(usage) == invite_id or usage.invite.account == account]
+    """Revoke the invite with this id, or every invite of any spelling of account. Return their ids."""
+    usages = await fetch_usages(client)
+    key = None if account is None else canonicalize_account_name(account)
+    matches = [u for u in usages if _format_id(u) == invite_id or canonicalize_account_name(u.invite.account) == key]
     if not matches:
         selector = f"id={invite_id!r}" if account is None else f"{account=}"
         raise UserError(f"no invite has {selector}; `swarmpipe invite list` shows them")
@@ -72,7 +71,7 @@ async def revoke_invites(client: AdminClient, invite_id: str | None, account: st
     return [_format_id(usage) for usage in matches]
 
 
-async def _fetch_usages(client: AdminClient) -> list[InviteUsage]:
+async def fetch_usages(client: AdminClient) -> list[InviteUsage]:
     usages: list[InviteUsage] = []
     while page := (await client.query(GetRoster(len(usages)), Roster)).invites:
         usages += page

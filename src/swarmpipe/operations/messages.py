@@ -69,12 +69,12 @@ class CheckDataset(Message, frozen=True):
 
     location: str  # "" for the run's first dataset
     config: RunConfig
-    other_locations: tuple[str, ...] = ()  # further datasets of the mix, whose held-out documents are compared
 
 
 class DatasetCheck(Message, frozen=True):
     digest: bytes = b""
     rejection: str = ""
+    sealed_location: bytes = b""  # for the DatasetRecord
 
 
 class DescribeRun(Message, frozen=True):

@@ -24,7 +24,7 @@ def export_step(location: RunLocation, step: int | None, dataset_location: str |
     except UserError as error:
         raise UserError(f"the tokenizer comes from the run's dataset; give a copy with --dataset ({error})") from error
     if dataset.digest != state.dataset_digest:
-        raise UserError(f"dataset={dataset_location} is not the one that the run trains on; give that with --dataset")
+        raise UserError(f"dataset={dataset.location} is not the one that the run trains on; give that with --dataset")
     export_model(
         state.config,
         lambda stage_index: saved_step.load_weights(stage_index, output_directory / STAGING_DIRECTORY_NAME),

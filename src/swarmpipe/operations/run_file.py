@@ -139,7 +139,7 @@ def check_dataset(run_file: RunFile) -> None:
     if dataset.vocabulary_size > config.model.vocabulary_size:
         raise UserError(
             f"vocabulary_size={config.model.vocabulary_size} is below the {dataset.vocabulary_size} of dataset "
-            f"{run_file.dataset}; set vocabulary_size = {dataset.vocabulary_size}"
+            f"{dataset.location}; set vocabulary_size = {dataset.vocabulary_size}"
         )
     if config.model.initial_weights:
         PretrainedModel(config.model.initial_weights).check_tokenizer(dataset.tokenizer_json)

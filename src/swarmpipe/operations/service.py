@@ -3,12 +3,15 @@
 import asyncio
 import itertools
 
+from msgspec.structs import replace
+
 from swarmpipe.config.changes import apply_changes
 from swarmpipe.coordinator.leader.join_rules import find_directory_rejection
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.accounts import find_accounts
 from swarmpipe.dashboard.status import AccountMatches, FindAccounts, GetStatus, RunStatus
-from swarmpipe.data.mixture import check_compatibility
+from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.mixture import check_batch_shape
 from swarmpipe.operations.messages import (
     ROSTER_INVITE_COUNT,
     CheckDataset,
@@ -117,13 +120,14 @@ class OperatorService:
         )
 
     def _check_dataset(self, request: CheckDataset) -> DatasetCheck:
-        first = self._coordinator.mixture.first
-        digests = [record.digest for record in self._coordinator.state.data_phases[-1].datasets if record.weight]
+        mixture = self._coordinator.mixture
+        first = mixture.first
         try:
             if request.location:
-                return DatasetCheck(
-                    check_compatibility(first, request.location, request.config, request.other_locations, digests)
-                )
+                mixture.check_addition(dataset := Dataset.open(request.location))
+                check_batch_shape(dataset, request.config)
+                record = mixture.keyring.create_record(request.location, dataset.digest, 0.0)
+                return DatasetCheck(dataset.digest, sealed_location=record.sealed_location)
             first.count_batches(request.config)
             first.read_heldout(request.config, "scoring", 1)  # probes have the shape of a batch
         except UserError as error:
@@ -137,6 +141,7 @@ class OperatorService:
             state.invites, request.first_index, request.first_index + ROSTER_INVITE_COUNT
         ):
             invite = state.invites.read_value(invite_id)
+            invite = replace(invite, account=state.accounts.resolve_name(invite.account))
             node_count = state.accounts.get_account(invite.account).unflagged_count
             invites.append(InviteUsage(invite, node_count, invite_id in state.revoked_invite_ids))
         node_id, retirement = request.node_id, None
@@ -158,7 +163,7 @@ class OperatorService:
             return RunOffer(rejection=rejection)
         return RunOffer(
             config=redact_accounts(state.config, invite.account),
-            account=invite.account,
+            account=state.accounts.resolve_name(invite.account),
             free_node_count=max(0, invite.max_node_count - state.accounts.get_account(invite.account).unflagged_count),
             relays=self._coordinator.lab.description.relays,
             is_port_open=request.probe_port > 0

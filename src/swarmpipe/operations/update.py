@@ -8,6 +8,7 @@ import msgspec
 
 from swarmpipe.config.changes import CHANGEABLE_KEYS, PASS_KEYS, apply_changes
 from swarmpipe.config.run import RunConfig
+from swarmpipe.data.locations import redact_location
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.messages import CheckDataset, DatasetCheck, GetSettings, RunSettings
@@ -84,7 +85,8 @@ async def update_run(
     if "learning_rate" not in changes and settings.learning_rate != config.optimizer.learning_rate:
         report(f"learning_rate stays {settings.learning_rate:g}, as a command set it; the file's value is unchanged.")
     for record in datasets if is_mix_changed else ():
-        report(f"{record.weight / sum(other.weight for other in datasets):6.1%} {record.location or lab.dataset}")
+        share = record.weight / sum(other.weight for other in datasets)
+        report(f"{share:6.1%} {redact_location(record.location or lab.dataset)}")
 
 
 def _find_step_changes(run_file: RunFile, settings: RunSettings) -> dict[str, int]:
@@ -125,37 +127,31 @@ async def _resolve_mix(
 ) -> list[DatasetRecord]:
     """A dataset is known by its digest, so one that moves keeps its position. One that the file drops gets weight 0."""
     records: dict[bytes, DatasetRecord] = {}
-    checked_locations: dict[bytes, str] = {}  # of the further datasets, by digest
     current = settings.datasets
-    known_records = {record.location or lab.dataset: record for record in current}
+    known_records = {redact_location(record.location or lab.dataset): record for record in current}
     is_shape_changed = any(config.get_values()[key] != settings.config.get_values()[key] for key in BATCH_SHAPE_KEYS)
-    for location, weight in run_file.weights.items():
-        is_first = location == run_file.dataset
-        known = known_records.get(location)
-        if known and not weight and not (is_first and is_shape_changed):  # probes read the first at any weight
-            digest = known.digest
-        else:
+    for private_location, weight in run_file.weights.items():
+        is_first, is_moved = private_location == run_file.dataset, private_location != lab.dataset
+        known = known_records.get(location := redact_location(private_location))
+        check = DatasetCheck(known.digest, sealed_location=known.sealed_location) if known else DatasetCheck()
+        if not known or weight or (is_first and is_shape_changed):  # probes read the first at any weight
             try:
-                digest = await _check_dataset(client, "" if is_first and location == lab.dataset else location, config)
+                check = await _check_dataset(client, "" if is_first and not is_moved else private_location, config)
             except UserError as error:
                 if not known or not known.weight or is_shape_changed:
                     raise
                 report(f"Dataset {location} stays in the mix as it was added, although its check failed: {error}")
-                digest = known.digest
-            if not is_first:
-                checked_locations[digest] = location
-        if is_first and digest != current[0].digest:
+        if is_first and check.digest != current[0].digest:
             raise UserError(f"[lab] dataset cannot change during a run; name {location} in a [[datasets]] table")
-        if is_first and location != lab.dataset:
+        if is_first and is_moved:
             report(f"The first dataset moves only if coordinators and referees start with `--dataset {location}`.")
-        if digest in records:
+        if check.digest in records:
             raise UserError(f"dataset {location} is a copy of another dataset of the mix")
-        records[digest] = DatasetRecord("" if is_first else location, digest, weight)
-    active_digests = {record.digest for record in current if record.weight}  # They were compared when they were added.
-    for digest, location in checked_locations.items():
-        if digest not in active_digests and len(checked_locations) > 1:
-            other_locations = tuple(other for other in checked_locations.values() if other != location)
-            await _check_dataset(client, location, config, other_locations)
+        records[check.digest] = (
+            DatasetRecord("", check.digest, weight)
+            if is_first
+            else DatasetRecord(location, check.digest, weight, check.sealed_location)
+        )
     for record in current:
         if record.digest not in records and record.weight and not is_confirmed:
             raise UserError(
@@ -165,19 +161,19 @@ async def _resolve_mix(
     return kept + list(records.values())
 
 
-async def _check_dataset(
-    client: AdminClient, location: str, config: RunConfig, other_locations: tuple[str, ...] = ()
-) -> bytes:
-    """Return the digest. Any coordinator may come to issue the batches, so each that is up must read the same data."""
-    request = CheckDataset(location, config, other_locations)
+async def _check_dataset(client: AdminClient, location: str, config: RunConfig) -> DatasetCheck:
+    """Any coordinator may come to issue the batches, so each that is up must read the same data."""
+    request = CheckDataset(location, config)
     calls = (client.endpoint.call(contact, request, DatasetCheck, DATASET_TIMEOUT_S) for contact in client.contacts)
     replies = await asyncio.gather(*calls, return_exceptions=True)
-    digests = set()
+    checks = set()
     for contact, reply in zip(client.contacts, replies, strict=True):
         if isinstance(reply, DatasetCheck):
             if reply.rejection:
                 raise UserError(f"coordinator {format_address(contact.host, contact.port)}: {reply.rejection}")
-            digests.add(reply.digest)
-    if len(digests) != 1:
-        raise UserError(f"the coordinators found {len(digests)} versions of dataset {location}; expected 1")
-    return digests.pop()
+            checks.add(reply)
+    if len(checks) != 1:
+        raise UserError(
+            f"the coordinators found {len(checks)} versions of dataset {redact_location(location)}; expected 1"
+        )
+    return checks.pop()

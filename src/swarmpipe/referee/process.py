@@ -159,7 +159,13 @@ class Referee:
             settings.directory, state, self._stages, endpoint, monitor, service, self.events, self._changes
         )
         threads = {"report": evaluation, "scoring": scoring}
-        mixture = Mixture(self._dataset, state.config, state.data_phases, settings.directory / "dataset-cache")
+        mixture = Mixture(
+            self._dataset,
+            state.config,
+            state.data_phases,
+            settings.directory / "dataset-cache",
+            self.lab.create_keyring(),
+        )
         self._evaluator = Evaluator(endpoint, monitor, state.get_config, self._stages, mixture.open_dataset, threads)
         self._scorer = Scorer(state.get_config, self._stages, self._evaluator, scoring)
         endpoint.register(AuditAssignment, self._handle_task, COORDINATORS)

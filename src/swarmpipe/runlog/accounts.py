@@ -4,6 +4,7 @@ import heapq
 
 import msgspec
 
+from swarmpipe.protocol.account_names import canonicalize_account_name, clean_account_name
 from swarmpipe.runlog.credit.balance import Totals
 from swarmpipe.runlog.tables import Table
 
@@ -46,16 +47,38 @@ class Account(msgspec.Struct, array_like=True, gc=False):
 
 
 class Accounts(msgspec.Struct):
-    table: Table[str, Account] = msgspec.field(default_factory=Table)
+    """Releases up to 0.5.0 admitted nodes under several spellings of one name. Their credit keeps its spelling."""
+
+    table: Table[str, Account] = msgspec.field(default_factory=Table)  # by spelling
+    spellings: Table[str, list[str]] = msgspec.field(default_factory=Table)  # by canonical name, oldest first
     credit: CreditSum = msgspec.field(default_factory=CreditSum)  # Of all accounts.
     leaders: list[str] = []  # By decreasing final credit. It never decreases, so no unchanged account can enter.
 
+    def list_spellings(self, name: str) -> list[str]:
+        key = canonicalize_account_name(name)
+        return self.spellings.read_value(key) if key in self.spellings else []
+
+    def resolve_name(self, name: str) -> str:
+        """Return the spelling under which a new node earns. Only one that has nodes, or else the first, gets more."""
+        spellings = self.list_spellings(name)
+        used = [item for item in spellings if self.table.read_value(item).node_ids] if spellings[1:] else []
+        return name if name in used else next(iter(used or spellings), clean_account_name(name))
+
     def get_account(self, name: str) -> Account:
-        """The caller must not mutate the result."""
-        return self.table.read_value(name) if name in self.table else Account()
+        """Return the sum of all spellings of name. The caller must not mutate the result."""
+        parts = [self.table.read_value(spelling) for spelling in self.list_spellings(name)]
+        if len(parts) == 1:
+            return parts[0]
+        flag_steps = sorted((item for part in parts for item in part.flag_steps.items()), key=lambda item: item[1])
+        credit = CreditSum(*map(sum, zip(*(msgspec.structs.astuple(part.credit) for part in parts), strict=True)))
+        return Account(sorted(node_id for part in parts for node_id in part.node_ids), dict(flag_steps), credit)
 
     def open_account(self, name: str) -> Account:
-        return self.table[name] if name in self.table else self.table.setdefault(name, Account())
+        """Return the part of the account that has exactly this spelling."""
+        if name not in self.table:
+            self.table[name] = Account()
+            self.spellings.setdefault(canonicalize_account_name(name), []).append(name)
+        return self.table[name]
 
     def add_changes(self, changes: list[tuple[str, Totals, Totals]]) -> None:
         """Each change is the account of a node, with that node's previous and current totals."""

@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.data.locations import LocationKeyring, redact_location
 from swarmpipe.protocol.contact import ADMIN_ID, FIRST_COORDINATOR_ID, FIRST_RELAY_ID, REFEREE_IDS, Contact, Role
 from swarmpipe.protocol.encoding import decode_json, encode_json
 from swarmpipe.protocol.secret import RunSecret
@@ -48,6 +49,11 @@ class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
     def referees(self) -> list[Contact]:
         return [self.referee, *self.other_referees]
 
+    def remove_credentials(self) -> "RunDescription":
+        """Return the description for a directory that reads no dataset."""
+        weights = {redact_location(location): weight for location, weight in self.weights.items()}
+        return msgspec.structs.replace(self, dataset=redact_location(self.dataset), weights=weights)
+
 
 @dataclass(frozen=True)
 class LabDirectory:
@@ -80,6 +86,9 @@ class LabDirectory:
 
     def load_secret(self) -> RunSecret:
         return RunSecret((self.path / SECRET_FILE_NAME).read_bytes())
+
+    def create_keyring(self) -> LocationKeyring:
+        return LocationKeyring(self.load_secret().derive("dataset locations"), self.description.weights)
 
     def load_authority(self) -> CertificateAuthority:
         return CertificateAuthority.load(self.path / AUTHORITY_DIRECTORY_NAME)
@@ -152,7 +161,8 @@ def create_lab_directories(
         seed = secrets.token_bytes(32)
         certificate_pem = authority.issue(Signer(node_id, seed).public_key, node_id, role, key_generation)
         Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
-        write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(description)])
+        content = encode_json(description.remove_credentials() if role == "relay" else description)
+        write_durably(directory / DESCRIPTION_FILE_NAME, [content])
         if role in ("coordinator", "referee"):
             write_durably(directory / SECRET_FILE_NAME, [run_secret], private=True)
         if role == "coordinator":

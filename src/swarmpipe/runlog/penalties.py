@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from swarmpipe.protocol.account_names import canonicalize_account_name
 from swarmpipe.runlog.entries import Duty, Penalty
 from swarmpipe.runlog.tables import Table
 
@@ -45,27 +46,31 @@ class PenaltyHistory(msgspec.Struct, array_like=True):
 
 class PenaltyTable(msgspec.Struct):
     nodes: Table[int, PenaltyHistory] = msgspec.field(default_factory=Table)
-    accounts: Table[str, PenaltyHistory] = msgspec.field(default_factory=Table)
+    accounts: Table[str, PenaltyHistory] = msgspec.field(default_factory=Table)  # by canonical name
+
+    def get_account_history(self, account: str) -> PenaltyHistory | None:
+        return self.accounts.get(canonicalize_account_name(account))
 
     def add_penalty(self, penalty: Penalty, account: str) -> None:
         self.nodes.setdefault(penalty.node_id, PenaltyHistory()).add_penalty(penalty)
-        self.accounts.setdefault(account, PenaltyHistory()).add_penalty(penalty)
+        self.accounts.setdefault(canonicalize_account_name(account), PenaltyHistory()).add_penalty(penalty)
 
     def extend_penalties(self, step: int, step_count: int) -> None:
         for history in (*self.nodes.values(), *self.accounts.values()):
             history.extend_penalties(step, step_count)
 
     def suspend_account(self, account: str, end_step: int) -> None:
-        self.accounts.setdefault(account, PenaltyHistory()).suspension_end_step = end_step
+        self.accounts.setdefault(canonicalize_account_name(account), PenaltyHistory()).suspension_end_step = end_step
 
     def is_suspended(self, account: str, step: int) -> bool:
-        return account in self.accounts and step < self.accounts[account].suspension_end_step
+        history = self.get_account_history(account)
+        return history is not None and step < history.suspension_end_step
 
     def is_barred(
         self, node_id: int, account: str, duty: Duty, step: int, is_revoked: Callable[[int], bool] = lambda _: False
     ) -> bool:
         """A penalty covers its node and, until that is revoked, the account's nodes from first_covered_id on."""
-        if (history := self.accounts.get(account)) is None:
+        if (history := self.get_account_history(account)) is None:
             return False
         if node_id in self.nodes and self.nodes[node_id].is_barred(duty, step):
             return True

@@ -11,6 +11,7 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.migration import REMOVED_PASS_KEYS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
+from swarmpipe.protocol.account_names import canonicalize_account_name
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.hosts import count_independent
@@ -80,6 +81,7 @@ class RunState(msgspec.Struct):
     is_finish_forced: bool = False
     added_referees: list[Contact] = []
     baseline_step: int = 0  # only losses from this step on count towards a divergence
+    mix_step: int = 0  # the latest saved step when the mix last changed
     divergence: str = ""  # why the run paused itself
     rate_changes: list[tuple[int, float]] = []  # (latest saved step, the base_learning_rate that was replaced)
     rollback: entries.RollbackRequested | None = None  # until its step is saved
@@ -291,7 +293,7 @@ class RunState(msgspec.Struct):
         """Return the account that two holders may not share, or "" if the operator vouches for the node's host."""
         if (node := self.nodes.get(node_id)) is None or node.host_id:
             return ""
-        return "" if self.is_trusted(node_id) else node.account
+        return "" if self.is_trusted(node_id) else canonicalize_account_name(node.account)
 
     def count_hosts(self, holders: Sequence[Holder]) -> int:
         """Return the number of unflagged holders that differ in host and account."""
@@ -504,6 +506,7 @@ class RunState(msgspec.Struct):
         self.config = apply_changes(self.config, values)
         if entry.datasets:
             self._add_data_phase(self.batches.next_batch_id, entry.datasets)
+            self.mix_step = max(0, self.step)
             if not (entry.keeps_baseline or self.divergence):
                 self.baseline_step = max(0, self.step)
 

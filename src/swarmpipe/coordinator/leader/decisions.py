@@ -4,9 +4,11 @@ from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.leader.join_rules import names_other_account
 from swarmpipe.coordinator.leader.placement import count_hosts, place_joiner
 from swarmpipe.coordinator.leader.rebalancing import Rebalancer
 from swarmpipe.optimization.schedule import get_rate_factor, get_warmup_factor
+from swarmpipe.protocol.account_names import canonicalize_account_name, find_account_name_rejection
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.session_messages import JoinRequest
@@ -99,11 +101,15 @@ class Leader:
         invite = self.state.invites.get(hash_bytes(request.token))
         if invite is None or invite.invite_id in self.state.revoked_invite_ids:
             return "the invite is unknown or was revoked; ask the operator for a new one"
-        if not invite.is_trusted and (request.account or request.host_id or request.stage_index is not None):
+        if not invite.is_trusted and (
+            names_other_account(request, invite) or request.host_id or request.stage_index is not None
+        ):
             return "only a trusted invite may choose an account, a host or a stage"
         if (request.stage_index or 0) >= self.state.config.model.stage_count:
             return f"stage_index={request.stage_index} is outside stage_count={self.state.config.model.stage_count}"
-        account = request.account or invite.account
+        if request.account and (rejection := find_account_name_rejection(request.account)):
+            return rejection
+        account = self.state.accounts.resolve_name(request.account or invite.account)
         if self.state.accounts.get_account(account).unflagged_count + pending_count >= invite.max_node_count:
             return f"account {account!r} has reached its limit of {invite.max_node_count} machines"
         return self.state.get_account_rejection(account)
@@ -112,12 +118,15 @@ class Leader:
         loads = self._rebalancer.measure_stages(now)
         nodes: dict[bytes, NodeRecord] = {}
         pending_counts: Counter[str] = Counter()
+        spellings: dict[str, str] = {}  # of the accounts in nodes, by canonical name
         for request in requests:
             invite = self.state.invites.get(hash_bytes(request.token))
             if invite is None or request.public_key in nodes or self.find_node(request.public_key):
                 continue
-            account = request.account or invite.account
+            account = self.state.accounts.resolve_name(request.account or invite.account)
+            account = spellings.get(key := canonicalize_account_name(account), account)
             if not self.find_join_rejection(request, pending_counts[account]):
+                spellings[key] = account
                 pending_counts[account] += 1
                 stage_index = place_joiner(loads) if request.stage_index is None else request.stage_index
                 node_id = self.state.next_node_id + len(nodes)

@@ -1,5 +1,6 @@
 """Which JoinRequest the run refuses because of the directory that it comes from."""
 
+from swarmpipe.protocol.account_names import canonicalize_account_name
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.identity_messages import verify_join_request
 from swarmpipe.protocol.session_messages import JoinRequest
@@ -9,6 +10,10 @@ from swarmpipe.runlog.state import RunState
 NEW_DIRECTORY_ADVICE = "join with an empty --directory"
 
 
+def names_other_account(request: JoinRequest, invite: InviteRecord) -> bool:
+    return canonicalize_account_name(request.account or invite.account) != canonicalize_account_name(invite.account)
+
+
 def find_rejoin_rejection(state: RunState, node: NodeRecord, request: JoinRequest) -> str:
     """Return why node cannot work for the account and host that request names, or "". Neither can change."""
     if (invite := state.invites.get(hash_bytes(request.token))) is None:
@@ -16,12 +21,13 @@ def find_rejoin_rejection(state: RunState, node: NodeRecord, request: JoinReques
     if invite.invite_id in state.revoked_invite_ids and not state.get_rejection(node.node_id):
         return f"this invite was revoked; start node {node.node_id} with the one that it used last"
     if not invite.is_trusted:  # Otherwise the node would evade the revocation of its account or trusted invite.
-        if request.account not in ("", invite.account):
+        if names_other_account(request, invite):
             return f"only a trusted invite may choose an account; this one is for account {invite.account!r}"
         if (previous := state.invites.get(node.invite_id)) and previous.is_trusted:
             return f"this directory is node {node.node_id}, which needs a trusted invite; or {NEW_DIRECTORY_ADVICE}"
     default_account = node.account if invite.invite_id == node.invite_id else invite.account
-    if (account := request.account or default_account) != node.account:
+    account = request.account or default_account
+    if canonicalize_account_name(account) != canonicalize_account_name(node.account):
         return (
             f"this directory is node {node.node_id}, which earns for account {node.account!r}; "
             f"to earn for account {account!r}, {NEW_DIRECTORY_ADVICE}"

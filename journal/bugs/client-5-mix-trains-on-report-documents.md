@@ -22,3 +22,5 @@ is exact, but reads the whole corpus in `init` and `admin update`. Evaluating on
 **Cost.** Each check of a further dataset reads its two held-out splits, and those of each earlier dataset. One of 8 shards took 1.9 s from a local disk.
 
 **Test.** `tests/data/test_shared_documents.py`. The expected failure `test_mix_does_not_train_on_the_report_documents_of_another_dataset` shows the rest.
+
+**In 0.6.0.** One held-out fraction replaces the comparison ([corpus-identity](../corpus-identity.md)); tested in `tests/data/test_mix_rules.py`.

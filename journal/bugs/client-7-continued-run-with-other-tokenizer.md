@@ -16,3 +16,5 @@ still accepted.
 **Test.** `tests/model/test_source_tokenizer.py`: `test_dataset_that_was_replaced_after_init_is_refused` and
 `test_dataset_without_the_added_tokens_or_with_another_normalizer_is_refused`.
 What remains is an expected failure in `tests/known_bugs/test_incomplete_checks.py`.
+
+**In 0.6.0.** Fixed by [tokenizer-artifact](../tokenizer-artifact.md); tested in `tests/data/test_tokenizer_proof.py` and `tests/model/test_source_tokenizer.py`.

@@ -12,3 +12,5 @@
 
 **Test.** `test_line_endings_of_a_file_are_ignored_and_those_in_a_text_field_are_kept` in `tests/data/test_equivalent_inputs.py`.
 What remains is an expected failure in `tests/known_bugs/test_ambiguous_inputs.py`.
+
+**In 0.6.0.** Line endings in a text field are translated too ([corpus-identity](../corpus-identity.md)).

@@ -12,3 +12,5 @@
 
 **Test.** `test_active_dataset_can_move_while_the_first_one_is_unreadable` in `tests/data/test_shared_documents.py`.
 What remains is an expected failure in `tests/known_bugs/test_ambiguous_inputs.py`.
+
+**In 0.6.0.** One held-out fraction replaces the comparison ([corpus-identity](../corpus-identity.md)); tested in `tests/data/test_mix_rules.py`.

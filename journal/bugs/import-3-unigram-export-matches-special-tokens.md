@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `tests/known_bugs/test_special_token_text.py`, an expected failure.
+
+**In 0.6.0.** Fixed by [tokenizer-artifact](../tokenizer-artifact.md); tested in `tests/data/test_tokenizer_proof.py` and `tests/model/test_source_tokenizer.py`.

@@ -9,3 +9,5 @@
 **Fix.** Open. Recording the step of the mix's change is untried.
 
 **Test.** None.
+
+**In 0.6.0.** Fixed: the alert waits for an evaluation after `RunState.mix_step`; tested in `tests/dashboard/test_dashboard.py`.

@@ -9,3 +9,5 @@
 **Fix.** Open. A draft that kept the flags passed the original cases. It is not merged, since it had neither a full test run nor an independent test.
 
 **Test.** None.
+
+**In 0.6.0.** Fixed by [tokenizer-artifact](../tokenizer-artifact.md); tested in `tests/data/test_tokenizer_proof.py` and `tests/model/test_source_tokenizer.py`.

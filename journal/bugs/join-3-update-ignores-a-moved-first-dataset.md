@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_update_says_that_it_does_not_move_the_first_dataset` in `tests/data/test_shared_documents.py`.
+**Test.** `test_update_says_that_it_does_not_move_the_first_dataset` in `tests/data/test_mix_rules.py`.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `test_update_compares_only_a_new_dataset_with_each_other_one` in `tests/data/test_shared_documents.py`.
+
+**In 0.6.0.** One held-out fraction replaces the comparison ([corpus-identity](../corpus-identity.md)); tested in `tests/data/test_mix_rules.py`.

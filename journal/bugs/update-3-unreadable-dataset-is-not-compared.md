@@ -11,3 +11,5 @@
 **Cost.** To add a dataset during such an outage, the operator must give the unreadable one weight 0.
 
 **Test.** `test_update_refuses_a_new_dataset_while_an_active_one_is_unreadable` in `tests/data/test_shared_documents.py`.
+
+**In 0.6.0.** One held-out fraction replaces the comparison ([corpus-identity](../corpus-identity.md)); tested in `tests/data/test_mix_rules.py`.

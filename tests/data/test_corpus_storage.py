@@ -55,7 +55,7 @@ def test_copy_is_skipped_and_listed(corpus, name):
 def test_files_with_a_common_header_and_repeated_documents_are_read_completely(corpus):
     for name in "ab":
         write_file(f"corpus/{name}.txt", TEXT + f"end of {name}\n".encode() * 2)
-    assert prepare_documents(corpus)[0] == sorted((DOCUMENTS + ["end of a", "end of b"]) * 2)
+    assert prepare_documents(corpus)[0] == sorted([*DOCUMENTS, "end of a", "end of b"] * 2)
 
 
 @pytest.mark.parametrize(

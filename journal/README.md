@@ -98,6 +98,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [attribution](attribution.md): false paths, forks, omissions and restarts, which only one peer sees
 - [blame](blame.md): one statistical test for failures that nobody can prove
 - [ledger](ledger.md): credit as a function of the log
+- [account-names](account-names.md): one account for all spellings, and repeated imports
 - [account-suspension](account-suspension.md): what a flag costs an account, and the way back
 - [log-migration](log-migration.md): opening the logs of earlier releases
 - [log-growth](log-growth.md): a lab whose run is five months old
@@ -117,6 +118,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [volunteer-platforms](volunteer-platforms.md): the worker on Windows and macOS
 - [worker-identity](worker-identity.md): one process for each identity
 - [data-format](data-format.md): shards and the order of batches
+- [tokenizer-artifact](tokenizer-artifact.md): one tokenizer, tested on the corpus
+- [corpus-identity](corpus-identity.md): copies of files, one held-out rule, and credentials in URLs
 - [corpus-reading](corpus-reading.md): reading a corpus without loss, in parallel and resumably
 - [heldout-loss](heldout-loss.md): how many sequences a large model needs, and what they cost
 - [dashboard](dashboard.md): what the dashboard may call live, and an alarm

@@ -9,6 +9,7 @@ import pytest
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 from tensorboard.util.tensor_util import make_ndarray
 
+from swarmpipe.data.stdlib_corpus import HELDOUT_FRACTION
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import iterate_entries, load_state
@@ -41,7 +42,8 @@ def check_divergence_and_rollback(run):
 def check_update(run):
     corpus = run.directory / "more.jsonl"
     corpus.write_text("".join(json.dumps({"text": f"document {index} " * 40}) + "\n" for index in range(500)))
-    run_command("data", "prepare", corpus, "--output-directory", run.directory / "more")
+    options = ("--heldout-fraction", HELDOUT_FRACTION, "--output-directory", run.directory / "more")
+    run_command("data", "prepare", corpus, *options)
     text = run.path.read_text()
     run.path.write_text(text + "momentum = 0.5\nsequence_length = 256\n")
     assert "cannot change during a run: momentum=0.5" in get_error("admin", "update", run.lab, run.path)

@@ -1,11 +1,11 @@
 """`check` asks a live lab for the evidence that RUN lacks."""
 
 import pytest
+from swarmpipe.verification.evidence_directory import get_evidence_path
 
 from swarmpipe.operations.client import LiveRun
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import FlagNode
-from swarmpipe.verification.evidence_directory import get_evidence_path
 from tests.cli.commands import capture_command, run_command
 from tests.cli.deployment import Deployment
 from tests.testbed.test_checker_boundary import write_minimal_evidence

@@ -1,9 +1,10 @@
 import os
 
+from swarmpipe.verification.evidence_directory import get_evidence_path, has_evidence, prune_evidence, retain_evidence
+
 from swarmpipe.replication.retention import list_contestable_flags
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runlog.entries import AppealAnswered, AppealFiled, Flag
-from swarmpipe.verification.evidence_directory import get_evidence_path, has_evidence, prune_evidence, retain_evidence
 from tests.ledger.run_log import RunLog
 
 

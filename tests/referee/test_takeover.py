@@ -1,6 +1,7 @@
 """Three referees in the simulator, one of which is lost without closing its connections."""
 
 import pytest
+from swarmpipe.verification.evidence_directory import find_evidence_path, has_evidence
 
 from swarmpipe.runlog.entries import FinishRequested
 from swarmpipe.runlog.referees import assign_stages
@@ -8,7 +9,6 @@ from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
 from swarmpipe.testbed.simulation.nodes import operate_run
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings
-from swarmpipe.verification.evidence_directory import find_evidence_path, has_evidence
 from swarmpipe.verification.evidence_format import read_evidence_id
 
 

@@ -4,6 +4,7 @@ import asyncio
 from unittest import mock
 
 import pytest
+from swarmpipe.verification.evidence_directory import find_evidence_path, has_evidence
 
 from swarmpipe.referee import verdicts
 from swarmpipe.referee.process import Referee
@@ -11,7 +12,6 @@ from swarmpipe.referee.stages import StageCopy
 from swarmpipe.runlog.entries import NodesFlagged
 from swarmpipe.testbed.scenario import CheaterGroup
 from swarmpipe.verification.evidence import replay_evidence
-from swarmpipe.verification.evidence_directory import find_evidence_path, has_evidence
 from tests.testbed.copy_cases import flip_last_bit, start_copy_case
 
 CHEATERS = [CheaterGroup(strategy="random_update", stage=1)]

@@ -5,8 +5,8 @@ import contextlib
 from unittest import mock
 
 import pytest
-
 from swarmpipe.coordinator.leader.referee_copies import get_copy_timeout_s
+
 from swarmpipe.coordinator.supervisor.link_survey import LinkSurvey
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.referee import candidates

@@ -5,6 +5,7 @@ import csv
 import json
 
 import pytest
+from swarmpipe.verification.evidence_directory import get_evidence_path
 
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.runs import open_archive
@@ -17,7 +18,6 @@ from swarmpipe.runlog.replica import load_state
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.evidence import replay_evidence
-from swarmpipe.verification.evidence_directory import get_evidence_path
 from tests.testbed.local_runs import find_records, finish_command, read_report, run_command, start_command, wait_until
 
 pytestmark = pytest.mark.swarm

@@ -199,7 +199,7 @@ class Coordinator:
                 if self.replica.state is None:
                     check_vocabulary(config, dataset)
                     weights = self.lab.description.weights
-                    mix = create_mix(dataset, weights, config) if len(weights) > 1 else []
+                    mix = create_mix(dataset, weights, config, self.lab.create_keyring()) if len(weights) > 1 else []
                     batch_count = dataset.count_batches(config)
                     grant_key = self.lab.load_secret().grant_signer.public_key
                     created = entries.RunCreated(
@@ -232,7 +232,9 @@ class Coordinator:
 
     async def _serve(self, dataset: Dataset) -> None:
         statuses, state = self.stage_statuses, self.state
-        self.mixture = Mixture(dataset, state.config, state.data_phases, self.settings.directory / "shards")
+        self.mixture = Mixture(
+            dataset, state.config, state.data_phases, self.settings.directory / "shards", self.lab.create_keyring()
+        )
         leader = LeaderService(
             self.lab, state, self.log, self.store, self.endpoint, statuses, self.events, self.get_unix_time
         )

@@ -109,7 +109,7 @@ def _lock_destination(destination: str) -> contextlib.AbstractContextManager[obj
 def _read_files(location: RunLocation) -> dict[str, bytes]:
     is_address = location.live and not Path(location.name).is_dir()
     origin = location.require_live().admin.path if is_address else Path(location.name)
-    files = {DESCRIPTION_FILE_NAME: encode_json(location.load_description())}
+    files = {DESCRIPTION_FILE_NAME: encode_json(location.load_description().remove_credentials())}
     files[ORIGIN_FILE_NAME] = os.fsencode(origin.resolve())
     for path in [path for pattern in ("", "*/", "lab/*/") for path in origin.glob(pattern + AUTHORITY_FILE)][:1]:
         files[AUTHORITY_FILE] = path.read_bytes()

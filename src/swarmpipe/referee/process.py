@@ -162,7 +162,13 @@ class Referee:
         StageCache(state, self._stages, endpoint, monitor, self.events, self._changes).start_services(self._tasks)
         self._candidates = CandidateStore(self.store, self._stages, endpoint, self._tasks, self.events)
         threads = {"report": evaluation, "scoring": scoring}
-        mixture = Mixture(self._dataset, state.config, state.data_phases, settings.directory / "dataset-cache")
+        mixture = Mixture(
+            self._dataset,
+            state.config,
+            state.data_phases,
+            settings.directory / "dataset-cache",
+            self.lab.create_keyring(),
+        )
         self._evaluator = Evaluator(endpoint, monitor, state.get_config, self._stages, mixture.open_dataset, threads)
         self._scorer = Scorer(state.get_config, self._stages, self._evaluator, scoring)
         endpoint.register(AuditAssignment, self._handle_task, COORDINATORS)

@@ -13,6 +13,7 @@ run-1903c3bc       0.5.0: `local` and its `backup` have two flags, appeals, an o
                    and open audits. `lab` is its restore, with a rollback, killed under load like its `workers`.
                    `finished` is a backup of that lab's end.
 lab-1903c3bc       0.5.0: three coordinators, the first of which lags, and three referees; killed under load.
+*-evidence         The workers' files for the open checks of the archive with the rest of this name.
 random-logs-*      Made-up logs of 0.3.0 and 0.5.0, with random work, checks, flags, decisions, restores and finishes.
 """
 
@@ -37,8 +38,9 @@ EXPORT_OPTIONS = {"ledger.csv": "", "hops.csv": "--hops", "period.csv": "--accou
 
 
 def extract_archive(name, directory):
-    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as file:
-        file.extractall(directory, filter="data")
+    for path in Path(__file__).parent.glob(f"{name}*.tar.xz"):
+        with tarfile.open(path) as file:
+            file.extractall(directory, filter="data")
     return directory
 
 

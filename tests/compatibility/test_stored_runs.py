@@ -1,7 +1,6 @@
 """Each stored run must upgrade, export what its release exported, keep its promises, and train on."""
 
 import contextlib
-import json
 import math
 from types import SimpleNamespace
 from typing import NamedTuple
@@ -11,7 +10,7 @@ import pytest
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.reports import statements
 from swarmpipe.runlog.replica import load_state
-from tests.cli.commands import capture_command, get_error, run_command
+from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import ForkedCommand, wait_until
 from tests.compatibility.archives import (
     assert_same_exports,
@@ -91,6 +90,16 @@ def assert_credit_kept(directory, exports):
         assert int(rows[row["node_id"]]["final"]) >= int(row["final"])
 
 
+def list_check_ids(state):
+    return {check.opened.check_id for check in state.ledger.iterate_open_checks()}
+
+
+def assert_checks_answered(earlier, state):
+    assert list_check_ids(state).isdisjoint(list_check_ids(earlier))
+    for node_id in earlier.nodes.keys() - state.flags.keys():
+        assert state.ledger.get_credit(node_id).void == earlier.ledger.get_credit(node_id).void
+
+
 @pytest.mark.parametrize("run", RUNS, indirect=True)
 def test_upgraded_run_has_the_same_ledger_weights_and_evidence(run, tmp_path):
     location = run.directory / "coordinator-0" if run.path == "lab" else run.directory
@@ -155,6 +164,7 @@ def test_restore_of_an_upgraded_backup_keeps_its_closed_periods(run, tmp_path):
 @pytest.mark.swarm
 @pytest.mark.parametrize("run", LOCAL_RUNS, indirect=True)
 def test_local_run_resumes_with_its_weights_and_credit(run):
+    earlier = read_state(run.directory)
     local_runs.run_command("local", "--resume", "--output-directory", run.directory)
     report, state = local_runs.read_report(run.directory), read_state(run.directory)
     assert state.step > run.step and set(state.flags) >= run.flagged_ids
@@ -163,12 +173,14 @@ def test_local_run_resumes_with_its_weights_and_credit(run):
     assert losses[max(losses)] < losses[run.step]
     assert_same_weights(run.directory, run.model, "--step", run.step)
     assert_credit_kept(run.directory, read_exports(run.directory))
+    assert_checks_answered(earlier, state)
 
 
 @pytest.mark.swarm
 @pytest.mark.parametrize("run", ["0.5.0 lab"], indirect=True)
 def test_volunteers_continue_a_restored_lab_with_their_directories_and_invite(run):
-    root, node_count = run.directory.parent, len(read_state(run.directory).nodes)
+    root, earlier = run.directory.parent, read_state(run.directory / "coordinator-0")
+    assert len(list_check_ids(earlier)) > 10
     commands = {"coordinator-0": "coordinator", "referee": "referee"}
     with contextlib.ExitStack() as stack:
         commands = {name: [command, run.directory / name] for name, command in commands.items()}
@@ -178,12 +190,13 @@ def test_volunteers_continue_a_restored_lab_with_their_directories_and_invite(ru
         for name, arguments in commands.items():
             stack.callback((process := ForkedCommand(root / f"{name}.log", arguments, None)).wait)
             stack.callback(process.kill)
-        wait_until(
-            lambda: (
-                json.loads(capture_command("status", run.directory, "--json")[1] or "{}").get("step", 0) > run.step + 2
-            )
-        )
-    state = read_state(run.directory)
-    assert (len(state.nodes), set(state.flags)) == (node_count, run.flagged_ids)
+
+        def has_resumed():
+            state = read_state(run.directory / "coordinator-0")
+            return state.step > run.step + 2 and list_check_ids(state).isdisjoint(list_check_ids(earlier))
+
+        wait_until(has_resumed, lambda: "\n".join(path.read_text()[-1000:] for path in root.glob("*.log")))
+    assert_checks_answered(earlier, state := read_state(run.directory / "coordinator-0"))
+    assert (len(state.nodes), set(state.flags)) == (len(earlier.nodes), run.flagged_ids)
     assert_same_exports(run.directory / "coordinator-0", list_closed_exports(run.directory))
     run_command("check", run.directory / "coordinator-0")

@@ -9,8 +9,8 @@ from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.session_messages import Register, RegisterReply, Welcome
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.messages import RecordAudits, StagePrepared
-from tests.coordinator.test_lifecycle import create_state
+from swarmpipe.runlog.messages import RecordAudits
+from tests.coordinator.test_lifecycle import create_prepared, create_state
 from tests.runlog.test_state import create_record
 from tests.transport.network import Network, wait_until
 from tests.worker.test_session import CONFIG, VIEW, start_coordinator, start_session
@@ -26,11 +26,11 @@ async def check_proposal(entry_type, order):
     state, endpoint, lab = create_state(), mock.Mock(), mock.MagicMock()
     state.apply_entry(entries.RolesAssigned(0, [1, 1]))
     lab.credentials.peer.node_id = FIRST_COORDINATOR_ID
-    service = LeaderService(lab, state, mock.Mock(), endpoint, {}, mock.Mock(), float)
+    service = LeaderService(lab, state, mock.Mock(), mock.Mock(), endpoint, {}, mock.Mock(), float)
     handlers = {call.args[0]: call.args[1] for call in endpoint.register.call_args_list}
-    messages = [RecordAudits(entries.AuditsRecorded(1, entries.AuditOutcomes(), False), state.entry_count)]
+    messages = [RecordAudits(entries.AuditsRecorded(1, entries.AuditOutcomes()), state.entry_count)]
     if entry_type is entries.StepSaved:
-        messages = [StagePrepared(index, create_record(state, index, [0])) for index in range(2)]
+        messages = [create_prepared(state, create_record(state, index, [0])) for index in range(2)]
 
     def depose_supervisor():
         state.apply_entry(entry := entries.RolesAssigned(0, [1, 2]))
@@ -40,7 +40,6 @@ async def check_proposal(entry_type, order):
         depose_supervisor()
     for message in messages:
         handlers[type(message)](mock.Mock(peer=mock.Mock(node_id=FIRST_COORDINATOR_ID + 1)), message)
-    await asyncio.sleep(0)  # The lab has no referee, so each record is released in the next iteration of the loop.
     if order == "deposed after the arrival":
         depose_supervisor()
     proposal = service.leader.propose_entry(0.0, 0.0)

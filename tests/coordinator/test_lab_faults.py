@@ -134,12 +134,16 @@ def test_later_command_is_not_mistaken_for_an_earlier_equal_one(start_simulation
         assert simulation.oracle.state.is_paused == is_paused
 
 
-def test_rollback_that_no_referee_can_supply_is_refused(start_simulation):
+def test_rollback_waits_for_a_referee(start_simulation):
     simulation = start_simulation(coordinator_count=1)
-    simulation.wait_until(lambda: simulation.oracle.step >= 1, lambda: "step 1")
-    simulation.world.kill_machine(simulation.world.referees[0], is_silent=False)
-    assert "needs the referees' copy of step 0" in run_command(simulation, entries.RollbackRequested(0))
-    assert not simulation.oracle.entry_counts["RollbackRequested"]
+    world, oracle = simulation.world, simulation.oracle
+    simulation.wait_until(lambda: oracle.step >= 1, lambda: "step 1")
+    world.kill_machine(world.referees[0], is_silent=False)
+    assert run_command(simulation, entries.RollbackRequested(0)) == ""
+    world.scheduler.run_until(world.scheduler.now + 30)
+    assert not oracle.state.rollbacks
+    world.start_machine(world.referees[0])
+    simulation.wait_until(lambda: oracle.state.rollbacks, lambda: "the rollback")
 
 
 def test_run_finishes_although_neither_operator_nor_referee_reaches_the_leader(start_simulation):

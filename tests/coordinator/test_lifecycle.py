@@ -5,6 +5,7 @@ import pytest
 
 from swarmpipe.coordinator.leader.decisions import MIN_LAST_STEP_TIMEOUT_S, Leader
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
+from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus
 from swarmpipe.replication.retention import list_milestones
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
@@ -32,9 +33,17 @@ def create_rollback_records(state):
     ]
 
 
+def create_prepared(state, record, entry_count=0):
+    """Return the message of a supervisor whose tiles have passed, and whose step a referee has stored."""
+    record = msgspec.structs.replace(record, weights_root=record.weights_root or b"root")
+    candidate = Candidate(record.stage_index, record.step, state.next_learning_rate, record.update_root)
+    status = CandidateStatus(candidate, record.weights_root, "", is_unserved=False)
+    return StagePrepared(record.stage_index, record, entry_count, status, [tile.aggregator_id for tile in record.tiles])
+
+
 def propose_entry(leader, records=(), now=0.0):
     for record in records:
-        leader.handle_prepared(StagePrepared(record.stage_index, record), now)
+        leader.handle_prepared(create_prepared(leader.state, record), now)
     proposal = leader.propose_entry(now, 0.0)
     return proposal and proposal[0]
 

@@ -8,19 +8,18 @@ import pytest
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.messages import StagePrepared
-from tests.coordinator.test_lifecycle import create_state
+from tests.coordinator.test_lifecycle import create_prepared, create_state
 from tests.runlog.test_state import create_record, save_step
 
 
-@pytest.mark.parametrize("pause_phase", ["unsent", "in transit", "awaiting the referee", "released"])
+@pytest.mark.parametrize("pause_phase", ["unsent", "in transit", "arrived"])
 def test_leader_commits_only_records_whose_supervisors_have_read_the_pause(pause_phase):
     state, lab = create_state(), mock.MagicMock()
     state.apply_entry(entries.RolesAssigned(0, [1, 1]))
     lab.credentials.peer.node_id = FIRST_COORDINATOR_ID
 
     async def propose_entry():
-        service = LeaderService(lab, state, mock.Mock(), mock.Mock(), {}, mock.Mock(), float)
+        service = LeaderService(lab, state, mock.Mock(), mock.Mock(), mock.Mock(), {}, mock.Mock(), float)
 
         def reach_phase(phase):
             if phase == pause_phase:
@@ -28,13 +27,11 @@ def test_leader_commits_only_records_whose_supervisors_have_read_the_pause(pause
                 service.handle_entry(entry, [])
 
         reach_phase("unsent")
-        messages = [StagePrepared(index, create_record(state, index, [0]), state.entry_count) for index in range(2)]
+        messages = [create_prepared(state, create_record(state, index, [0]), state.entry_count) for index in range(2)]
         reach_phase("in transit")
         for message in messages:
             service.handle_prepared(FIRST_COORDINATOR_ID + 1, message)
-        reach_phase("awaiting the referee")
-        await asyncio.sleep(0)  # The lab has no referee, so each record is released in the next iteration of the loop.
-        reach_phase("released")
+        reach_phase("arrived")
         return service.leader.propose_entry(0.0, 0.0)
 
     assert bool(asyncio.run(propose_entry())) == (pause_phase == "unsent")

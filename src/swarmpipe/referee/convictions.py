@@ -32,6 +32,7 @@ class ConvictionStore:
     ) -> None:
         self.pending_flags: dict[int, Flag] = {}  # These are stored, and may not be in the log yet.
         self.is_loaded = False  # whether pending_flags has those that an earlier process stored
+        self.scan_requests = Notifier()  # Another referee has failed, perhaps between a verdict and its flag.
         self.store = store
         self._state = state
         self._client = client
@@ -104,7 +105,7 @@ class ConvictionStore:
                 self._send_delays()
                 self.is_loaded = True
                 self._changes.notify()
-            await asyncio.sleep(SCAN_INTERVAL_S if self.is_loaded else RESEND_INTERVAL_S)
+            await self.scan_requests.wait(SCAN_INTERVAL_S if self.is_loaded else RESEND_INTERVAL_S)
 
     def _send_delays(self) -> None:
         flags = sorted([*self._unstored_flags, *self.pending_flags.values()], key=lambda flag: flag.entry_count)

@@ -143,7 +143,7 @@ class Referee:
             StageCopy(self.store, archive, state, cache_directory, index, cached_steps, self._changes)
             for index in range(len(state.stages))
         ]
-        convictions = ConvictionStore(self.store, state, self._client, self.events, self._changes)
+        self._convictions = convictions = ConvictionStore(self.store, state, self._client, self.events, self._changes)
         self._tasks.spawn_service(convictions.scan_verdicts())
         await self._changes.wait_until(lambda: convictions.is_loaded)  # A stored verdict precedes the next commit.
         grant_public_key = self.lab.load_secret().grant_signer.public_key
@@ -188,6 +188,7 @@ class Referee:
 
     def _handle_referee_change(self, node_id: int) -> None:
         self.events.emit("referee_changed", referee_id=node_id, is_available=node_id in self._monitor.statuses)
+        self._convictions.scan_requests.notify()
         self._changes.notify()
 
     def _handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:

@@ -8,12 +8,14 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.protocol.blobs import DIGEST_SIZE
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
+from swarmpipe.replication.stored_steps import StepFile
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.replica import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
+from swarmpipe.store.blobs import get_part_key
 from swarmpipe.store.directory import OBJECTS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
@@ -55,6 +57,7 @@ class Oracle:
         self.state = apply_entry(self.state, entry, records)
         for record in records:
             self._check_holders(record)
+            self._check_store(record.stage_index)
         for listener in self.listeners:
             listener(entry, records)
         world.reach_phase(f"{name} committed", world.coordinators[writer_index])
@@ -71,6 +74,23 @@ class Oracle:
         if copy_count < MIN_HOLDER_COUNT:
             message = f"step {record.step} of stage {record.stage_index} is on the disks of only {copy_count} holders"
             self.findings.add_violation(Promise.DURABILITY, message)
+
+    def _check_store(self, stage_index: int) -> None:
+        """At its commit, a majority of the store's directories must have each file that rebuilds a step."""
+        assert self.state is not None
+        history, machines = self.state.stages[stage_index].history, self._world.coordinators
+
+        def is_stored(file: StepFile) -> bool:
+            path = Path(STORE_DIRECTORY_NAME, OBJECTS_DIRECTORY_NAME, get_part_key(file.name, 0))
+            return 2 * sum(item.is_wiped or (item.directory / path).exists() for item in machines) > len(machines)
+
+        for summary in reversed(history):
+            if is_stored(StepFile.for_snapshot(stage_index, summary)):
+                return
+            if not is_stored(StepFile.for_update(stage_index, summary)):
+                break
+        message = f"the store does not rebuild step {history[-1].step} of stage {stage_index} at its commit"
+        self.findings.add_violation(Promise.DURABILITY, message)
 
     def _read_records(self, entry: entries.StepSaved) -> list[StageRecord]:
         paths = [self._find_copies(get_record_key(digest)) for digest in entry.record_digests]

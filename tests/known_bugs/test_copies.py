@@ -2,7 +2,6 @@
 
 import pytest
 
-from swarmpipe.runlog.entries import StepSaved
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT, drop_unsynced_writes
@@ -32,18 +31,3 @@ def test_each_holder_has_its_step_after_a_power_cut(tmp_path, monkeypatch):
             drop_unsynced_writes(machine.directory)
         copy_count = sum(case.has_latest_step(machine, 1) for machine in holders)
     assert copy_count >= 3
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="K1, K2: while no referee is available, a step is only on workers"
-)
-def test_lab_has_each_step_that_is_saved_while_its_referee_is_down(tmp_path):
-    with start_copy_case(tmp_path) as case:
-        (referee,), has_copies = case.world.referees, []
-        case.wait_for_steps(1)
-        case.remove_machines([referee])
-        case.oracle.listeners.append(
-            lambda entry, _: isinstance(entry, StepSaved) and has_copies.append(case.has_latest_step(referee, 0))
-        )
-        case.advance_time(15.0)
-    assert all(has_copies)

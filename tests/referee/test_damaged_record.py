@@ -11,7 +11,7 @@ from swarmpipe.verification.materials import MissingWeightsError
 
 
 def test_evaluation_without_an_intact_record_counts_as_missing_weights(tmp_path):
-    stage = mock.Mock(open_step=mock.Mock(side_effect=DamagedArchiveError(tmp_path, "a stage record")))
+    stage = mock.Mock(open_step=mock.AsyncMock(side_effect=DamagedArchiveError(tmp_path, "a stage record")))
     threads = {"report": mock.Mock(run=lambda kind, function: asyncio.to_thread(function))}
     evaluator = Evaluator(mock.Mock(), mock.Mock(), mock.Mock(), [stage], mock.Mock(), threads)
     with pytest.raises(MissingWeightsError, match="a stage record"):

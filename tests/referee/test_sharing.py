@@ -18,7 +18,7 @@ from swarmpipe.protocol.referee_messages import Evaluation, RefereeStatus
 from swarmpipe.referee import evaluation
 from swarmpipe.referee.metrics import measure_norms
 from swarmpipe.referee.stages import AccountedThread
-from swarmpipe.runlog.referees import assign_stages, get_max_referee_count
+from swarmpipe.runlog.referees import order_referees
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
 from tests.transport.network import Network
@@ -26,17 +26,11 @@ from tests.verification.audit_harness import Harness
 
 
 @pytest.mark.parametrize("stage_count", [2, 3, 5, 24, 48])
-def test_every_stage_has_two_owners_and_an_addition_replaces_at_most_one(stage_count):
-    for referee_count in range(2, get_max_referee_count(stage_count) + 1):
-        assignments, previous = (assign_stages(stage_count, count) for count in (referee_count, referee_count - 1))
-        assert Counter(index for stages in assignments for index in stages) == dict.fromkeys(range(stage_count), 2)
-        assert all(stages <= earlier for stages, earlier in zip(assignments, previous, strict=False))
-        assert max(map(len, assignments)) - min(map(len, assignments)) <= 1
-
-
-def test_placement_is_stable_across_releases():
-    expected = [[0, 1, 2], [0, 1, 4], [2, 3, 5], [3, 4, 5]]
-    assert [sorted(stages) for stages in assign_stages(6, 4)] == expected
+@pytest.mark.parametrize("referee_count", [1, 2, 3, 9])
+def test_every_stage_can_use_every_referee_and_the_first_choices_are_even(stage_count, referee_count):
+    orders = [order_referees(range(referee_count), stage_count, index) for index in range(stage_count)]
+    assert all(sorted(order) == list(range(referee_count)) for order in orders)
+    assert max(Counter(order[0] for order in orders).values()) == -(-stage_count // referee_count)
 
 
 class RoutedHarness(Harness):
@@ -48,7 +42,7 @@ class RoutedHarness(Harness):
         endpoint = SimpleNamespace(send=lambda contact, message: self.delivered.append((contact.node_id, message)))
         description = SimpleNamespace(referees=[Contact(node_id, "", 0) for node_id in REFEREE_IDS[:2]])
         self.router = RefereeRouter(endpoint, description, self.stage.state, self.audits.on_referee_started)
-        self.router.monitor.statuses = dict.fromkeys(REFEREE_IDS[:2], RefereeStatus({1: 0}, 0, 64))
+        self.router.monitor.statuses = dict.fromkeys(REFEREE_IDS[:2], RefereeStatus({1: 0}, 0))
         self.stage.send = lambda node_id, message: node_id == REFEREE_ID and self.router.send_message(message)
 
     def submit(self):
@@ -61,7 +55,8 @@ class RoutedHarness(Harness):
             self.audits.handle(REFEREE_ID, report)
 
 
-def test_only_the_tasks_of_a_lost_referee_move_and_its_late_report_costs_nothing():
+def test_only_the_tasks_of_a_lost_referee_move_and_its_late_report_costs_nothing(monkeypatch):
+    monkeypatch.setattr("swarmpipe.coordinator.referee_router.OVERFLOW_TASK_COUNT", 1)
     harness = RoutedHarness()
     harness.submit(), harness.submit()
     (first_id, first), (second_id, second) = harness.delivered
@@ -76,7 +71,7 @@ def test_only_the_tasks_of_a_lost_referee_move_and_its_late_report_costs_nothing
     assert harness.list_outcomes() == ["passed"] * 2
 
 
-def test_task_avoids_a_referee_that_lags_and_a_retry_goes_to_the_other_owner():
+def test_task_avoids_a_referee_that_lags_and_a_retry_goes_to_another_one():
     harness = RoutedHarness()
     harness.submit()
     [(first_id, assignment)] = harness.delivered
@@ -85,7 +80,7 @@ def test_task_avoids_a_referee_that_lags_and_a_retry_goes_to_the_other_owner():
     harness.audits.tick()
     assert harness.delivered[1][0] != first_id
     harness.set_step(9)
-    harness.router.monitor.statuses[harness.delivered[1][0]] = RefereeStatus({1: 9}, 100, 64)
+    harness.router.monitor.statuses[harness.delivered[1][0]] = RefereeStatus({1: 9}, 0)
     harness.submit()
     assert harness.delivered[2][0] == harness.delivered[1][0]
 
@@ -96,22 +91,23 @@ def test_loss_and_norms_do_not_depend_on_which_referees_compute_them(tmp_path, m
     tokens = np.random.default_rng(0).integers(256, size=(3, 33))
     layouts = [create_layout(config, index) for index in range(4)]
     weights = list(map(create_initial_weights, layouts))
-    network, assignments, read_counts = Network(tmp_path), assign_stages(4, 4), Counter()
+    network, assignments, read_counts = Network(tmp_path), [{0, 1}, {0, 2}, {1, 3}, {2, 3}], Counter()
 
     def create_stages(referee_index, indices):
         def create_stage(index):
-            def read_weights(step):
+            async def open_step(step):
                 assert index in indices
                 read_counts[referee_index] += 1
-                return weights[index].copy()
+                return create_tile_reader(weights[index])
 
-            readers = {"read_weights": read_weights, "open_step": lambda step: create_tile_reader(read_weights(step))}
-            return SimpleNamespace(layout=layouts[index], step=0 if index in indices else -1, **readers)
+            return SimpleNamespace(layout=layouts[index], step=0 if index in indices else -1, open_step=open_step)
 
         return list(map(create_stage, range(4)))
 
     expected_loss = compute_heldout_loss(config, weights.__getitem__, tokens, "fp32")
-    expected_norms = measure_norms(create_stages(None, range(4)), 0, tokens, False, None, None)[1]
+    expected_norms = measure_norms(layouts, dict(enumerate(map(create_tile_reader, weights))), {}, tokens, None, None)[
+        1
+    ]
 
     async def run_case():
         endpoints = [await network.start_node(node_id, "referee") for node_id in REFEREE_IDS[:4]]

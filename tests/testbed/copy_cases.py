@@ -6,6 +6,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.runlog.entries import PauseChanged
 from swarmpipe.testbed.scenario import Scenario, SwarmTable
+from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.settings import SimulationSettings
 from tests.testbed.trust_cases import RUN, Case
 
@@ -30,6 +31,9 @@ class CopyCase(Case):
 
     def advance_time(self, duration_s):
         self.world.scheduler.run_until(self.world.scheduler.now + duration_s)
+
+    def get_unix_time(self):
+        return START_UNIX_TIME + self.world.scheduler.now
 
     def pause_run(self):
         self.operate_run(PauseChanged(True))

@@ -1,4 +1,4 @@
-"""A holder counts only while its disk rebuilds the step, and it leaves only after a handover or with a warning."""
+"""A holder counts only while its disk rebuilds the step. It may leave at any time, since the store has the step."""
 
 import shutil
 
@@ -7,12 +7,6 @@ import pytest
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.runlog.entries import StepSaved
 from tests.testbed.copy_cases import flip_last_bit, start_copy_case
-
-
-def start_drains(machines):
-    for machine in machines:
-        machine.has_departed = True  # It is not started again.
-        machine.process.call_soon(machine.worker.leave, True)
 
 
 @pytest.mark.parametrize("damage", ["deleted_snapshot", "flipped_snapshot", "flipped_update", "deleted_directory"])
@@ -36,7 +30,7 @@ def test_replica_with_damaged_files_rebuilds_each_step_that_names_it(tmp_path, d
 
 def test_damaged_files_are_replaced_during_a_pause(tmp_path):
     with start_copy_case(tmp_path) as case:
-        machines = [case.list_workers(0)[0], *case.world.referees]
+        machines = [case.list_workers(0)[0]]
         case.wait_for_steps(2)
         case.pause_run()
         for machine in machines:
@@ -45,43 +39,16 @@ def test_damaged_files_are_replaced_during_a_pause(tmp_path):
         assert all(case.has_latest_step(machine, 0) for machine in machines)
 
 
-def test_last_holders_stay_until_the_referee_has_their_step(tmp_path):
+def test_last_holders_leave_at_once_and_new_workers_continue(tmp_path):
     with start_copy_case(tmp_path, audit_rate=0.0, probation_audit_rate=0.0) as case:
-        machines, (referee,) = case.list_workers(0), case.world.referees
-        case.remove_machines([referee])
-        case.wait_for_steps(2)
-        case.pause_run()
-        for machine in machines:  # Without unsaved work, a drain has nothing else to wait for.
-            case.world.kill_machine(machine, is_silent=False)
-            case.world.start_machine(machine)
-        case.advance_time(5.0)
-        start_drains(machines)
-        case.advance_time(40.0)
-        assert all(machine.process for machine in machines)
-        case.restart_machines([referee])
-        case.wait_until(lambda: not any(machine.process for machine in machines), lambda: "the exits", 15.0)
-        assert case.has_latest_step(referee, 0)
-        assert not any(event["warning"] for event in case.list_events("left"))
-
-
-def test_last_holder_warns_at_its_timeout(tmp_path):
-    with start_copy_case(tmp_path) as case:
         machines = case.list_workers(0)
+        case.wait_for_steps(2)
         case.remove_machines(case.world.referees)
+        for machine in machines:
+            machine.has_departed = True
+            machine.process.call_soon(machine.worker.leave, False)
+        case.wait_until(lambda: not any(machine.process for machine in machines), lambda: "the exits", 2.0)
+        for machine in machines:
+            machine.wipe_disk()
+        case.restart_machines([*machines, *case.world.referees])
         case.wait_for_steps(2)
-        start_drains(machines)
-        case.wait_until(lambda: not any(machine.process for machine in machines), lambda: "the exits")
-        warnings = [event["warning"] for event in case.list_events("left")]
-        assert all(f"no copy of step {case.state.step}" in warning for warning in warnings)
-        assert len(warnings) == 3 and any("last copy" in warning for warning in warnings)
-
-
-@pytest.mark.parametrize(("replica_count", "has_referee"), [(3, True), (4, False)])
-def test_holder_leaves_without_a_warning_if_other_copies_suffice(tmp_path, replica_count, has_referee):
-    with start_copy_case(tmp_path, replica_count, audit_rate=0.0, probation_audit_rate=0.0) as case:
-        machine = case.list_workers(0)[0]
-        case.remove_machines([] if has_referee else case.world.referees)
-        case.wait_for_steps(2)
-        start_drains([machine])
-        case.wait_until(lambda: not machine.process, lambda: "the exit", 20.0)
-        assert [event["warning"] for event in case.list_events("left")] == [""]

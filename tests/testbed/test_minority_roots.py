@@ -1,14 +1,13 @@
-"""A referee computes the weights root of a step that only a minority of a stage has prepared."""
+"""A referee computes the weights root of every step, so colluders that train alone cannot choose it."""
 
 import asyncio
 import contextlib
+import re
 from unittest import mock
 
 import pytest
 
-from swarmpipe.coordinator.leader.referee_copies import get_copy_timeout_s
 from swarmpipe.coordinator.supervisor.link_survey import LinkSurvey
-from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.referee import candidates
 from swarmpipe.worker.replica import Replica
 from tests.testbed.copy_cases import start_copy_case
@@ -62,7 +61,7 @@ def test_colluders_that_train_alone_cannot_save_other_weights(tmp_path, monkeypa
         silent_ids.update(() if serves_referee else (machine.worker.node_id for machine in colluders))
         case.advance_time(50.0)
         assert not forged_steps
-        assert any("the minority" in event["reason"] for event in case.list_events("round_restarted"))
+        assert count_rejections(case)
         heal_links()
         wait_for_work(case, case.list_workers(1)[3:], 120.0)
     assert not forged_steps
@@ -71,9 +70,10 @@ def test_colluders_that_train_alone_cannot_save_other_weights(tmp_path, monkeypa
 def test_honest_minority_saves_although_it_reaches_no_referee(tmp_path):
     with start_minority_side(tmp_path) as (case, _, _):
         case.faults.cut_links(case.world.workers, case.world.referees)
+        initial_count = count_rejections(case)
         case.advance_time(20.0)
         wait_for_work(case, [], 90.0)
-        assert not any("the minority" in event["reason"] for event in case.list_events("round_restarted"))
+        assert count_rejections(case) == initial_count
 
 
 @pytest.mark.parametrize("is_forged", [False, True])
@@ -87,16 +87,18 @@ def test_replicas_that_lag_without_isolation_count_towards_the_majority(tmp_path
             forged_steps = forge_weights(case, replicas[:3] * is_forged)
             case.advance_time(20.0) if is_forged else case.wait_for_steps(4)
         assert not forged_steps
-        assert any("the minority" in event["reason"] for event in case.list_events("round_restarted")) == is_forged
+        assert bool(count_rejections(case)) == is_forged
 
 
 def count_rejections(case):
-    return sum("the minority" in event["reason"] for event in case.list_events("round_restarted"))
+    return sum(
+        bool(re.search("did not serve|hosts stored", event["reason"])) for event in case.list_events("round_restarted")
+    )
 
 
-def test_honest_minority_saves_although_the_download_exceeds_the_copy_timeout(tmp_path, monkeypatch):
+def test_slow_download_delays_steps_and_fails_no_round(tmp_path, monkeypatch):
     with start_minority_side(tmp_path) as (case, replicas, _):
-        delay_s, call_proxy = 1.5 * get_copy_timeout_s(case.state), candidates.call_proxy
+        delay_s, call_proxy, initial_count = 18.0, candidates.call_proxy, count_rejections(case)
 
         async def call_slow_proxy(endpoint, supervisor_id, message, timeout_s):
             chunks = await call_proxy(endpoint, supervisor_id, message, timeout_s)
@@ -104,24 +106,21 @@ def test_honest_minority_saves_although_the_download_exceeds_the_copy_timeout(tm
             return chunks
 
         monkeypatch.setattr(candidates, "call_proxy", call_slow_proxy)
-        case.wait_until(lambda: count_rejections(case), lambda: "a rejection", 60.0)
         step = case.state.step + 3
         case.wait_until(lambda: case.state.step >= step, lambda: f"step {step}", 10 * delay_s)
         wait_for_work(case, replicas, 10 * delay_s)
-        assert count_rejections(case) == 1
+        assert count_rejections(case) == initial_count
 
 
 @pytest.mark.parametrize("coordinator_count", [1, 3])
-def test_lost_rejection_is_repeated_after_the_referee_has_crashed(tmp_path, coordinator_count):
+def test_colluders_cannot_save_other_weights_while_the_referee_is_down(tmp_path, coordinator_count):
     with start_minority_side(tmp_path, coordinator_count) as (case, colluders, _):
-        assert (case.state.supervisor_indices[1] == case.state.leader_index) == (coordinator_count == 1)
         forged_steps = forge_weights(case, colluders)
-        with mock.patch.object(Supervisor, "handle_rejection") as drop_rejection:
-            case.wait_until(lambda: drop_rejection.called, lambda: "a rejection", 60.0)
-            case.advance_time(1.0)
-            case.remove_machines(case.world.referees)
-            case.advance_time(5.0)
-            for machine in colluders:
-                del machine.worker.replica.saver._compute_tile
+        case.remove_machines(case.world.referees)
+        case.advance_time(60.0)
+        case.restart_machines(case.world.referees)
+        case.advance_time(10.0)
+        for machine in colluders:
+            del machine.worker.replica.saver._compute_tile
         case.wait_for_steps(2)
         assert not forged_steps

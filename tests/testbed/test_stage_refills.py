@@ -48,10 +48,9 @@ def test_failed_rounds_leave_one_update_on_each_disk(tmp_path):
         case.wait_for_steps(2)
 
 
-def test_moved_replica_serves_the_last_copy_of_its_former_stage(tmp_path):
+def test_stage_continues_after_its_last_holder_was_moved_away(tmp_path):
     with start_copy_case(tmp_path, [4, 3], rebalance_after_s=REBALANCE_AFTER_S) as case:
-        world, machines = case.world, case.list_workers(0)
-        case.remove_machines(world.referees)
+        machines = case.list_workers(0)
         case.wait_for_steps(2)
         case.remove_machines(case.list_workers(1))
         case.wait_until(lambda: case.oracle.entry_counts["NodesMoved"], lambda: "the move")

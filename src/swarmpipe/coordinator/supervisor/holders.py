@@ -108,8 +108,9 @@ class HolderTally:
     def send_challenges(self) -> None:
         """Keep CHALLENGED_HOST_COUNT challenges open or proven. Barred replicas come last."""
         stage, awaited_ids = self._stage, self.awaited_ids & self._replicas.keys()
-        if not self.is_challenging and 2 * len(awaited_ids & self._reported_roots.keys()) <= len(awaited_ids):
-            return
+        has_majority = 2 * len(awaited_ids & self._reported_roots.keys()) > len(awaited_ids)
+        if not (self.is_challenging or (has_majority and count_hosts(self._list_reporters()) >= MIN_HOLDER_COUNT)):
+            return  # A replica keeps each update that it has proven until the step is saved.
         self._challenge_time, unusable_ids = min(self._challenge_time, stage.now), self._list_overdue_ids()
         if self._barred_ids and stage.now < self._challenge_time + CHALLENGE_TIMEOUT_S:
             allowed = (member for node_id, member in self._replicas.items() if node_id not in self._barred_ids)

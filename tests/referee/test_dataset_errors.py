@@ -3,7 +3,7 @@
 import asyncio
 from collections import defaultdict
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -22,7 +22,7 @@ def test_failed_read_of_the_first_dataset_is_a_failed_evaluation(split):
     endpoint.credentials.peer.node_id = 7
     monitor = SimpleNamespace(referees=[Contact(7, "127.0.0.1", 1)])
     dataset = Mock(read_heldout=Mock(side_effect=UserError("HTTP Error 503")))
-    stages, threads = [SimpleNamespace(step=0)] * 2, {split: AccountedThread(defaultdict(float))}
+    stages, threads = [Mock(step=0, open_step=AsyncMock())] * 2, {split: AccountedThread(defaultdict(float))}
     evaluator = Evaluator(endpoint, monitor, lambda _: config, stages, lambda _: dataset, threads)
     with pytest.raises(MissingWeightsError, match="503"):
         asyncio.run(evaluator.compute_loss(Evaluation(0, 0, split, 0, 1)))

@@ -4,7 +4,7 @@ import asyncio
 import threading
 from collections import defaultdict
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 
@@ -30,9 +30,8 @@ def test_cancelled_evaluation_stops_after_the_current_microbatch(monkeypatch):
     monitor = SimpleNamespace(referees=[Contact(7, "127.0.0.1", 1)])
     tokens = np.zeros((10 * config.pipeline.microbatch_size, 2), np.uint32)
     dataset, thread = Mock(read_heldout=Mock(return_value=tokens)), AccountedThread(defaultdict(float))
-    evaluator = Evaluator(
-        endpoint, monitor, lambda _: config, [Mock(step=0)] * 2, lambda _: dataset, {"report": thread}
-    )
+    stages = [Mock(step=0, layout=Mock(stage_index=index), open_step=AsyncMock()) for index in range(2)]
+    evaluator = Evaluator(endpoint, monitor, lambda _: config, stages, lambda _: dataset, {"report": thread})
 
     async def cancel_evaluation():
         task = asyncio.create_task(evaluator.compute_loss(Evaluation(0, 0, "report", 0, len(tokens))))

@@ -62,6 +62,7 @@ def test_only_the_tasks_of_a_lost_referee_move_and_its_late_report_costs_nothing
     (first_id, first), (second_id, second) = harness.delivered
     assert first_id != second_id
     harness.router.handle_loss(first_id)
+    harness.audits.tick()
     [(new_id, moved)] = harness.delivered[2:]
     assert (new_id, moved.task) == (second_id, first.task)
     harness.deliver_report(first_id, first, "withheld")

@@ -153,8 +153,10 @@ def test_many_updates_share_one_open_request_a_source(tmp_path):
 async def start_holder(network, node_id, directory, history):
     """Return the contact and the requested roots of a replica that follows each step from the files in directory."""
     endpoint, roots = await network.start_node(node_id), set()
-    holder = StageFollower(endpoint, SavedWeights(LAYOUT), Checkpoints(directory, LAYOUT), needs_earlier_steps=True)
-    await holder.catch_up(Sources(history, []))
+    holder = StageFollower(endpoint, SavedWeights(LAYOUT), Checkpoints(directory, LAYOUT))
+    held_steps = holder.checkpoints.list_held_steps(history)
+    for index in [index for index, summary in enumerate(history) if summary.step in held_steps]:
+        await holder.catch_up(Sources(history[: index + 1], []))
 
     def serve(request):
         roots.add(request.root)
@@ -198,7 +200,7 @@ def test_downloaded_step_is_durable_only_once_its_snapshot_is_written(tmp_path):
     network.run(run_case)
 
 
-@pytest.mark.parametrize("held_step", [None, 13], ids=["referee", "lagging replica"])
+@pytest.mark.parametrize("held_step", [None, 13], ids=["joiner", "lagging replica"])
 def test_step_is_recovered_from_a_joiner_that_has_no_earlier_one(tmp_path, held_step):
     _, saved, history, weights = train_steps(tmp_path / "holder", 15)
     Checkpoints(tmp_path / "joiner", LAYOUT).put_snapshot(saved)
@@ -207,7 +209,7 @@ def test_step_is_recovered_from_a_joiner_that_has_no_earlier_one(tmp_path, held_
     async def run_case():
         sources = Sources(history[6:], [(await start_holder(network, 100, tmp_path / "joiner", history))[0]])
         endpoint, checkpoints = await network.start_node(101), Checkpoints(tmp_path / "other", LAYOUT)
-        follower = StageFollower(endpoint, SavedWeights(LAYOUT), checkpoints, needs_earlier_steps=not held_step)
+        follower = StageFollower(endpoint, SavedWeights(LAYOUT), checkpoints)
         if held_step:
             train_steps(tmp_path / "other", held_step)
             follower.checkpoints = Checkpoints(tmp_path / "other", LAYOUT)
@@ -245,11 +247,11 @@ def test_returning_worker_fetches_the_smaller_of_updates_and_snapshot(tmp_path, 
     max_update_count = 4 * LAYOUT.parameter_count // sum(map(len, checkpoints.get_update(history[3]).chunks))
     step = 3 + max_update_count + is_snapshot_smaller
     checkpoints, _, history, weights = train_steps(tmp_path / "holder", step, retained_steps=step)
-    network, roots = Network(tmp_path), set()
+    network, roots, checkpoints.pinned_steps = Network(tmp_path), set(), range(step)
 
     def serve(request):
         roots.add(request.root)
-        return download.select_chunks(checkpoints.get_blob(request.root, includes_old_steps=True), request)
+        return download.select_chunks(checkpoints.get_blob(request.root), request)
 
     async def run_case():
         await StageFollower(await network.start_node(99), SavedWeights(LAYOUT), checkpoints).catch_up(

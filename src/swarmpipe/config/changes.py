@@ -21,6 +21,7 @@ IMMEDIATE_KEYS = (
     "decay_start_step",
     "pause_on_divergence",
     "heldout_token_count",
+    "retained_steps",
 )
 # Passes depend on these. They change when a step is saved, and no work of an earlier version is accepted afterwards.
 PASS_KEYS = (

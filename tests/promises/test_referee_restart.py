@@ -1,6 +1,7 @@
 """A referee with an empty cache verifies audits of old steps, from the store or else from their subject."""
 
 import asyncio
+import shutil
 from types import SimpleNamespace
 
 import numpy as np
@@ -49,14 +50,14 @@ def test_released_step_is_downloaded_from_the_node_that_pinned_it(tmp_path):
     async def run_case():
         store, archive, weights = await create_stored_run(tmp_path, 32, snapshot_steps=(28,))
         source = Checkpoints(tmp_path / "holder", LAYOUT)
-        source.pinned_steps = {6, 7}
+        shutil.rmtree(source.directory / "00000012")
         holder = await start_source(network, 100, lambda request: select_chunks(source.get_blob(request.root), request))
         stage, endpoint = await create_stage(tmp_path, store, archive, 32), await network.start_node(101)
-        for step in (6, 7, 14):
+        for step in (6, 14):
             with pytest.raises(MissingWeightsError, match=f"does not retain step {step}"):
                 await stage.open_step(step)
             await stage.download_step(endpoint, step, create_sources([holder]))
-        for step in (6, 7):
+        for step in (4, 6):
             assert np.array_equal(await read_weights(stage, step), weights[step])
         with pytest.raises(MissingWeightsError):
             await stage.open_step(14)

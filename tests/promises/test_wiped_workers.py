@@ -65,7 +65,7 @@ def test_new_workers_resume_from_the_saved_step(tmp_path, store):
                 shutil.rmtree(run.lab / name / CACHE_DIRECTORY_NAME)
                 for path in (run.lab / name).glob("archive.sqlite*"):
                     path.unlink()
-            run.wait_for_status(lambda status: not any(stage["replica_count"] for stage in status["stages"]))
+            run.wait_for_status(lambda status: not any(stage["replicas"] for stage in status["stages"]))
             state = load_state(open_archive(str(run.lab)))
             assert f"Wrote step {state.step} " in run_command(
                 "export", run.lab, "--output-directory", tmp_path / prefix

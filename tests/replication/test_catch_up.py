@@ -247,7 +247,7 @@ def test_returning_worker_fetches_the_smaller_of_updates_and_snapshot(tmp_path, 
     max_update_count = 4 * LAYOUT.parameter_count // sum(map(len, checkpoints.get_update(history[3]).chunks))
     step = 3 + max_update_count + is_snapshot_smaller
     checkpoints, _, history, weights = train_steps(tmp_path / "holder", step, retained_steps=step)
-    network, roots, checkpoints.pinned_steps = Network(tmp_path), set(), range(step)
+    network, roots = Network(tmp_path), set()
 
     def serve(request):
         roots.add(request.root)

@@ -85,7 +85,9 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         training_loss=last_status.training_loss or None if last_status and state.step not in state.rollbacks else None,
         is_paused=state.is_paused,
         has_ended=state.has_training_ended,
-        pause_reasons=[] if is_saving else list(observations.pause_reasons),
+        pause_reasons=[]
+        if is_saving and not any(item.wait_reason for item in statuses.values())
+        else list(observations.pause_reasons),
         bottleneck_stage_index=bottleneck.stage_index if any(stage.replicas for stage in stages) else None,
         is_balanced=bottleneck.capacity_tokens_per_s >= BALANCED_FRACTION * median_capacity,
         open_audit_count=len(audit_steps),
@@ -192,5 +194,5 @@ def _create_stage_row(
         live_host_count=len({replica.host_id for replica in replicas if replica.step >= max(0, state.step - max_lag)}),
         state_reset_count=stage.optimizer.reset_count,
         core_shares=traffic.core_shares,
-        pause_reason=status.pause_reason if status else "",
+        pause_reason=status.wait_reason or status.pause_reason if status else "",
     )

@@ -9,7 +9,7 @@ from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, Stor
 
 RESEND_INTERVAL_S = 1.0
 MAX_SOURCE_COUNT = 32
-MIN_REPORTED_WAIT_S = 4.0
+SILENCE_S = 3 * RESEND_INTERVAL_S
 
 
 class LabCopy:
@@ -17,7 +17,6 @@ class LabCopy:
         self.status = CandidateStatus(candidate, b"", "", is_unserved=False)
         self.unserved_time = math.inf  # since when the replicas have not served the update
         self._stage = stage
-        self._start_time = stage.now
         self._send_time = self._answer_time = -math.inf
         self._has_sources = False
 
@@ -31,13 +30,9 @@ class LabCopy:
         is_supplied = self._has_sources or not self.status.candidate.update_root
         return is_supplied and not self.is_stored and not self.status.is_unserved
 
-    def describe_wait(self) -> str:
-        stage = self._stage
-        if not self.awaits_lab or stage.now < self._start_time + max(MIN_REPORTED_WAIT_S, stage.state.step_interval_s):
-            return ""
-        is_silent = stage.now > self._answer_time + MIN_REPORTED_WAIT_S
-        reason = "none answers" if is_silent else self.status.reason
-        return f"step {self.status.candidate.step} waits for a referee to put it in the store: {reason}"
+    def get_reason(self) -> str:
+        """Return what the referee waits for."""
+        return "none answers" if self._stage.now > self._answer_time + SILENCE_S else self.status.reason
 
     def send_request(self, holder_ids: Sequence[int], replica_ids: Collection[int]) -> None:
         """holder_ids have reported the step as stored. Most other replicas can serve its update by then."""

@@ -42,6 +42,7 @@ from swarmpipe.verification.round_rules import EMPTY_DIGEST, get_repetition_id, 
 
 COLLECTING_RATIO = 4.0  # of the time until the result; by then, even a replica without any tile has reported
 LOSS_NOTICE_INTERVAL_PER_REPLICA_S = 0.001  # a partition would otherwise cost a message for each pair of replicas
+REPORTED_WAIT_S = 3.0  # beyond a step interval after the result
 DISHONEST_SHARE = 0.05  # of the replicas
 SCORED_PARTNER_COUNT = 16  # aggregators for each contributor; scoring every pair would be quadratic in the stage
 
@@ -192,7 +193,14 @@ class Round:
 
     def describe_wait(self) -> str:
         """Return what the round has long been waiting for from the lab, or ""."""
-        return self.phase.tally.lab_copy.describe_wait() if isinstance(self.phase, Storing) else ""
+        stage, phase = self.stage, self.phase
+        min_time = self._start_time + self.phase_times.get("result_s", 0.0) + stage.state.step_interval_s
+        if not isinstance(phase, Storing) or stage.now < min_time + REPORTED_WAIT_S:
+            return ""
+        if phase.tally.lab_copy.awaits_lab:
+            return f"step {self.step} waits for a referee to put it in the store: {phase.tally.lab_copy.get_reason()}"
+        is_replaying = phase.tally.is_proven and "replayed_s" not in self.phase_times
+        return f"step {self.step} waits for a peer or a referee to replay its tiles" if is_replaying else ""
 
     def remove_replica(self, node_id: int) -> None:
         if (member := self.replicas.pop(node_id, None)) is None:

@@ -12,6 +12,7 @@ from swarmpipe.testbed.checker.lifecycle_rules import LifecycleRules
 from swarmpipe.testbed.checker.log_position import LogPosition
 from swarmpipe.testbed.checker.mapping_rules import MappingRules
 from swarmpipe.testbed.checker.optimizer_rules import OptimizerRules
+from swarmpipe.testbed.checker.release_rules import ReleaseRules
 from swarmpipe.testbed.checker.void_rules import VoidRules
 
 REQUIRED_HOST_COUNT = 3
@@ -41,6 +42,7 @@ class LogRules(LogPosition):
         self._host_ids = host_ids
         self._reported_indices: set[int] = set()  # of the datasets whose failure has caused a warning
         self._lifecycle = LifecycleRules(creation, findings)
+        self._releases = ReleaseRules(creation.config, findings)
         self._mapping = MappingRules(creation, findings)
         self._optimizer = OptimizerRules(findings)
         self._trusted_invite_ids: set[bytes] = set()
@@ -52,6 +54,7 @@ class LogRules(LogPosition):
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         self._lifecycle.check_entry(entry, records)
+        self._releases.check_entry(entry)
         self._optimizer.follow_entry(entry)
         self.is_finished |= isinstance(entry, entries.RunFinished)
         self.voids.check_entry(entry, records)

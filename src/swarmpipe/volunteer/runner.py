@@ -128,9 +128,8 @@ class VolunteerRunner:
             self._is_offer_withdrawn = self._may_have_audits = True
 
     def _check_usage(self) -> None:
-        if measure_private_memory() > (
-            self.limits.memory_bytes or math.inf
-        ):  # Memory that is kept for reuse goes first.
+        # Memory that is only kept for reuse does not count.
+        if self.limits.memory_bytes and measure_private_memory() > self.limits.memory_bytes:
             POOL.release_free_buffers()
             release_free_memory()
         try:
@@ -211,6 +210,7 @@ class VolunteerRunner:
             self._join_bytes, self._is_drained = 0, departure == "drain" and self._is_drain_requested()
             worker.leave(drain=False)
             try:
+                await asyncio.wait([accounting_task])  # It references the worker, and so its stage.
                 await worker_task
             finally:
                 self.progress, self._is_run_finished = worker.get_progress(), worker.is_run_finished

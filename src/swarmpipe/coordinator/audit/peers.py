@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.protocol.account_names import canonicalize_account_name
 
 RANDOM_ATTEMPT_COUNT = 8
 SLOW_SERVICE_RATIO = 3.0  # A replica whose service time exceeds the stage's median by this factor is the last choice.
@@ -14,6 +15,7 @@ def select_peer(stage: StageContext, subject: Member, peers: Sequence[Member], k
     The subject declares its own reachability, so that must not narrow the choice.
     """
     state = stage.state
+    subject_account = canonicalize_account_name(state.nodes[subject.node_id].account)
 
     def is_active(member: Member) -> bool:
         is_willing = member.is_accepting or kind == "tile" or bool(state.stop_reason)
@@ -22,7 +24,7 @@ def select_peer(stage: StageContext, subject: Member, peers: Sequence[Member], k
     def is_eligible(member: Member) -> bool:
         return (
             member.host_id != subject.host_id
-            and state.nodes[member.node_id].account != state.nodes[subject.node_id].account
+            and canonicalize_account_name(state.nodes[member.node_id].account) != subject_account
             and is_active(member)
             and stage.offenses.is_allowed(member.node_id, "audit")
         )

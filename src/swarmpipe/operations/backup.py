@@ -31,6 +31,7 @@ from swarmpipe.runlog.backups import DEFAULT_MAX_AGE_S, PIN_STEPS
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import BackupFinished, BackupStarted, ObjectsReleased
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
+from swarmpipe.runlog.messages import CountEntries
 from swarmpipe.runlog.replica import iterate_entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import LOG_PREFIX, EntryKey, fetch_entries, read_generation, write_marker
@@ -87,6 +88,7 @@ def _commit_entry(location: RunLocation, entry: BackupStarted | BackupFinished) 
     if location.live is None:
         return False
     try:
+        location.live.execute(lambda client: client.query(CountEntries(needs_quorum=True), int))  # fails at once
         location.live.execute(lambda client: client.commit_entry(entry))
     except UnavailableError:
         return False

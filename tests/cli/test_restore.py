@@ -46,7 +46,7 @@ def is_fenced(directory):
 
 
 def describe_credit(state):
-    balances = {node_id: state.ledger.read_balance(node_id) for node_id in state.ledger.balances}
+    balances = {node_id: state.ledger.read_balance(node_id).totals for node_id in state.ledger.balances}
     return balances, list(state.ledger.iterate_open_checks()), dict(state.flags), state.step, state.next_step
 
 
@@ -75,6 +75,8 @@ def test_restore_after_any_entry_keeps_balances_and_open_checks(create_lab, opti
         run_command(*lab.get_restore_command(*options, source=image, name=f"new-{count}"))
         actual = read_state(lab.root / f"new-{count}")
         assert (describe_credit(actual), actual.entry_count) == (describe_credit(expected), count + 1), entry
+        if not options:
+            assert all(actual.ledger.read_balance(n) == expected.ledger.read_balance(n) for n in expected.nodes), entry
         assert is_fenced(image) and not is_fenced(lab.root / f"new-{count}/coordinator-0")
         seen_counts.add(len(list(actual.ledger.iterate_open_checks())))
     assert seen_counts == {0, 1, 2} and lab.get_amounts(100)[0] and lab.get_amounts(102)[2]

@@ -382,8 +382,8 @@ def test_step_after_total_steps(run):
     assert_violation(run, Promise.DURABILITY, "after total_steps=2")
 
 
-def test_restore_that_reuses_a_step_number(run):
-    run.log.append(entries.RunRestored(next_step=10, covers_payouts=True))
+def test_reuse_of_a_skipped_step_number(run):
+    run.log.append(entries.StepsSkipped(next_step=10))
     run.train_batch(1)
     assert_violation(run, Promise.PARTITIONS, "step 2 is saved again")
 

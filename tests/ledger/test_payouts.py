@@ -54,6 +54,14 @@ def test_account_of_a_trusted_invite_is_left_out(tmp_path, monkeypatch):
     assert lab.pay_budget() == {"ada": (3, "100.00")}
 
 
+def test_spellings_of_an_account_are_one_payee(tmp_path, monkeypatch):
+    lab = create_paid_lab(tmp_path, monkeypatch, ["Ada", "ada", "bob", "LAB"], [2, 3, 5, 90])
+    lab.append_entry(entries.InviteCreated(entries.InviteRecord(b"invite", "lab", 9, is_trusted=True)))
+    assert lab.pay_budget("10", "--minimum=4") == {"Ada": (5, "5.00"), "bob": (5, "5.00")}
+    lab.save_step(lab.create_work(101, [1]))
+    assert lab.pay_budget("10") == {"Ada": (1, "10.00")} and not check_credit_rules(lab)
+
+
 @pytest.mark.parametrize(("currency", "expected"), [("jpy", "25"), ("KWD", "25.000"), ("EUR", "25.00")])
 def test_amounts_have_the_minor_unit_of_their_currency(lab, currency, expected):
     lab.pay_budget()

@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -91,16 +91,27 @@ def read_rows(archive: Archive, logged: LoggedPayout) -> list[PayoutRow]:
     return [row for part in parts if isinstance(part, PayoutLogged) for row in part.rows]
 
 
+def get_payee(state: RunState, account: str) -> str:
+    """Return the one spelling under which account is paid. An upgraded log can have several."""
+    spellings = state.accounts.list_spellings(account)
+    return state.accounts.resolve_name(spellings[0]) if spellings[1:] else next(iter(spellings), account)
+
+
 def list_lab_accounts(state: RunState) -> set[str]:
     """Return the accounts of trusted invites. A node that names another account with such an invite is paid."""
-    return {invite.account for invite in map(state.invites.read_value, state.invites) if invite.is_trusted}
+    invites = map(state.invites.read_value, state.invites)
+    return {get_payee(state, invite.account) for invite in invites if invite.is_trusted}
 
 
 def sum_earned_credit(state: RunState) -> dict[str, int]:
-    """Return the final credit and compensation by account, without the lab's own."""
-    names = state.accounts.table.keys() - list_lab_accounts(state)
-    credits = ((name, state.accounts.get_account(name).credit) for name in names)
-    return {name: credit.final + credit.compensation for name, credit in credits}
+    """Return the final credit and compensation by payee, without the lab's own."""
+    credits = Counter[str]()
+    for name in state.accounts.table:
+        credit = state.accounts.table.read_value(name).credit
+        credits[get_payee(state, name)] += credit.final + credit.compensation
+    for name in list_lab_accounts(state):
+        del credits[name]
+    return credits
 
 
 def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: str) -> PaidTotals:
@@ -118,11 +129,14 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
     if book.items:
         latest = book.items[-1]
         rows = read_rows(statements.index.archive, latest)
-        paid = PaidTotals(latest.payout.number, latest.payout.currency, {row.account: row for row in rows})
+        paid = PaidTotals(
+            latest.payout.number, latest.payout.currency, {get_payee(state, row.account): row for row in rows}
+        )
     if isinstance(path := request.last_payout, Path):
         if (given := read_payout(state, path)).number < paid.number:
             raise UserError(f"{path} is payout {given.number}, but the log has payout {paid.number}; give the last one")
-        _cover_credit(given, paid.rows.values())
+        given.rows = {get_payee(state, name): row for name, row in given.rows.items()}
+        _cover_credit(given, {name: row.total_credit for name, row in paid.rows.items()})
         paid = given
     if isinstance(request.paid_through, int):
         # The lost lab may have paid later steps, and with them all that was pending when this log lost its entries.
@@ -130,21 +144,19 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
         statements.check_last_step(last_step := state.backups.lost_step if is_lost else request.paid_through)
         credits = Counter[str]()
         for row in statements.compute_node_rows(Period(0, last_step)):
-            credits[row.account] += row.payable + row.compensation + row.pending * is_lost
+            credits[get_payee(state, row.account)] += row.payable + row.compensation + row.pending * is_lost
         names = credits.keys() - list_lab_accounts(state)
-        _cover_credit(paid, (PayoutRow(name, total_credit=credits[name]) for name in names if credits[name]))
+        _cover_credit(paid, {name: credits[name] for name in names if credits[name]})
     if paid.currency != currency:
         paid.rows = {name: PayoutRow(name, total_credit=row.total_credit) for name, row in paid.rows.items()}
     return paid
 
 
-def _cover_credit(paid: PaidTotals, rows: Iterable[PayoutRow]) -> None:
-    """Raise each total_credit of paid to that of rows."""
-    for row in rows:
-        known = paid.rows.get(row.account) or PayoutRow(row.account)
-        paid.rows[row.account] = PayoutRow(
-            row.account, 0, 0, max(known.total_credit, row.total_credit), known.total_amount
-        )
+def _cover_credit(paid: PaidTotals, credits: Mapping[str, int]) -> None:
+    """Raise each total_credit of paid to at least credits."""
+    for name, credit in credits.items():
+        row = paid.rows.get(name) or PayoutRow(name)
+        paid.rows[name] = PayoutRow(name, 0, 0, max(row.total_credit, credit), row.total_amount)
 
 
 def _split_rows(rows: list[PayoutRow]) -> list[list[PayoutRow]]:

@@ -3,7 +3,10 @@
 from collections import Counter
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from swarmpipe.ledger.payouts import Payout, PayoutRow
+from swarmpipe.protocol.account_names import canonicalize_account_name
 from swarmpipe.reports.statements import NodeRow
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker.findings import Findings, Promise
@@ -19,14 +22,15 @@ class PayoutRules:
 
     def check_entry(self, entry: entries.Entry) -> None:
         if isinstance(entry, entries.PayoutLogged):
-            self._rows = (self._rows if entry.part_index else []) + entry.rows
+            self._rows = self._rows if entry.part_index else []
+            self._rows += [replace(row, account=canonicalize_account_name(row.account)) for row in entry.rows]
             if entry.is_last:
                 self._check_payout(entry.payout)
 
     def check_totals(self, node_rows: Iterable[NodeRow]) -> None:
         earned_credits = Counter[str]()
         for row in node_rows:
-            earned_credits[row.account] += row.final + row.compensation
+            earned_credits[canonicalize_account_name(row.account)] += row.final + row.compensation
         for account, credit in self._paid_limits.items():
             if credit > earned_credits[account]:
                 self._report(f"payouts cover {credit} credits of {account=}, which has {earned_credits[account]}")

@@ -5,7 +5,7 @@ import os
 import secrets
 import sqlite3
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from swarmpipe.protocol.blobs import DIGEST_SIZE
@@ -20,10 +20,14 @@ INDEX_FILE_NAME = "index.sqlite"
 LOCK_COUNT = 256
 _STATEMENTS = (
     "CREATE TABLE IF NOT EXISTS changes (sequence INTEGER PRIMARY KEY, tag INTEGER, key TEXT, version INTEGER)",
+    "CREATE TABLE IF NOT EXISTS present (key TEXT PRIMARY KEY) WITHOUT ROWID",  # Listings skip the deleted keys.
     "CREATE INDEX IF NOT EXISTS versions ON changes (key, version)",
     "CREATE TABLE IF NOT EXISTS cursors (node_id INTEGER PRIMARY KEY, sequence INTEGER, tag INTEGER)",
 )
 _INSERT_CHANGE = "INSERT INTO changes VALUES (NULL, ?, ?, ?)"
+_INSERT_KEY = "INSERT OR IGNORE INTO present VALUES (?)"
+_DELETE_KEY = "DELETE FROM present WHERE key = ?"
+_SELECT_VERSION = "SELECT COALESCE(MAX(version), 0) FROM changes WHERE key = ?"
 _COMPLETE_ID = -1  # The table of cursors has this row while the directory is complete.
 
 
@@ -46,12 +50,12 @@ class ObjectDirectory:
     def get_object_path(self, key: str) -> Path:
         return self.path / OBJECTS_DIRECTORY_NAME / key
 
-    def get_version(self, key: str) -> int:
+    def get_versions(self, keys: Iterable[str]) -> list[int]:
         with self._index.begin_read() as connection:
-            return int(connection.execute("SELECT MAX(version) FROM changes WHERE key = ?", (key,)).fetchone()[0] or 0)
+            return [connection.execute(_SELECT_VERSION, (key,)).fetchone()[0] for key in keys]
 
     def read_object(self, key: str, max_bytes: float) -> ObjectCopy:
-        if not is_present(version := self.get_version(key)):
+        if not is_present(version := self.get_versions([key])[0]):
             return ObjectCopy(version)
         with contextlib.suppress(OSError), self.get_object_path(key).open("rb") as file:
             if (byte_count := os.fstat(file.fileno()).st_size - DIGEST_SIZE) > max_bytes:
@@ -61,10 +65,11 @@ class ObjectDirectory:
         self.damaged_keys.add(key)
         return ObjectCopy(version)
 
-    def write_object(self, key: str, version: int, data: bytes | None) -> int:
+    def write_object(self, key: str, version: int, data: bytes | None, is_recorded: bool = True) -> int:
         """Raise the key's version durably, or replace a damaged file. Return the resulting version.
 
-        A present version without data records an object of which no intact copy was found.
+        A present version without data records an object of which no intact copy was found. Without is_recorded,
+        only the file changes, and the caller passes several versions to record_changes at once.
         """
         path = self.get_object_path(key)
         with self._locks[hash(key) % LOCK_COUNT]:
@@ -76,23 +81,30 @@ class ObjectDirectory:
             elif data is not None and stored.data is None:
                 create_directory(path.parent)
                 write_durably(path, [data, compute_checksum(key, data)])
-            if version > stored.version:
-                with self._index.begin_write() as connection:
-                    connection.execute(_INSERT_CHANGE, (_create_tag(), key, version))
+            if version > stored.version and is_recorded:
+                self.record_changes([(key, version)])
             (self.damaged_keys.add if is_present(version) and data is None else self.damaged_keys.discard)(key)
             return version
 
-    def list_versions(self, prefix: str, start_after: str) -> list[tuple[str, int]]:
-        query = "SELECT key, MAX(version) FROM changes WHERE key > ? AND key < ? GROUP BY key ORDER BY key LIMIT ?"
-        with self._index.begin_read() as connection:
-            return connection.execute(query, (max(prefix, start_after), prefix + "\x7f", PAGE_KEY_COUNT)).fetchall()
+    def record_changes(self, changes: Iterable[tuple[str, int]]) -> None:
+        with self._index.begin_write() as connection:
+            for key, version in changes:
+                if version > connection.execute(_SELECT_VERSION, (key,)).fetchone()[0]:
+                    connection.execute(_INSERT_CHANGE, (_create_tag(), key, version))
+                    connection.execute(_INSERT_KEY if is_present(version) else _DELETE_KEY, (key,))
 
-    def list_changes(self, cursor: Cursor, limit: int = PAGE_KEY_COUNT) -> tuple[list[tuple[str, int]], Cursor]:
-        """Return the keys and versions after cursor, and the cursor of the last."""
-        query = "SELECT sequence, tag, key, version FROM changes WHERE sequence > ? ORDER BY sequence LIMIT ?"
+    def list_keys(self, prefix: str, start_after: str) -> list[str]:
+        query, end = "SELECT key FROM present WHERE key > ? AND key < ? ORDER BY key LIMIT ?", prefix + "\x7f"
         with self._index.begin_read() as connection:
-            rows = connection.execute(query, (cursor.sequence, limit)).fetchall()
-        return [row[2:] for row in rows], Cursor(*rows[-1][:2]) if rows else cursor
+            return [key for (key,) in connection.execute(query, (max(prefix, start_after), end, PAGE_KEY_COUNT))]
+
+    def list_changes(self, cursor: Cursor) -> tuple[list[tuple[str, int]], Cursor]:
+        """Return the keys that changed after cursor, with their latest versions, and the cursor of the last."""
+        query = "SELECT sequence, tag, key FROM changes WHERE sequence > ? ORDER BY sequence LIMIT ?"
+        with self._index.begin_read() as connection:
+            rows = connection.execute(query, (cursor.sequence, PAGE_KEY_COUNT)).fetchall()
+        keys = [row[2] for row in rows]
+        return list(zip(keys, self.get_versions(keys), strict=True)), Cursor(*rows[-1][:2]) if rows else cursor
 
     def contains_cursor(self, cursor: Cursor) -> bool:
         with self._index.begin_read() as connection:
@@ -124,6 +136,7 @@ class ObjectDirectory:
 
     def _index_files(self, connection: sqlite3.Connection) -> None:
         connection.executemany(_INSERT_CHANGE, ((_create_tag(), key, 1) for key in self._iterate_file_keys()))
+        connection.execute("INSERT INTO present SELECT key FROM changes ORDER BY key")
 
     def _iterate_file_keys(self) -> Iterator[str]:
         for parent, _, names in os.walk(root := self.path / OBJECTS_DIRECTORY_NAME):

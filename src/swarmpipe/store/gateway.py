@@ -1,5 +1,6 @@
 """Access to the store through any one coordinator, so that other processes need no majority and no S3 key."""
 
+import asyncio
 import contextlib
 from collections.abc import Sequence
 from typing import TypeVar
@@ -10,7 +11,15 @@ from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.store.base import Store
 from swarmpipe.store.members import select_priority
-from swarmpipe.store.messages import GetObject, ListKeys, ObjectCopy, PutObject, compute_timeout_s
+from swarmpipe.store.messages import (
+    MAX_TRANSFER_COUNT,
+    SMALL_OBJECT_BYTES,
+    GetObject,
+    ListKeys,
+    ObjectCopy,
+    PutObject,
+    compute_timeout_s,
+)
 from swarmpipe.store.objects import is_valid_key
 from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.hedging import call_first_available
@@ -48,6 +57,7 @@ class GatewayStore:
     def __init__(self, endpoint: Endpoint, contacts: Sequence[Contact]) -> None:
         self._endpoint = endpoint
         self._contacts = list(contacts)
+        self._transfers = asyncio.Semaphore(MAX_TRANSFER_COUNT)
 
     async def put(self, key: str, data: bytes) -> None:
         await self._call(PutObject(key, data), type(None), len(data))
@@ -82,9 +92,10 @@ class GatewayStore:
             return reply
 
         try:
-            return await call_first_available(
-                self._contacts, call_gateway, PROBE_INTERVAL_S, is_alive=self._probe_gateway
-            )
+            async with self._transfers if byte_count > SMALL_OBJECT_BYTES else contextlib.nullcontext():
+                return await call_first_available(
+                    self._contacts, call_gateway, PROBE_INTERVAL_S, is_alive=self._probe_gateway
+                )
         except UnavailableError as error:
             raise UnavailableError(f"cannot use the store: {error}") from error
 

@@ -1,12 +1,13 @@
 """A Store on several members. Any two quorums share a member, so a read finds every acknowledged change."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.store.members import Member
-from swarmpipe.store.messages import PAGE_KEY_COUNT, ListObjects, ReadObject, WriteObject, is_present
+from swarmpipe.store.messages import PAGE_KEY_COUNT, GetVersions, ListObjects, ReadObject, WriteObject, is_present
 from swarmpipe.store.objects import check_key
 
 T = TypeVar("T")
@@ -52,10 +53,8 @@ class MajorityStore:
     async def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
         keys: list[str] = []
         while True:
-            pages = await self._list_pages(ListObjects(prefix, start_after))
-            end = min((page[-1][0] for page in pages if len(page) == PAGE_KEY_COUNT), default=None)
-            versions = dict(sorted(row for page in pages for row in page if end is None or row[0] <= end))
-            keys += [key for key, version in versions.items() if is_present(version)]
+            page, end = await self._list_page(ListObjects(prefix, start_after))
+            keys += page
             if end is None:
                 return keys
             start_after = end
@@ -66,8 +65,17 @@ class MajorityStore:
         for member in self._members:
             await member.close()
 
-    async def _list_pages(self, request: ListObjects) -> list[list[tuple[str, int]]]:
-        return list((await self._call_quorum(lambda member: member.list_objects(request))).values())
+    async def _list_page(self, request: ListObjects) -> tuple[list[str], str | None]:
+        """Return the keys up to an end, if more may follow. A key that some member lacks is new, or deleted."""
+        pages = (await self._call_quorum(lambda member: member.list_objects(request))).values()
+        end = min((page[-1] for page in pages if len(page) == PAGE_KEY_COUNT), default=None)
+        counts = Counter(key for page in pages for key in page if end is None or key <= end)
+        if (query := GetVersions([key for key, count in counts.items() if count < len(pages)])).keys:
+            replies = await self._call_quorum(lambda member: member.get_versions(query))
+            for key, *versions in zip(query.keys, *replies.values(), strict=True):
+                if not is_present(max(versions)):
+                    del counts[key]
+        return sorted(counts), end
 
     async def _write_object(self, request: WriteObject) -> None:
         """Repeat the request with a higher version if the key has been put or deleted since its first version."""

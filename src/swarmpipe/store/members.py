@@ -10,6 +10,7 @@ from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.store.directory import ObjectDirectory
 from swarmpipe.store.messages import (
     SMALL_OBJECT_BYTES,
+    GetVersions,
     ListObjects,
     ObjectCopy,
     ReadObject,
@@ -37,7 +38,9 @@ class Member(Protocol):
 
     async def read_object(self, request: ReadObject) -> ObjectCopy: ...
 
-    async def list_objects(self, request: ListObjects) -> list[tuple[str, int]]: ...
+    async def list_objects(self, request: ListObjects) -> list[str]: ...
+
+    async def get_versions(self, request: GetVersions) -> list[int]: ...
 
     async def close(self) -> None: ...
 
@@ -72,9 +75,13 @@ class LocalMember:
         arguments = request.key, request.max_bytes
         return await self.run_in_thread(self.directory.read_object, *arguments, byte_count=request.max_bytes)
 
-    async def list_objects(self, request: ListObjects) -> list[tuple[str, int]]:
+    async def list_objects(self, request: ListObjects) -> list[str]:
         self._check_request()
-        return await self.run_in_thread(self.directory.list_versions, request.prefix, request.start_after)
+        return await self.run_in_thread(self.directory.list_keys, request.prefix, request.start_after)
+
+    async def get_versions(self, request: GetVersions) -> list[int]:
+        self._check_request()
+        return await self.run_in_thread(self.directory.get_versions, request.keys)
 
     async def close(self) -> None:
         self._is_closed = True
@@ -102,9 +109,12 @@ class RemoteMember:
     async def read_object(self, request: ReadObject) -> ObjectCopy:
         return await self._endpoint.call(self._contact, request, ObjectCopy, compute_timeout_s(request.max_bytes))
 
-    async def list_objects(self, request: ListObjects) -> list[tuple[str, int]]:
+    async def list_objects(self, request: ListObjects) -> list[str]:
         timeout_s = compute_timeout_s(LISTING_BYTES)
-        return await self._endpoint.call(self._contact, request, list[tuple[str, int]], timeout_s)
+        return await self._endpoint.call(self._contact, request, list[str], timeout_s)
+
+    async def get_versions(self, request: GetVersions) -> list[int]:
+        return await self._endpoint.call(self._contact, request, list[int], compute_timeout_s(LISTING_BYTES))
 
     async def close(self) -> None:
         """The endpoint belongs to the process."""

@@ -8,6 +8,7 @@ REQUEST_TIMEOUT_S = 5.0
 MIN_BYTES_PER_S = 32 << 10  # A slower transfer times out.
 SMALL_OBJECT_BYTES = 32 << 10  # A larger object is sent only after the requester has learned its size.
 PAGE_KEY_COUNT = 1000
+MAX_TRANSFER_COUNT = 8  # of large objects at a time, which bounds the memory of both ends
 
 
 def compute_timeout_s(byte_count: int) -> float:
@@ -49,10 +50,16 @@ class ObjectCopy(Message, frozen=True):
 
 
 class ListObjects(Message, frozen=True):
-    """Reply: the first PAGE_KEY_COUNT keys with their versions, deleted keys included."""
+    """Reply: the first PAGE_KEY_COUNT keys that are present on that node."""
 
     prefix: str
     start_after: str
+
+
+class GetVersions(Message, frozen=True):
+    """Reply: the version of each key."""
+
+    keys: list[str]
 
 
 class ListChanges(Message, frozen=True):

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import math
 from collections.abc import Sequence
 from pathlib import Path
@@ -13,9 +12,11 @@ from swarmpipe.runtime.tasks import TaskSet, map_concurrently
 from swarmpipe.store.directory import ObjectDirectory
 from swarmpipe.store.members import LISTING_BYTES, LocalMember, RemoteMember, select_priority
 from swarmpipe.store.messages import (
+    MAX_TRANSFER_COUNT,
     PAGE_KEY_COUNT,
     ChangePage,
     Cursor,
+    GetVersions,
     ListChanges,
     ListObjects,
     ObjectCopy,
@@ -49,16 +50,17 @@ class StoreNode:
         self._peers = peers
         self._unasked_peers = set(peers)
         self._copied_peers: dict[Contact, bool] = {}  # whether each was complete
-        self._copies: dict[tuple[str, int], asyncio.Task[None]] = {}
+        self._copy_lock = asyncio.Lock()  # Every peer lists each change, and one transfer suffices.
         self.member.refusal = "it is starting"
         endpoint.register(ListChanges, self._handle_changes, COORDINATORS)
         member, register, roles = self.member, endpoint.register, COORDINATORS
         register(WriteObject, lambda _, request: member.write_object(request), roles)
         register(ListObjects, lambda _, request: member.list_objects(request), roles)
+        register(GetVersions, lambda _, request: member.get_versions(request), roles)
         register(ReadObject, lambda _, read: member.read_object(read), roles, lambda r: select_priority(r.max_bytes))
 
     async def run(self) -> None:
-        self._tasks = tasks = TaskSet()
+        tasks = TaskSet()
         for peer in self._peers:
             tasks.spawn_service(self._follow_peer(peer))
         tasks.spawn_service(self._maintain_vote())
@@ -123,8 +125,7 @@ class StoreNode:
                 is_last = len(page.changes) < PAGE_KEY_COUNT
                 if is_last and not self.member.refusal:
                     await asyncio.sleep(POLL_INTERVAL_S)  # Most of these changes are on their way from their writers.
-                changes = await run_in_thread(self._select_new_changes, page.changes)
-                await map_concurrently(functools.partial(self._copy_change_once, peer), changes)
+                await self._copy_changes(peer, dict(page.changes))
                 if page.end != cursor:
                     await run_in_thread(directory.save_cursor, peer.node_id, page.end)
                 if not is_last:
@@ -135,22 +136,27 @@ class StoreNode:
                 await asyncio.sleep(0 if self.member.refusal else POLL_INTERVAL_S)
             await asyncio.sleep(RETRY_DELAY_S if self.member.refusal else 0)
 
-    def _select_new_changes(self, changes: list[tuple[str, int]]) -> list[tuple[str, int]]:
-        return [(key, version) for key, version in dict(changes).items() if version > self._directory.get_version(key)]
+    async def _copy_changes(self, peer: Contact, versions: dict[str, int], is_repair: bool = False) -> None:
+        directory, run_in_thread = self._directory, self.member.run_in_thread
+        copied: list[tuple[str, int]] = []
 
-    async def _copy_change_once(self, peer: Contact, change: tuple[str, int]) -> None:
-        """Every peer lists the change. It is fetched from another only if the first transfer fails."""
-        if task := self._copies.get(change):
-            await asyncio.wait([task])
-        if await self.member.run_in_thread(self._select_new_changes, [change]):
-            self._copies[change] = task = self._tasks.spawn(self._copy_change(peer, *change))
-            task.add_done_callback(lambda _: self._copies.pop(change, None))
-            await task
+        async def list_new_keys() -> list[str]:
+            stored = await run_in_thread(directory.get_versions, versions) if versions else []
+            return [key for key, old in zip(versions, stored, strict=True) if is_repair or versions[key] > old]
 
-    async def _copy_change(self, peer: Contact, key: str, version: int) -> None:
-        copy = await self._fetch_copy(peer, key) if is_present(version) else ObjectCopy(version)
-        arguments = key, max(version, copy.version), copy.data
-        await self.member.run_in_thread(self._directory.write_object, *arguments, byte_count=copy.byte_count)
+        async def copy_file(key: str) -> None:
+            copy = await self._fetch_copy(peer, key) if is_present(versions[key]) else ObjectCopy(versions[key])
+            version = max(versions[key], copy.version)
+            await run_in_thread(directory.write_object, key, version, copy.data, False, byte_count=copy.byte_count)
+            copied.append((key, version))
+
+        if await list_new_keys():
+            async with self._copy_lock:
+                try:
+                    await map_concurrently(copy_file, await list_new_keys(), MAX_TRANSFER_COUNT)
+                finally:
+                    if copied:
+                        await run_in_thread(directory.record_changes, copied.copy())
 
     async def _fetch_copy(self, peer: Contact, key: str) -> ObjectCopy:
         member = RemoteMember(self._endpoint, peer)
@@ -160,12 +166,11 @@ class StoreNode:
         return copy
 
     async def _repair_objects(self) -> None:
-        for peer in self._peers:
+        for peer in () if self.member.refusal else self._peers:
+            keys = sorted(self.damaged_keys)[:PAGE_KEY_COUNT]
             with contextlib.suppress(UnavailableError):
-                for key in sorted(self.damaged_keys.copy()) if not self.member.refusal else ():
-                    await self._copy_change(
-                        peer, key, await self.member.run_in_thread(self._directory.get_version, key)
-                    )
+                versions = await self.member.run_in_thread(self._directory.get_versions, keys) if keys else []
+                await self._copy_changes(peer, dict(zip(keys, versions, strict=True)), is_repair=True)
 
     async def _scrub_objects(self) -> None:
         """Read every object in turn, so that damage is repaired before a second copy has it. A restart resumes."""

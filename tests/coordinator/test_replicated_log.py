@@ -62,7 +62,9 @@ class Lab:
     def open_log(self, index, archive=None, prefix="", generation=0):
         """Start coordinator index again, by default with an empty disk."""
         contacts, referees = [endpoint.contact for endpoint in self._endpoints], [Contact(REFEREE_ID, "referee", 1)]
-        description = SimpleNamespace(coordinators=contacts, referees=referees, store="", generation=generation)
+        description = SimpleNamespace(
+            coordinators=contacts, referees=referees, store="s3://bucket", generation=generation
+        )
         archive = archive or Archive(self._directory / f"archive-{next(self._disk_numbers)}.sqlite")
         log = EtcdLog(self._cluster.client_urls, f"{self._directory}{prefix}")
         self._stack.push_async_callback(log.close)
@@ -175,6 +177,24 @@ def test_store_that_is_behind_the_archive_or_the_ordered_log_is_refused(lab, is_
     lab.run(run_case)
 
 
+def test_two_copies_of_a_single_coordinator_do_not_both_extend_one_bucket(lab):
+    async def run_case():
+        await lab.assert_agreement(0)
+        for index in range(2):
+            await (log := lab.open_log(index, prefix=f"-private-{index}")).join()
+            log._peers = []
+        await lab.save_step(0)
+        with pytest.raises(DivergedLogError, match="another copy of this coordinator has stored entry 2"):
+            await lab.save_step(1)
+        assert lab.logs[1].replica.state.step == 0
+        await lab.open_log(0, lab.logs[0].replica.archive, "-private-0").join()
+        await lab.save_step(0)
+        await lab.open_log(1, prefix="-private-1").join()
+        assert lab.logs[1].replica.position == lab.logs[0].replica.position
+
+    lab.run(run_case)
+
+
 def test_no_run_is_created_before_every_referee_has_shown_its_log(lab):
     async def run_case():
         await lab.assert_agreement(0)
@@ -252,7 +272,8 @@ def test_fenced_lab_acknowledges_nothing_and_its_last_entry_forks_nothing(lab, i
             await lab.open_log(0).join()
         with pytest.raises(stored_log.FencedError, match="belongs to another run"):
             await lab.open_log(0, generation=8).join()
-        await (successor := lab.open_log(0, prefix="-restored", generation=7)).join()
+        (successor := lab.open_log(0, prefix="-restored", generation=7))._peers = []
+        await successor.join()
         assert successor.replica.state.step == int(is_entry_first)
         assert len(await stored_log.fetch_entries(lab.store, LogPosition())) == successor.replica.entry_count == 3
 

@@ -185,9 +185,11 @@ class ReplicatedLog:
 
     async def _store_last_entry(self, position: LogPosition, encoded_entries: Sequence[bytes]) -> None:
         generation, position = self._description.generation, _advance_position(position, encoded_entries[:-1])
-        await stored_log.put_entry(self._store, generation, position, encoded_entries[-1])
+        end = await stored_log.put_entry(self._store, generation, position, encoded_entries[-1])
         await stored_log.check_generation(self._store, generation)
-        self._record_stored_count(position.entry_count + 1)
+        if self._description.store and not self._peers:  # A copy of this directory has an ordered log of its own.
+            await stored_log.check_sole_entry(self._store, end)
+        self._record_stored_count(end.entry_count)
 
     def _record_stored_count(self, entry_count: int) -> None:
         self._stored_count = max(self._stored_count, entry_count)
@@ -195,7 +197,9 @@ class ReplicatedLog:
 
     async def _require_stored(self, position: LogPosition, holder: str) -> None:
         if not await stored_log.contains_position(self._store, position):
-            raise DivergedLogError(f"the store lacks entry {position.entry_count - 1} of {holder}; {_OLD_STORE_HINT}")
+            message = f"the store lacks entry {position.entry_count - 1} of {holder}; {_OLD_STORE_HINT}"
+            is_final = self._description.store or not self._peers  # Otherwise an absent machine may have the entry.
+            raise DivergedLogError(message) if is_final else UnavailableError(message)
 
     async def _handle_count(self, connection: Connection, message: CountEntries) -> int:
         if message.needs_quorum or self._is_fenced:

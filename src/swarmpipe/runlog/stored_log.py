@@ -1,5 +1,6 @@
 """The log's copy in the store, its stage records, and the generations that fence a replaced lab."""
 
+import contextlib
 import itertools
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -74,6 +75,15 @@ async def check_generation(store: Store, generation: int) -> None:
         raise FencedError(f"the store has generation={stored}, and this lab has {generation}: {cause}")
 
 
+async def check_sole_entry(store: Store, position: LogPosition) -> None:
+    """Of two writers that call this after they have put different entries before position, at most one passes."""
+    entry_index = position.entry_count - 1
+    with contextlib.suppress(DivergedLogError):
+        if (await _select_entry_key(store, await _list_candidates(store, entry_index))).digest == position.digest.hex():
+            return
+    raise DivergedLogError(f"another copy of this coordinator has stored entry {entry_index}; run only one of them")
+
+
 async def put_records(store: Store, records: Sequence[bytes]) -> None:
     await map_concurrently(lambda record: store.put(get_record_key(hash_bytes(record)), record), records)
 
@@ -107,7 +117,8 @@ async def append_entries(store: Store, generation: int, position: LogPosition, e
     if not await contains_position(store, position) or await fetch_entries(store, position, 1):
         raise DivergedLogError(f"the store's log does not end after {position.entry_count} entries")
     if position.entry_count:
-        last_key = (await _list_entry_keys(store, position.entry_count - 1))[0]
+        last_keys = await _list_candidates(store, position.entry_count - 1)
+        last_key = next(key for key in last_keys if key.digest == position.digest.hex())
         await store.put(
             last_key._replace(generation=generation).format(), await _require_object(store, last_key.format())
         )
@@ -120,8 +131,8 @@ async def append_entries(store: Store, generation: int, position: LogPosition, e
 async def contains_position(store: Store, position: LogPosition) -> bool:
     if position.entry_count == 0:
         return True
-    keys = await _list_entry_keys(store, position.entry_count - 1)
-    return bool(keys) and keys[0].digest == position.digest.hex()
+    keys = await _list_candidates(store, position.entry_count - 1)
+    return any(key.digest == position.digest.hex() for key in _select_latest_keys(keys))
 
 
 async def _require_object(store: Store, key: str) -> bytes:
@@ -146,14 +157,21 @@ async def _list_entry_keys(store: Store, start: int) -> list[EntryKey]:
 
 async def _select_entry_key(store: Store, keys: list[EntryKey]) -> EntryKey:
     """A fenced lab, or one whose ordered log lost its end, can leave an entry that nobody acknowledged."""
-    generation, next_index = max(key.generation for key in keys), keys[0].entry_index + 1
-    keys = [key for key in keys if key.generation == generation]
-    if len(keys) > 1:
-        later_keys = map(
-            EntryKey.parse, await store.list_keys(_get_directory(next_index), _get_entry_prefix(next_index))
-        )
-        parents = {key.parent for key in later_keys if key.entry_index == next_index}
-        keys = [key for key in keys if key.digest[:8] in parents]
-    if len(keys) != 1:
-        raise DivergedLogError(f"the store has several contents for entry {next_index - 1} of the log")
-    return keys[0]
+    if len(keys := _select_latest_keys(keys)) == 1:
+        return keys[0]
+    parents = {key.parent for key in await _list_candidates(store, keys[0].entry_index + 1)}
+    if len(continued := [key for key in keys if key.digest[:8] in parents]) == 1:
+        return continued[0]
+    raise DivergedLogError(
+        f"the store has several contents for entry {keys[0].entry_index} of the log; start the coordinator whose "
+        f"archive has it, or if none has, delete all but one of {', '.join(key.format() for key in keys)}"
+    )
+
+
+def _select_latest_keys(keys: list[EntryKey]) -> list[EntryKey]:
+    return [key for key in keys if key.generation == max(other.generation for other in keys)]
+
+
+async def _list_candidates(store: Store, entry_index: int) -> list[EntryKey]:
+    keys = map(EntryKey.parse, await store.list_keys(_get_directory(entry_index), _get_entry_prefix(entry_index)))
+    return [key for key in keys if key.entry_index == entry_index]

@@ -1,0 +1,79 @@
+# The store
+
+## Problem
+
+In 0.5.0, five kinds of directory held a copy of the log, and repaired or cross-checked each other. Stage records went to a majority of the
+archives before their entry, entries only to etcd and then to whoever followed, and weights to one or two referees. A restore had to guess which copy was true.
+The goal was one place that has everything that anyone was told of, with no further service by default.
+
+## Options
+
+### Who replicates
+
+| Option | Why not |
+|---|---|
+| Require an S3 service | `make demo` and a pilot would need SeaweedFS. It also took 20 s after each start to accept concurrent puts (measured) |
+| Put objects in etcd | Terabytes |
+| **A majority of directories, or a bucket** | Chosen. Keys are immutable, so overlapping quorums suffice |
+
+The first version let each referee write to the majority itself. A referee that reaches only one coordinator of a connected majority could then
+save nothing, against the partition promise. Now everything but a coordinator uses a gateway in any coordinator. The referee uploads once instead of three times, and
+only coordinators have S3 credentials. The cost is that the gateway's coordinator forwards those bytes. A slow large request is hedged only if a small probe also fails;
+hedging by time alone would multiply the traffic of a link that is merely full.
+
+### Files and their index
+
+| Option | Why not |
+|---|---|
+| Only files | A listing or a comparison of two nodes reads whole directories |
+| Only SQLite | One corrupt page endangers many objects, and a single coordinator has no second copy |
+| **Files, and a SQLite index that can be rebuilt from them** | Chosen. A put costs three syncs: file, directory, index |
+
+The index is an append-only table of changes. A peer keeps a cursor into it, so a start reads only what changed. Each row has a random tag: an old image
+reuses sequence numbers but never the tags, so a peer's cursor exposes it. A key's version is odd while it is present and even after a deletion, so that a
+lagging node cannot bring it back, and a later put works as it does in S3.
+
+Wrong guesses:
+
+- Listings first returned deleted keys too, and the client merged the versions. Retention deletes about 10 million keys in a `20b` run (projected), and lists them at every release. Now nodes list
+  present keys, and the client asks only for those on which they differ: 0.227 s became 0.002 s over 20,000 deleted keys (measured).
+- A refill first committed each object to the index. One commit for each page took it from 46 to 14 s for 5,400 objects, 537 MB and 20,000 deletions (measured, once each, on a loaded machine).
+- Unsynced index commits during a refill would be faster still, but a peer's cursor could then point at a row that a power cut removes, and an intact disk would count as old.
+
+### When a restarted node votes
+
+Requiring every peer after each start would be safe against any old image. But with one machine lost, the restart of another would stop the lab for good.
+So a node needs all peers only if its disk is empty or a peer's cursor exposes it. One case remains, and the seeded search found it in 1 of 160 runs with
+dense faults (simulated): C is down, A and B store an entry, A returns with an earlier image, and B is down. A and C cannot tell this from a power cut at the time of the image.
+An archive or etcd that has the entry then makes the coordinator wait for B. The first version exited there, although B's return heals it.
+
+### Fencing
+
+| Option | Why not |
+|---|---|
+| Create-if-absent on the next index | A majority of directories cannot offer it without consensus: two writers can each win one node. SeaweedFS 4.18 did honour `If-None-Match` (1 winner of 20, measured), and Amazon documents it, but other services vary |
+| **A marker that each side writes before it reads the other's** | Chosen. It needs only consistent listings, and costs one listing for each entry |
+
+An entry's key has its index, generation, parent and chained digest, so two contents never share a key. The reader takes the highest generation, and among
+equals the one that has a successor. A restore stores the entry that it adopts again under its own generation; otherwise an interrupted earlier restore could outrank it.
+A single coordinator on a bucket has a private SQLite log, so a running copy of its directory is ordered by nothing. It therefore also lists its index after the put.
+
+Every follower first stored each entry again before applying it. SeaweedFS delays two concurrent puts of one key by about 1 s (measured), so followers now
+wait 0.2 s for the writer's word, and store the entry only without it. SeaweedFS also lists the keys under `a/` before `a-b`, and omits those under an offset that names a directory,
+so the client shortens the offset and filters.
+
+### One coordinator
+
+Its store shares its disk, so an old image is consistent in itself. The plan was to drop both the wait for a referee and the workers' receipts. Steps would still be safe, because a commit needs a referee
+and three workers, and they show what they know. But an invite or an admission could be acknowledged on the image before the referee's first poll. So the wait stays for this one configuration, as a condition of `append`
+that the referee's ordinary poll satisfies. The issue of a key is exempt, or a lost referee could never be replaced. Receipts stay too, since they are the only witness if every disk of the lab is old.
+
+### A silent coordinator
+
+`CoordinatorClient` remembered a coordinator for each message type, and waited 3 s for a silent one. Each coordinator now has its own retry loop, which starts after 0.25 s or the previous one's failure.
+Sorting by the log's leader would have needed the state in every caller, and would still wait during an election.
+
+## Figures
+
+Measured with `benchmarks/store.py --object-count 1000000`: three nodes and the client in one process, on three cores and one disk of a machine with a load average near 100.
+

@@ -140,9 +140,10 @@ class StoreNode:
         directory, run_in_thread = self._directory, self.member.run_in_thread
         copied: list[tuple[str, int]] = []
 
-        async def list_new_keys() -> list[str]:
+        async def list_new_keys() -> dict[str, int]:
+            """Return their stored versions."""
             stored = await run_in_thread(directory.get_versions, versions) if versions else []
-            return [key for key, old in zip(versions, stored, strict=True) if is_repair or versions[key] > old]
+            return {key: old for key, old in zip(versions, stored, strict=True) if is_repair or versions[key] > old}
 
         async def copy_file(key: str) -> None:
             copy = await self._fetch_copy(peer, key) if is_present(versions[key]) else ObjectCopy(versions[key])
@@ -153,7 +154,12 @@ class StoreNode:
         if await list_new_keys():
             async with self._copy_lock:
                 try:
-                    await map_concurrently(copy_file, await list_new_keys(), MAX_TRANSFER_COUNT)
+                    stored = await list_new_keys()
+                    file_keys = {
+                        key: old for key, old in stored.items() if is_present(old) or is_present(versions[key])
+                    }
+                    copied += [(key, versions[key]) for key in stored if key not in file_keys]
+                    await map_concurrently(copy_file, list(file_keys), MAX_TRANSFER_COUNT)
                 finally:
                     if copied:
                         await run_in_thread(directory.record_changes, copied.copy())

@@ -5,6 +5,7 @@ Set TMPDIR to a RAM disk, PYTHONHASHSEED=0 and OMP_NUM_THREADS=1.
 """
 
 import argparse
+import asyncio
 import gc
 import json
 import random
@@ -18,14 +19,24 @@ from unittest import mock
 import msgspec
 
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from swarmpipe.testbed.cheaters.base import Dishonest
+from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.settings import SimulationSettings, get_polling_constants
+from swarmpipe.worker.replica import Replica
 
 STAGE_COUNT = 24
 STRATEGIES = ("noise_activation", "flip_gradient", "zero_activation", "noise_activation", "flip_gradient")
 REPORT_KEYS = ("saved_step_count", "goodput_tokens_per_s", "falsified_saved_hop_count", "honest_unpaid_fraction")
+
+
+class IgnoreFetches(Dishonest, Replica):
+    async def handle_fetch(self, connection, request):
+        if self.plan.is_active():
+            await asyncio.Event().wait()
+        return await super().handle_fetch(connection, request)
 
 
 def create_scenario(seed: int, duration_s: float, probability: float, dataset: Path) -> Scenario:
@@ -67,7 +78,10 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=float, default=300.0)
     parser.add_argument("--probability", type=float, default=1.0, help="0 is the control")
+    parser.add_argument("--silent", action="store_true", help="the forgers serve no evidence, so they get no flag")
     arguments = parser.parse_args()
+    for strategy in set(STRATEGIES) if arguments.silent else ():
+        COMPONENTS[strategy] = (*COMPONENTS[strategy], IgnoreFetches)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)

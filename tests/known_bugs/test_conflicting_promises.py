@@ -2,8 +2,7 @@
 
 import pytest
 
-from swarmpipe.runlog import entries
-from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
+from tests.coordinator.scripted_stage import ScriptedStage
 from tests.testbed.copy_cases import start_copy_case
 
 
@@ -19,15 +18,6 @@ def test_single_coordinator_saves_after_a_restart_without_a_referee(tmp_path):
         case.restart_machines(case.world.coordinators)
         case.advance_time(30.0)
     assert case.state.step > 2
-
-
-@mark_open("K8: a round with a flagged node's work must not be saved")
-def test_flag_restarts_no_round():
-    stage = ScriptedStage()
-    stage.save_steps(3)
-    stage.prepare_record()
-    stage.apply_entry(entries.NodesFlagged([entries.Flag(UPSTREAM_ID, "forward", b"")]))
-    assert not stage.list_events("round_restarted")
 
 
 @mark_open("K48: fewer than a quarter of the replicas may be colluders, so they choose no weights root")

@@ -44,7 +44,7 @@ def compare_with_calm_run(directory, strategy):
     )
 
 
-@mark_open("leads-10: a drain for SIGTERM or a cap loses hops during a pause for divergence")
+@mark_open("leads-10: a drain for SIGTERM or a cap loses the hops that missed the last step of a pause")
 def test_drain_during_a_pause_loses_no_hop(tmp_path):
     with start_honest_case(tmp_path) as case:
         worker = start_drain(case, machine := pause_with_unsaved_hops(case))

@@ -9,7 +9,7 @@ from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus
 from swarmpipe.replication.retention import list_milestones
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
-from swarmpipe.runlog.messages import RecordAudits, StagePrepared, StageStatus
+from swarmpipe.runlog.messages import StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
 from tests.runlog.test_state import CONFIG, create_record, save_step
 
@@ -155,21 +155,18 @@ def test_resume_accepts_a_diverged_loss_and_a_rollback_ends_the_pause():
     assert find_divergence(state, state.step - 1, math.inf) == state.stop_reason == ""
 
 
-def test_run_ends_at_total_steps_once_every_stage_is_settled_and_the_referee_has_the_weights():
+def test_run_ends_at_total_steps_once_every_stage_is_settled_and_the_last_step_is_evaluated():
     state = create_state(total_steps=3)
     measure_losses(state, [3.0] * 2)
     save_step(state)
     assert "training ended" in state.find_record_fault(create_record(state, 0))
-    leader = Leader(state, {}, 0.0)
+    leader = Leader(state, statuses := {}, 0.0)
     state.apply_entry(propose_entry(leader))
     assert state.phase == "settling"
     for index in range(CONFIG.model.stage_count):
         assert propose_entry(leader) is None
-        entry = entries.AuditsRecorded(index, entries.AuditOutcomes(), True)
-        leader.pending_audits[index] = RecordAudits(entry, state.entry_count)
-        state.apply_entry(propose_entry(leader))
-        leader.handle_entry(entry, 0.0)
-    assert propose_entry(leader) is None and "the referee must copy" in state.stop_reason
+        statuses[index] = StageStatus(index, [], "", 0.0, 0.0, is_settled=True)
+    assert propose_entry(leader) is None and "held-out loss" in state.stop_reason
     state.apply_entry(entries.HeldoutMeasured(3, 3.0))
     state.apply_entry(propose_entry(leader))
     assert state.phase == "finished" and propose_entry(leader) is None

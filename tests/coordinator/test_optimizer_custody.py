@@ -192,8 +192,8 @@ def test_overdue_replica_hands_over_the_states_that_only_it_holds(stage):
     for member in list(stage.members.values())[1:]:
         member.roots -= roots
         member.register()
-    checks = stage.supervisor.audits._checks
-    checks.excluded_ids, checks._update_exclusions = {100}, lambda: None
+    checks = stage.supervisor.audits._log
+    checks.excluded_ids, checks.update_exclusions = {100}, lambda: None
     assert all(work.node_id != 100 for work in save_continuous_step(stage).work)
     assert all(tile.aggregator_id != 100 for tile in save_continuous_step(stage).tiles)
 
@@ -257,7 +257,7 @@ def test_flag_in_another_stage_refuses_the_unsaved_work_and_keeps_the_states(sta
     stage.apply_entry(entries.FlagOverturned(UPSTREAM_ID))
     for member in stage.context.members.values():
         assert [update.refusal for update in member.submitted.values()] == ["flagged_dependency"]
-        member.submitted.clear()  # Its script then submits a new update, as a worker does after it has dropped one.
+    assert not stage.save_steps()[0].has_work  # An overturn admits no work of the same version either.
     save_continuous_step(stage)
 
 

@@ -17,6 +17,7 @@ def test_update_from_before_a_change_of_the_arithmetic_is_stale(version, expecte
     state.find_refusal = lambda *arguments: RunState.find_refusal(state, *arguments)
     state.batches.find_conflict.return_value = None
     state.depends_on_flagged.return_value = False
-    state.ledger.get_balance.return_value = MagicMock(expiry_step=-1, is_forfeited=lambda _: False)
+    state.ledger.get_balance.return_value = MagicMock(is_forfeited=lambda _: False)
+    state.ledger.list_overturned_ids.return_value = set()
     update = MagicMock(refusal=None, header=MagicMock(version=version, arithmetic="bf16"))
     assert find_refusal(state, 0, update, set()) == expected

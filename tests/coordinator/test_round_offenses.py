@@ -187,7 +187,7 @@ def test_holders_have_three_accounts_even_if_one_account_has_most_hosts():
     assert {118, 119} < {holder.node_id for holder in record.holders}
     holders = [entries.Holder(node_id, f"host-{node_id}") for node_id in (100, 101, 119)]
     assert "on 2 hosts" in stage.state.find_record_fault(
-        msgspec.structs.replace(stage.prepare_record(), holders=holders)
+        msgspec.structs.replace(record, step=1, update_root=b"update", holders=holders)
     )
 
 

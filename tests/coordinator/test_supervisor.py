@@ -14,6 +14,7 @@ from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.referee_messages import CandidateStatus
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.weights_tree import create_proof
@@ -23,6 +24,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import BatchLease, ReplicaStatus, StagePrepared, StageStatus, StageTraffic
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from tests.coordinator.test_lifecycle import create_prepared
 from tests.verification.audit_harness import create_submission
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "screening": False})
@@ -76,6 +78,8 @@ class Stage:
         snapshot = saved.get_snapshot()
         for node_id in NODE_IDS:
             self.supervisor.handle(node_id, messages.StepStored(self.supervisor.round.round_id, saved.root))
+        candidate = self.supervisor.round.phase.tally.lab_copy.status.candidate
+        self.supervisor.handle_candidate_status(CandidateStatus(candidate, saved.root, "", False))
         for node_id, challenge in self.take_messages(messages.StorageChallenge):
             proof = create_proof(challenge, snapshot.digests, snapshot.chunks[challenge.tile_index])
             self.supervisor.handle(node_id, proof)
@@ -116,8 +120,8 @@ def test_prepared_record_never_names_a_holder_that_has_left():
 def test_leader_commits_only_records_that_a_supervisor_still_repeats(age_s, is_committed):
     stage = Stage()
     record, leader = stage.prove_step(), Leader(stage.state, {}, 0.0)
-    leader.handle_prepared(StagePrepared(0, record), 0.0)
-    leader.handle_prepared(StagePrepared(1, msgspec.structs.replace(record, stage_index=1)), age_s)
+    leader.handle_prepared(create_prepared(leader.state, record), 0.0)
+    leader.handle_prepared(create_prepared(leader.state, msgspec.structs.replace(record, stage_index=1)), age_s)
     assert (leader.propose_entry(age_s, 0.0) is not None) == is_committed
 
 
@@ -236,7 +240,7 @@ def is_flag_proposed(leader, now):
 def test_verdict_is_logged_before_a_prepared_step(now):
     _, record, leader = start_leader_with_flag()
     for index in range(2):
-        leader.handle_prepared(StagePrepared(index, msgspec.structs.replace(record, stage_index=index)), now)
+        leader.handle_prepared(create_prepared(leader.state, msgspec.structs.replace(record, stage_index=index)), now)
     assert is_flag_proposed(leader, now)
     leader.pending_flags.clear()
     assert isinstance(leader.propose_entry(now, 0.0)[0], entries.StepSaved)
@@ -248,7 +252,7 @@ def test_step_interval_follows_the_first_round_trips_at_once():
     record = msgspec.structs.replace(stage.commit_first_step(), step=1, update_root=b"update", work=[work])
     leader = Leader(stage.state, {0: StageStatus(0, [], "", 20.0, 0.0)}, 0.0)
     for index in range(CONFIG.model.stage_count):
-        leader.handle_prepared(StagePrepared(index, msgspec.structs.replace(record, stage_index=index)), 20.0)
+        leader.handle_prepared(create_prepared(leader.state, msgspec.structs.replace(record, stage_index=index)), 20.0)
     entry, _ = leader.propose_entry(20.0, 0.0)
     assert entry.step_interval_s >= 20.0 / CONFIG.pipeline.max_staleness
 
@@ -258,10 +262,10 @@ def test_outage_before_the_first_gradient_does_not_set_the_step_interval():
     work = entries.NodeWork(100, 1, [entries.SavedUpdate(1, b"id", 0, [0], False)], 1.0, {})
     empty_record = msgspec.structs.replace(stage.commit_first_step(), step=1, update_root=b"update")
     leader = Leader(stage.state, {0: StageStatus(0, [], "", outage_s, 0.0)}, 0.0)
-    leader.handle_prepared(StagePrepared(0, empty_record), outage_s)
+    leader.handle_prepared(create_prepared(leader.state, empty_record), outage_s)
     for index in range(1, CONFIG.model.stage_count):
         record = msgspec.structs.replace(empty_record, stage_index=index, work=[work])
-        leader.handle_prepared(StagePrepared(index, record), outage_s)
+        leader.handle_prepared(create_prepared(leader.state, record), outage_s)
     entry, _ = leader.propose_entry(outage_s, 0.0)
     assert entry.step_interval_s < 6 * CONFIG.optimizer.step_interval_s
 
@@ -275,5 +279,5 @@ def test_cutoff_leaves_the_slowest_stage_time_for_hops_and_for_its_submissions(t
     record = msgspec.structs.replace(stage.commit_first_step(), step=1, update_root=b"update", work=[work])
     leader = Leader(stage.state, {1: StageStatus(1, [], "", 0.0, 0.0, traffic)}, 0.0)
     for index in range(CONFIG.model.stage_count):
-        leader.handle_prepared(StagePrepared(index, msgspec.structs.replace(record, stage_index=index)), 4.0)
+        leader.handle_prepared(create_prepared(leader.state, msgspec.structs.replace(record, stage_index=index)), 4.0)
     assert leader.propose_entry(4.0, 0.0)[0].cutoff_delay_s == pytest.approx(expected_delay_s)

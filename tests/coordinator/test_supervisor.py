@@ -149,16 +149,14 @@ def test_silent_member_is_unwired_before_its_session_ends():
     assert stage.list_conditions() == ["working"] * 3
 
 
-def test_connected_holders_are_not_reported_as_offline():
+def test_stage_without_a_synced_replica_says_so():
     stage = Stage()
     stage.commit_first_step()
     stage.advance_time(0.25)
     stage.state.min_version = 1  # no member is synced
     stage.supervisor.round = None
     stage.advance_time(1.5)
-    assert stage.statuses[0].pause_reason.startswith("the holders of step 0 are connected")
-    stage.advance_time(CONFIG.membership.heartbeat_timeout_s, [])
-    assert stage.statuses[0].pause_reason.startswith("no holder of step 0 is online")
+    assert stage.statuses[0].pause_reason.startswith("no connected replica has step 0")
 
 
 def test_first_heartbeat_repeats_the_pushes_that_may_have_overtaken_the_welcome():

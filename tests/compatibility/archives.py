@@ -30,6 +30,7 @@ import msgspec
 from swarmpipe.operations.upgrade.converter import LogConverter
 from swarmpipe.operations.upgrade.source_log import SourceLog
 from swarmpipe.protocol.invite import format_invite, parse_invite
+from swarmpipe.runlog.replica import Replay
 from swarmpipe.storage.archive import Archive
 from tests.cli.commands import run_command
 from tests.cli.deployment import reserve_ports
@@ -73,7 +74,9 @@ def convert_log(node_directory, output_directory):
         contextlib.closing(SourceLog([node_directory / "archive.sqlite"])) as source,
         contextlib.closing(Archive(output_directory / "coordinator-0/archive.sqlite")) as archive,
     ):
-        entries, records = zip(*(converter := LogConverter(source, b"")).iterate_entries(), strict=True)
+        entries, records = zip(
+            *(converter := LogConverter(source, b"", Replay(archive))).iterate_entries(), strict=True
+        )
         archive.put_blobs([record for items in records for record in items])
         archive.append_entries(0, entries)
     return converter.state

@@ -8,7 +8,9 @@ from typing import NamedTuple
 import pytest
 
 from swarmpipe.operations.runs import locate_run
+from swarmpipe.operations.upgrade import stored_run
 from swarmpipe.reports import statements
+from swarmpipe.runlog import replica
 from swarmpipe.runlog.replica import load_state
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import ForkedCommand, wait_until
@@ -56,8 +58,10 @@ def passed_dates(monkeypatch):
 
 
 @pytest.fixture
-def run(request, tmp_path):
+def run(request, tmp_path, monkeypatch):
     stored = RUNS[request.param]
+    monkeypatch.setattr(stored_run, "MAX_BATCH_BYTES", 20_000)  # A small log then has several batches and snapshots.
+    monkeypatch.setattr(replica, "SNAPSHOT_ENTRIES", 30)
     with open_stored_run(stored.archive_name, tmp_path / "run") as port:
         directory = tmp_path / "run" / stored.path
         assert "admin upgrade" in get_error("ledger", "export", directory)

@@ -2,6 +2,7 @@
 
 import argparse
 import functools
+import gc
 from pathlib import Path
 
 from swarmpipe.cli.arguments import Subparsers, add_command
@@ -20,6 +21,8 @@ def add_admin_commands(commands: Subparsers) -> None:
 
 
 def run_upgrade(arguments: argparse.Namespace) -> None:
+    from swarmpipe.coordinator.process import YOUNG_COLLECTION_THRESHOLD
     from swarmpipe.operations.upgrade.directories import upgrade_directory
 
+    gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
     upgrade_directory(arguments.directory, functools.partial(print, flush=True))

@@ -18,6 +18,7 @@ from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import Entry
+from swarmpipe.runlog.replica import Replay
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UserError
 from swarmpipe.storage.log import MAX_ENTRY_BYTES
@@ -30,23 +31,30 @@ MAX_PART_BYTES = MAX_ENTRY_BYTES // 2
 
 
 class LogConverter:
-    """state follows the converted log under this release's rules. It is compared with the earlier rules' result."""
+    """replay starts empty, and follows the new log. After each entry, its totals must be the earlier rules' result."""
 
-    state: RunState
-
-    def __init__(self, source: SourceLog, grant_public_key: bytes) -> None:
-        self._source, self._grant_public_key = source, grant_public_key
+    def __init__(self, source: SourceLog, grant_public_key: bytes, replay: Replay) -> None:
+        self._source, self._grant_public_key, self._replay = source, grant_public_key, replay
         self._entry_counts = [0]  # by the length of the stored log: that of the converted one
         self._period_ends = StoredPeriodEnds()
         self._records: list[bytes] = []  # of the step in conversion
         self._has_removed_pass_key = False  # among the changes that apply with the next step
         self._restore_count = sum(decode(data, Fields)["type"] == "RunRestored" for data in source.iterate_entries())
 
+    @property
+    def state(self) -> RunState:
+        assert self._replay.state is not None
+        return self._replay.state
+
+    @property
+    def converted_fraction(self) -> float:
+        return len(self._entry_counts) / self._source.entry_count
+
     def iterate_entries(self) -> Iterator[tuple[bytes, list[bytes]]]:
         """Yield each encoded entry with its encoded stage records, after applying it to state."""
         stored_entries = self._source.iterate_entries()
         try:
-            yield self._convert_creation(decode(next(stored_entries), Fields)), []
+            yield self._apply_entry(self._convert_creation(decode(next(stored_entries), Fields)))
             for data in stored_entries:
                 self._entry_counts.append(start := self.state.entry_count)
                 fields, steps = decode(data, Fields), (self.state.step, self.state.next_step)
@@ -65,7 +73,7 @@ class LogConverter:
         except (ProtocolError, LookupError, TypeError, ValueError) as error:
             raise UserError(f"entry {len(self._entry_counts) - 1} of the log cannot be converted: {error!r}") from error
 
-    def _convert_creation(self, fields: Fields) -> bytes:
+    def _convert_creation(self, fields: Fields) -> Entry:
         if (version := fields["format_version"]) > LAST_STORED_VERSION:
             raise UserError(f"the log has format version {version}, but its run.json is that of an earlier release")
         values = migrate_values(fields["config"])
@@ -73,9 +81,7 @@ class LogConverter:
             values["probation_audit_rate"] = 1.0  # It was a rate. As a cap, it would let new keys profit.
         self._ledger = (CheckLedger if version == LAST_STORED_VERSION else AuditLedger)(values)
         fields |= {"format_version": entries.LOG_FORMAT_VERSION, "config": values, "is_imported": True}
-        entry = decode(encode(fields | {"grant_public_key": self._grant_public_key}), entries.RunCreated)
-        self.state = RunState.create(entry)
-        return encode(entry)
+        return decode(encode(fields | {"grant_public_key": self._grant_public_key}), entries.RunCreated)
 
     def _convert_entry(self, fields: Fields) -> Iterator[Entry]:
         """Apply the stored entry to the earlier rules of credit, and yield what replaces it."""
@@ -151,7 +157,7 @@ class LogConverter:
 
     def _apply_entry(self, entry: Entry) -> tuple[bytes, list[bytes]]:
         data, records = encode(entry), self._records if isinstance(entry, entries.StepSaved) else []
-        self.state.apply_entry(decode_entry(data), list(map(decode_record, records)))
+        self._replay.apply_entry(decode_entry(data), list(map(decode_record, records)))
         return data, records
 
     def _verify_totals(self, node_ids: set[int]) -> None:

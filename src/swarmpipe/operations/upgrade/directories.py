@@ -18,7 +18,6 @@ from typing import Any
 import msgspec
 
 from swarmpipe.config.run import RUN_KEYS
-from swarmpipe.operations.upgrade.converter import LogConverter
 from swarmpipe.operations.upgrade.run_keys import migrate_values
 from swarmpipe.operations.upgrade.source_log import LOG_FILE_NAMES, SourceLog
 from swarmpipe.operations.upgrade.stored_run import Report, write_evidence, write_log, write_weights
@@ -52,6 +51,7 @@ from swarmpipe.transport.stream import MAGIC
 
 STAGING_NAME = ".upgrade"
 BACKUP_NAME = "before-upgrade"
+MOVED_MARKER_NAME = "moved"  # With it, an archive in the directory is the new one.
 OLD_PATTERNS = (*(f"{name}*" for name in LOG_FILE_NAMES), "stage-*", "evidence", "restored")
 PROBE_TIMEOUT_S = 3.0
 
@@ -118,7 +118,7 @@ def upgrade_directory(directory: Path, report: Report) -> None:
         ):
             if path.exists() and (path.name == STORE_DIRECTORY_NAME or any(path.iterdir())):
                 raise UserError(f"the upgrade writes {path}, which exists; move it away")
-        staged_nodes = [node for node in old_nodes if not node.is_fenced or (needs_store and node.has_store)]
+        staged_nodes = [node for node in old_nodes if needs_store or not node.is_fenced]
         with contextlib.ExitStack() as staging:
             for node in staged_nodes:
                 _remove_staging(node)
@@ -136,7 +136,7 @@ def upgrade_directory(directory: Path, report: Report) -> None:
         _upgrade_scenario(directory / "testbed.json")
         for node in old_nodes:
             _switch_node(node)
-    report(f"Upgraded {', '.join(str(node.path) for node in old_nodes)}.")
+    report(f"Upgraded {', '.join(node.path.absolute().name for node in old_nodes)}.")
     report(f"The earlier release's files are in {BACKUP_NAME}/ of each. Delete those once the upgraded run works.")
 
 
@@ -193,7 +193,7 @@ def _check_lab(directory: Path, nodes: Sequence[Node], holders: Sequence[Node]) 
 
 
 async def _stage_store(directory: Path, nodes: Sequence[Node], holders: Sequence[Node], report: Report) -> RunState:
-    sources = [node.path / (BACKUP_NAME if node.is_current else "") for node in nodes]
+    sources = [path for node in nodes for path in (node.path, node.path / BACKUP_NAME)]
     sources += sorted(directory.glob("workers/*/"))
     secret_path = holders[0].path / SECRET_FILE_NAME
     grant_key = RunSecret(secret_path.read_bytes()).grant_signer.public_key if secret_path.exists() else b""
@@ -206,21 +206,22 @@ async def _stage_store(directory: Path, nodes: Sequence[Node], holders: Sequence
         stack.push_async_callback((store := MajorityStore(list(map(LocalMember, copies)), len(copies))).close)
         archive_path = holders[0].path / STAGING_NAME / ARCHIVE_FILE_NAME
         archive = stack.enter_context(contextlib.closing(Archive(archive_path)))
-        await write_log(store, converter := LogConverter(source, grant_key), archive)
+        state = await write_log(store, archive, source, grant_key, report)
         report("Copying the weights and the evidence.")
-        await write_weights(store, archive, converter.state, sources, report)
-        referee_count = len(holders[0].description.referees) + len(converter.state.added_referees)
+        await write_weights(store, archive, state, sources, report)
+        referee_count = len(holders[0].description.referees) + len(state.added_referees)
         if not holders[0].is_backup and (count := sum(node.role == "referee" for node in nodes)) < referee_count:
             report(
                 f"warning: DIR has {count} of {referee_count} referees, so earlier steps and evidence may be omitted"
             )
-        await write_evidence(store, archive, converter.state, sources, report)
-        for node in holders[1:]:
+        await write_evidence(store, archive, state, sources, report)
+        followers = [node for node in nodes if node.role in ("coordinator", "referee") and not node.is_current]
+        for node in (node for node in followers if node is not holders[0]):
             archive.copy_file(node.path / STAGING_NAME / ARCHIVE_FILE_NAME)
             sync_file(node.path / STAGING_NAME / ARCHIVE_FILE_NAME)
         for copy in copies:
             copy.set_complete(True)
-    return converter.state
+    return state
 
 
 def _describe_run(state: RunState) -> str:
@@ -229,9 +230,9 @@ def _describe_run(state: RunState) -> str:
 
 
 def _switch_node(node: Node) -> None:
-    """The store moves first, so that a repetition does not take the new archive for the old one."""
-    if not (node.path / STORE_DIRECTORY_NAME).exists():
+    if not (marker_path := node.path / STAGING_NAME / MOVED_MARKER_NAME).exists():
         _move_files([path for pattern in OLD_PATTERNS for path in node.path.glob(pattern)], node.path / BACKUP_NAME)
+        write_durably(marker_path, [])
     for name in (STORE_DIRECTORY_NAME, *[ARCHIVE_FILE_NAME] * (not node.is_backup), DESCRIPTION_FILE_NAME):
         _move_files(list((node.path / STAGING_NAME).glob(name)), node.path)
     _remove_staging(node)

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
@@ -9,13 +10,14 @@ from pathlib import Path
 
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.operations.upgrade.converter import LogConverter
+from swarmpipe.operations.upgrade.source_log import SourceLog
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.stored_steps import MissingStepError, load_step, put_snapshot, put_update
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import list_flags
-from swarmpipe.runlog.replica import READ_LIMIT, read_summaries
+from swarmpipe.runlog.replica import READ_LIMIT, Replay, read_summaries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import fetch_entries, put_entry, put_records, write_marker
 from swarmpipe.runtime.errors import UserError
@@ -29,11 +31,13 @@ from swarmpipe.verification.evidence_format import is_evidence_intact, read_evid
 from swarmpipe.verification.evidence_keys import get_evidence_name
 
 MAX_BATCH_BYTES = 32 << 20
+REPORT_INTERVAL_S = 60.0
 Report = Callable[[str], None]
 
 
-async def write_log(store: Store, converter: LogConverter, archive: Archive) -> None:
-    """Also write it to archive, which is empty."""
+async def write_log(store: Store, archive: Archive, source: SourceLog, grant_key: bytes, report: Report) -> RunState:
+    """The empty archive gets the log too, with its snapshots, so that no process has to replay it."""
+    converter, report_time = LogConverter(source, grant_key, replay := Replay(archive)), time.monotonic()
     await write_marker(store, 0)
     position, batch, records, byte_count = LogPosition(), list[tuple[LogPosition, bytes]](), list[bytes](), 0
 
@@ -42,6 +46,8 @@ async def write_log(store: Store, converter: LogConverter, archive: Archive) -> 
         await map_concurrently(lambda item: put_entry(store, 0, *item), batch)
         archive.put_blobs(records)
         archive.append_entries(position.entry_count - len(batch), [entry for _, entry in batch])
+        if replay.is_snapshot_due:
+            replay.save_snapshot()
 
     for entry, entry_records in converter.iterate_entries():
         batch.append((position, entry))
@@ -50,6 +56,11 @@ async def write_log(store: Store, converter: LogConverter, archive: Archive) -> 
         if len(batch) == READ_LIMIT or byte_count > MAX_BATCH_BYTES:
             await write_batch()
             batch, records, byte_count = [], [], 0
+            if time.monotonic() > report_time + REPORT_INTERVAL_S:
+                report(
+                    f"Converted {converter.converted_fraction:.0%} of the entries, up to step {converter.state.step}."
+                )
+                report_time = time.monotonic()
     await write_batch()
     stored_position = LogPosition()
     while stored_entries := await fetch_entries(store, stored_position, READ_LIMIT):
@@ -57,6 +68,7 @@ async def write_log(store: Store, converter: LogConverter, archive: Archive) -> 
             stored_position = stored_position.add_entry(entry)
     if stored_position != position:
         raise UserError(f"the new store returns {stored_position.entry_count} of {position.entry_count} entries")
+    return converter.state
 
 
 async def write_weights(

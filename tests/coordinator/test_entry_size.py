@@ -28,7 +28,7 @@ def append_entry(entry):
         state, lab = create_state(), mock.MagicMock()
         state.apply_entry(entries.RolesAssigned(0, [0, 0]))
         lab.credentials.peer.node_id = FIRST_COORDINATOR_ID
-        service = LeaderService(lab, state, mock.Mock(append=append), mock.Mock(), {}, mock.Mock(), float)
+        service = LeaderService(lab, state, mock.Mock(append=append), mock.Mock(), mock.Mock(), {}, mock.Mock(), float)
         return await service._append(lambda leader: (entry, []))
 
     return asyncio.run(run_leader())
@@ -38,8 +38,8 @@ def append_entry(entry):
     ("entry", "expected"),
     [
         (
-            entries.AuditsRecorded(0, entries.AuditOutcomes(CHECKS), is_settled=True),
-            entries.AuditsRecorded(0, entries.AuditOutcomes(CHECKS[:750]), is_settled=False),
+            entries.AuditsRecorded(0, entries.AuditOutcomes(CHECKS)),
+            entries.AuditsRecorded(0, entries.AuditOutcomes(CHECKS[:750])),
         ),
         (entries.NodesFlagged(FLAGS), entries.NodesFlagged(FLAGS[:750])),
         (entries.NodesAdmitted(NODES), entries.NodesAdmitted(NODES[:250])),

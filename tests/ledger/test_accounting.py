@@ -33,7 +33,7 @@ def test_update_stays_pending_until_later_credit_deters_its_forgery(log):
 def test_update_stays_pending_until_it_or_a_later_one_has_passed_a_check(log):
     log.save_step(log.create_work(100, [1] * 10), checks=complete_check(100, 1000))
     assert log.get_amounts(100) == (0, 10, 0), "an early pass confirms nothing that is saved with or after it"
-    log.save_step(checks=complete_check(100, -1) + complete_check(100, 9, "cancelled"))
+    log.save_step(checks=complete_check(100, -1))
     assert log.get_amounts(100) == (0, 10, 0)
     log.save_step(log.create_work(100, [1] * 10), checks=complete_check(100, 8))
     assert log.get_amounts(100) == (8, 12, 0)

@@ -1,7 +1,9 @@
-"""A forger that serves no screen gets no value saved after the first screen has timed out."""
+"""A forger that serves no screen gets no work after the timeouts of one peer and the referee."""
 
 import asyncio
 
+from swarmpipe.coordinator.audit.screening import MIN_TIMEOUT_S
+from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
@@ -17,15 +19,19 @@ class IgnoreFetches(Dishonest, Replica):
         return await super().handle_fetch(connection, request)
 
 
-def test_no_round_after_the_first_timeout_depends_on_a_silent_forger(tmp_path, monkeypatch):
+def test_silent_forger_is_paused_after_two_timeouts(tmp_path, monkeypatch):
     monkeypatch.setitem(COMPONENTS, "noise_activation", (NoiseActivation, IgnoreFetches))
     with start_case(tmp_path, "noise_activation", replica_count=5, stage=0, start_s=8.0) as case:
         records, (forger_id,) = [], case.list_cheater_ids()
         case.oracle.listeners.append(lambda entry, saved: records.extend(saved))
         case.wait_for_steps(16)
-    screens = (event for event in case.list_events("audit_verdict") if event["kind"] == "screen")
-    timeout_time = min(event["time"] for event in screens if event["outcome"] == "unanswered")
-    # The other supervisor needs one StageStatus.
-    steps = {event["step"] for event in case.list_events("round_started") if event["time"] < timeout_time + 0.3}
-    later_records = [record for record in records if record.step not in steps and record.has_work]
+    verdicts = (event for event in case.list_events("audit_verdict") if event["kind"] == "screen")
+    timeouts = [(event["time"], event["verifier_id"]) for event in verdicts if event["outcome"] == "unanswered"]
+    pause_time = min(time for time, verifier_id in timeouts if verifier_id == REFEREE_ID)
+    assert pause_time < min(timeouts)[0] + MIN_TIMEOUT_S + 1
+    step = max(event["step"] for event in case.list_events("round_started") if event["time"] < pause_time)
+    assert not any(work.node_id == forger_id and work.updates for r in records if r.step > step for work in r.work)
+    # Its values that are in flight become stale.
+    later_records = [record for record in records if record.step > step + 1 + case.state.config.pipeline.max_staleness]
     assert later_records and all(forger_id not in unpack_ids(record.dependencies) for record in later_records)
+    assert case.sum_credit([forger_id]) == 0

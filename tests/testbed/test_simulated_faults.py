@@ -6,7 +6,7 @@ import itertools
 import msgspec
 import pytest
 
-from swarmpipe.protocol.audit_messages import AuditAssignment, ScreenTask
+from swarmpipe.protocol.audit_messages import AuditAssignment, UpdateTask
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.referee_messages import RefereeStarted
 from swarmpipe.runlog.entries import FinishRequested, RollbackRequested
@@ -22,6 +22,7 @@ from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.testbed.simulation.nodes import operate_run
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings
+from tests.testbed.trust_cases import remove_peers, suspend_checks
 
 
 @pytest.fixture
@@ -147,22 +148,22 @@ def test_penalties_and_samples_reach_the_log_while_no_step_is_saved(simulation):
     assert state.step == 0
 
 
-def test_tasks_are_repeated_when_the_connection_to_the_referee_is_reset(simulation, monkeypatch):
-    monkeypatch.setattr("swarmpipe.coordinator.audit.check_table.MAX_OPEN_TASKS", 0)  # Otherwise a peer takes it over.
+def test_tasks_are_repeated_when_the_connection_to_the_referee_is_reset(simulation):
     world, task_ids = simulation.world, []
     (endpoint,) = world.network.endpoints[world.machines[REFEREE_NAME]]
 
     def lose_assignment(connection, assignment):
-        if isinstance(assignment.task, ScreenTask):
+        if not isinstance(assignment.task, UpdateTask):
             return
         task_ids.append(assignment.task_id)
         if len(task_ids) == 1:
             connection.close()
 
     endpoint.register(AuditAssignment, lose_assignment, ["coordinator"])
-    simulation.wait_until(lambda: task_ids, lambda: "a task")
-    world.scheduler.run_until(world.scheduler.now + 1)
-    assert task_ids.count(task_ids[0]) == 2
+    with remove_peers():
+        simulation.wait_until(lambda: task_ids, lambda: "a task")
+        world.scheduler.run_until(world.scheduler.now + 1)
+    assert task_ids.count(task_ids[0]) == 3  # after the reset, and again when the referee answers a poll
 
 
 def test_moved_worker_serves_the_steps_of_its_open_audits_until_they_are_closed(tmp_path):
@@ -170,24 +171,20 @@ def test_moved_worker_serves_the_steps_of_its_open_audits_until_they_are_closed(
     run |= {"audit_rate": 1.0, "rebalance_after_s": 0.0}
     scenario = Scenario(duration_s=100, run=run, swarm=SwarmTable(replicas_per_stage=[4, 3]))
     simulation = Simulation(SimulationSettings(scenario=scenario), tmp_path)
-    world, oracle, referee = simulation.world, simulation.oracle, simulation.world.machines[REFEREE_NAME]
+    world, oracle = simulation.world, simulation.oracle
     with simulation.enter_environment():
         simulation.start_swarm()
         nodes = oracle.state.nodes
-        world.kill_machine(referee, is_silent=False)
-        request = FetchChunks(oracle.state.stages[0].history[0].weights_root, 0, 1, False)  # of step 0
-        simulation.wait_until(lambda: oracle.step >= 1, lambda: "step 1")
-        first_machines = [machine for machine in world.workers if machine.node.stage_index == 0]
-        world.network.partitions += [Partition([a], [b]) for a, b in itertools.permutations(first_machines, 2)]
-        first_ids = {node_id for node_id, node in nodes.items() if node.stage_index == 0}
-        world.kill_machine(next(machine for machine in world.workers if machine.node.stage_index == 1), False)
-        simulation.wait_until(lambda: oracle.entry_counts["NodesMoved"], lambda: "a move")
-        world.network.partitions.clear()
-        (mover_id,) = (node_id for node_id in first_ids if nodes[node_id].stage_index == 1)
-        mover, last_step = world.machines[nodes[mover_id].account], oracle.step + 4
-        simulation.wait_until(lambda: oracle.step >= last_step, lambda: f"step {last_step}")
-        assert any(mover.worker.replica.read_stored_chunks(request).chunks)
-        world.start_machine(referee)
+        with suspend_checks():
+            request = FetchChunks(oracle.state.stages[0].history[0].weights_root, 0, 1, False)  # of step 0
+            simulation.wait_until(lambda: oracle.step >= 1, lambda: "step 1")
+            first_ids = {node_id for node_id, node in nodes.items() if node.stage_index == 0}
+            world.kill_machine(next(machine for machine in world.workers if machine.node.stage_index == 1), False)
+            simulation.wait_until(lambda: oracle.entry_counts["NodesMoved"], lambda: "a move")
+            (mover_id,) = (node_id for node_id in first_ids if nodes[node_id].stage_index == 1)
+            mover, last_step = world.machines[nodes[mover_id].account], oracle.step + 4
+            simulation.wait_until(lambda: oracle.step >= last_step, lambda: f"step {last_step}")
+            assert any(mover.worker.replica.read_stored_chunks(request).chunks)
         simulation.wait_until(lambda: not (mover.directory / "stage-0").exists(), lambda: "the removal of stage 0")
         assert oracle.state.ledger.get_credit(mover_id).void == 0
 

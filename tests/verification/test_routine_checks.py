@@ -189,3 +189,14 @@ def test_check_that_a_lossy_restore_has_reopened_holds_the_escrow_but_pauses_nob
     harness.report_all("withheld")
     harness.record_outcomes()
     assert harness.get_credit().held and not (harness.audits.excluded_ids or harness.get_retention().unserved_ids)
+
+
+def test_registration_with_the_last_update_of_a_former_node_id_opens_no_check():
+    """A restore that lacks a node's admission gives it a new id."""
+    harness = Harness(**RARE_SAMPLES)
+    harness.submit(103)
+    harness.save_step()
+    harness.start_scheduler()
+    harness.register_member(SUBJECT_ID, harness.submission.header)
+    end_training(harness)
+    assert not harness.count_tasks()

@@ -25,7 +25,7 @@ RefusalReason = Literal[
     "wrong_arithmetic",
     "forfeited",
 ]
-CheckOutcome = Literal["passed", "cancelled", "forfeited"]
+CheckOutcome = Literal["passed", "forfeited"]
 Segment = tuple[int, int]  # A step whose snapshot is in the store, and the last one that its updates rebuild.
 Duty = Literal["aggregate", "hold", "audit", "wire"]
 

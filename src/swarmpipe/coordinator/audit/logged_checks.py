@@ -289,9 +289,9 @@ class CheckLog:
             if is_handed_over or self._is_closed_in_log(check.node_id, check.task_id):
                 self._remove_check(check)
         for logged in state.ledger.iterate_open_checks():
-            opened = logged.opened  # An upgrade leaves the task empty, and such a check only holds the escrow.
+            opened = logged.opened
             is_known = opened.check_id in self.checks or self._has_result(opened.node_id, opened.check_id)
-            if opened.task and not is_known and state.nodes[opened.node_id].stage_index == stage_index:
+            if not is_known and state.nodes[opened.node_id].stage_index == stage_index:
                 self._add_check(self._restore_check(logged))
         self.update_exclusions()
 

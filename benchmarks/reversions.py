@@ -18,25 +18,22 @@ from unittest import mock
 
 import pytest
 from msgspec.structs import replace
-from swarmpipe.runlog.credit.balance import Balance
 
 from swarmpipe.audit.sampling import Sampler
-from swarmpipe.coordinator.audit.check_table import CheckTable
-from swarmpipe.coordinator.audit.screening import ScreenTable
+from swarmpipe.coordinator.audit import check_table
+from swarmpipe.coordinator.audit.screening import Screens
 from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.offenses import OffenseTracker
-from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor import aggregators, grants, holders
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
+from swarmpipe.ledger.escrow import Escrow
 from swarmpipe.protocol import hop_rules, hosts
-from swarmpipe.protocol.audit_messages import Verdict
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.work import Receipt
-from swarmpipe.runlog import state
+from swarmpipe.runlog import state, stored_log
 from swarmpipe.runlog.batches import BatchTable
-from swarmpipe.runlog.credit import accounting, escrow
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.cheaters.names import STRATEGIES
@@ -101,10 +98,6 @@ async def pass_every_tile(original, context, task):
     return None
 
 
-def pass_unjudged_audit(original, table, check, outcome, kind, reason):
-    table._pass_check(check, Verdict("passed"))
-
-
 def assign_no_backup(original, *arguments):
     return dataclasses.replace(original(*arguments), backup_target=None)
 
@@ -121,11 +114,17 @@ async def store_blobs_locally(original, log, blobs):
     log.replica.archive.put_blobs(blobs)
 
 
-def expire_during_outage(original, table, check):
-    """The deadline then counts the time for which the referee delays a check."""
-    original(table, check)
-    if check.progress.was_delayed:
-        table._close_unserved(check, "expired", "deadline", "the deadline passed")
+def pass_unanswered_check(original, state, event):
+    return "passed" if event == "unanswered" else original(state, event)
+
+
+def count_updates(original, escrow, audit_rate, has_stopped):
+    """The escrow is released after 100 updates, however little they are worth."""
+    return original(escrow, audit_rate, has_stopped or len(escrow.lots) > 100)
+
+
+async def store_no_records(original, store, records):
+    return None
 
 
 def restart_sequences(original, worker, welcome):
@@ -148,30 +147,27 @@ REVERSIONS: dict[str, list[Patch]] = {
     ],
     "false_heartbeat": [(Sampler, "sample_work", trust_reported_step)],
     "padded_update": [(GrantTable, "read_submission", check_only_dependencies)],
-    "escrow_counts_updates": [
-        (accounting, "release_credit", lambda _, *values: escrow.release_unpriced_credit(*values))
-    ],
+    "escrow_counts_updates": [(Escrow, "release_credit", count_updates)],
     "partial_weight_gradient": [(updates, "_compare_root", do_nothing)],
     "holders_on_one_host": [(module, "select_independent", count_every_holder) for module in (hosts, holders)],
     "withhold_tiles": [
         (OffenseTracker, "record_offense", functools.partial(forget_offenses, TILE_OFFENSES)),
         (Round, "_schedule_review", do_nothing),
     ],
-    "withhold_evidence": [(CheckTable, "_close_unserved", pass_unjudged_audit)],
+    "withhold_evidence": [(check_table, "get_next_state", pass_unanswered_check)],
     "forged_momentum": [
         (verifier, "verify_tile", pass_every_tile),
         (OptimizerLineage, "apply_flag", do_nothing),
     ],
     "flagged_work_in_momentum": [(OptimizerLineage, "apply_flag", do_nothing)],
     "unjudged_audit_is_paid": [
-        (CheckTable, "_close_unserved", pass_unjudged_audit),
+        (check_table, "get_next_state", pass_unanswered_check),
     ],
     "power_cut_voids_credit": [(EvidenceStore, "_sync_bundles", do_nothing)],
     "no_state_backup": [(aggregators, "TileAssignment", assign_no_backup)],
-    "audit_expires_early": [(CheckTable, "_expire_attempt", expire_during_outage)],
     "restarted_worker_is_idle": [(Worker, "_start_replica", restart_sequences)],
-    "unanswered_screen": [(CheckTable, "open_check", do_nothing)],
-    "branch_on_reason": [(ScreenTable, "_select_task", branch_on_reason)],
+    "unanswered_screen": [(Screens, "continue_exactly", do_nothing)],
+    "branch_on_reason": [(Screens, "_select_task", branch_on_reason)],
     # Damage and framing that the search found
     "duplicate_forward": [(OffenseTracker, "record_edge", do_nothing)],
     "oversized_repair": [
@@ -180,18 +176,18 @@ REVERSIONS: dict[str, list[Patch]] = {
     "abort_and_reconnect": [(StageWiring, "record_session", do_nothing)],
     # The mechanisms of the five promises
     "storage_proof": [(holders, "is_proof_valid", lambda *arguments: True)],
-    "record_majority": [(ReplicatedLog, "_replicate_blobs", store_blobs_locally)],
+    "record_majority": [(stored_log, "put_records", store_no_records)],
     "staleness": [(module, "is_fresh", allow_one_more_step) for module in (state, grants, context, trainer)],
     "at_most_once": [(BatchTable, "mark_saved", do_nothing)],
     "exclusion": [(state.RunState, "depends_on_flagged", lambda *arguments: False)],
-    "flag_voids_credit": [(Balance, "apply_flag", lambda _, balance, *values: setattr(balance, "is_flagged", True))],
+    "flag_voids_credit": [(Escrow, "apply_flag", lambda *_: [])],
     "flags_are_committed": [(Leader, "_propose_flags", do_nothing)],
     "fencing": [(ModelLog, "append_entry", append_without_fencing)],
 }
 # In a seed, the audits of new keys catch these two cheats first. Their reversions must fail a test instead.
 REVERSION_TESTS = {
     "unanswered_screen": "tests/verification/test_screening.py::"
-    "test_unanswered_screen_checks_the_screened_update_and_a_reconnect_does_not_end_that",
+    "test_screen_that_no_verifier_gets_is_held_as_an_exact_check_across_a_failover",
     "branch_on_reason": "tests/verification/test_screening.py::"
     "test_alarm_disputes_only_a_statement_of_its_subject_whatever_its_text",
 }

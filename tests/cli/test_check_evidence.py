@@ -1,39 +1,43 @@
-"""`check` asks a live lab for the evidence that RUN lacks."""
+"""`check` reads the latest step and the evidence of each flag from the store."""
+
+import shutil
 
 import pytest
-from swarmpipe.verification.evidence_directory import get_evidence_path
 
 from swarmpipe.operations.client import LiveRun
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import FlagNode
+from swarmpipe.store.blobs import put_file
+from swarmpipe.verification.evidence_format import EARLIER_MAGIC, PREFIX
+from swarmpipe.verification.evidence_keys import get_evidence_name
 from tests.cli.commands import capture_command, run_command
 from tests.cli.deployment import Deployment
-from tests.testbed.test_checker_boundary import write_minimal_evidence
 
 pytestmark = pytest.mark.swarm
 
-NODE_ID = 100
 
-
-def test_check_without_the_referee_directories_finds_lost_evidence(tmp_path, dataset):
-    with Deployment(tmp_path, dataset, referee_count=2) as run:
-        directory = (run.lab / "referee-1").rename(tmp_path / "remote")
+def test_check_finds_a_lost_step_and_lost_evidence_in_a_live_or_stopped_lab(tmp_path, dataset):
+    with Deployment(tmp_path, dataset) as run:
         run.start_lab("coordinator-0", "referee", "relay-0")
-        run.start_command("remote", "referee", directory)
-        run.start_worker("worker", run.create_invite("ada"))
-        run.wait_for_progress("worker", "waiting for enough workers")
-        run.stop_process("referee")  # It would copy the evidence.
-        referee, message = LabDirectory.open(run.lab / "referee"), FlagNode(write_minimal_evidence(directory, NODE_ID))
-        LiveRun(referee, referee.description.coordinators).execute(lambda client: client.call(message, type(None)))
-        for location in (run.lab, run.lab / "admin"):
-            assert "1 flags of earlier releases" in run_command("check", location)
+        run.start_lab_workers()
+        run.wait_for_steps(2)
+        referee, flag = LabDirectory.open(run.lab / "referee"), Flag(100, "wrong output", hash_bytes(b"header"))
+        run.stop_process("referee")
 
-        for path in get_evidence_path(directory, NODE_ID).parent.glob("*.evidence"):
-            path.unlink()
-        for location in (run.lab, run.lab / "admin"):
-            exit_status, output, _ = capture_command("check", location)
-            assert exit_status == 1 and "has no evidence: no lab node supplied" in output
+        async def log_flag(client):
+            await put_file(
+                client.store, get_evidence_name(flag.evidence_id), [PREFIX.pack(EARLIER_MAGIC, 6), b"header"]
+            )
+            await client.call(FlagNode(flag), type(None))
 
-        run.stop_process("remote")
+        LiveRun(referee, referee.description.coordinators).execute(log_flag)
+        for location in (run.lab, run.lab / "admin"):
+            assert "2 stages in the store, 1 flags of earlier releases" in run_command("check", location)
+
+        run.kill_processes()
+        shutil.rmtree(run.lab / "coordinator-0/store/objects/evidence")
+        shutil.rmtree(run.lab / "coordinator-0/store/objects/steps/001")
         exit_status, output, _ = capture_command("check", run.lab)
-        assert exit_status == 3 and "RUN has only 1 of 2 referee directories" in output
+        assert exit_status == 1 and "node 100 has no evidence" in output and "the latest step is not rebuilt" in output

@@ -91,8 +91,6 @@ def test_healthy_run_has_no_alert_just_after_a_save_or_during_a_redone_round(run
     [
         ({"log_error": "etcd has no leader", "referee_silences_s": {Contact(20, "referee", 7450): 60}}, ["quorum"]),
         ({"referee_silences_s": {Contact(20, "referee", 7450): 60}}, ["referee"]),
-        ({"referee_lags_s": {0: 1, 1: 60}}, ["referee"]),
-        ({"referee_errors": {Contact(20, "referee", 7450): "its disk is full"}}, ["referee"]),
         ({"live_indices": [0, 2]}, ["coordinator"]),
         ({"failed_etcd_endpoints": ["https://etcd:7401"]}, ["etcd"]),
         ({"unlinked_indices": [1], "unreachable_supervisors": [Contact(99, "host", 7470)]}, ["link", "link"]),

@@ -30,7 +30,7 @@ def test_dataset_has_the_stored_tokenizer(tmp_path, changes):
     assert (encoder.tokenizer_json, encoder.end_token) == (tokenizer.to_str(), "</s>")
     PretrainedModel(str(source)).check_tokenizer(encoder.tokenizer_json)
 
-    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab")
     stored = StoredTokenizer(encoder.tokenizer_json, tokenizer.token_to_id("</s>"))
     export_model(config, lambda i: create_initial_weights(create_layout(config, i)), stored, tmp_path / "export")
     exported = AutoTokenizer.from_pretrained(tmp_path / "export", trust_remote_code=False)

@@ -139,7 +139,7 @@ def test_export_keeps_the_chat_template_special_tokens_and_generation_settings(t
     tokenizer.chat_template = chat_template
     tokenizer.save_pretrained(source)
     stored = StoredTokenizer((source / "tokenizer.json").read_text(), ord("\n"))
-    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab")
     shutil.rmtree(source)
 
     export_model(

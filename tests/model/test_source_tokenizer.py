@@ -94,7 +94,7 @@ def test_dataset_and_export_have_the_ids_of_the_source(tmp_path, name, architect
         assert token_ids == [*expected.encode(document, add_special_tokens=False), expected.eos_token_id]
 
     PretrainedModel(str(source)).check_tokenizer(encoder.tokenizer_json)
-    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab")
     stored = StoredTokenizer(encoder.tokenizer_json, expected.eos_token_id)
     export_model(config, lambda i: create_initial_weights(create_layout(config, i)), stored, tmp_path / "export")
     exported, texts = (
@@ -123,7 +123,7 @@ def test_dataset_of_the_tokenizer_file_alone_is_accepted(tmp_path):
 
 def test_export_has_the_ids_of_the_dataset_and_not_those_of_the_class(tmp_path):
     save_source(source := tmp_path / "model", tokenizer := create_llama_2_tokenizer(), **SOURCES["llama_class"][1])
-    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab")
     stored = StoredTokenizer(create_encoder(str(source / "tokenizer.json")).tokenizer_json, 2)
     export_model(config, lambda i: create_initial_weights(create_layout(config, i)), stored, tmp_path / "export")
     expected = [encoding.ids for encoding in tokenizer.encode_batch(DOCUMENTS)]
@@ -153,7 +153,7 @@ def test_export_keeps_generation_settings_of_config_json_and_defaults_of_absent_
     document = json.loads((source / "config.json").read_text()) | {"do_sample": True, "repetition_penalty": 1.3}
     del document["max_position_embeddings"]
     (source / "config.json").write_text(json.dumps(document))
-    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab")
     stored = StoredTokenizer(create_encoder(str(source)).tokenizer_json, 2)
     export_model(config, lambda i: create_initial_weights(create_layout(config, i)), stored, tmp_path / "export")
 
@@ -168,7 +168,7 @@ def test_export_keeps_generation_settings_of_config_json_and_defaults_of_absent_
 
 def test_dataset_that_was_replaced_after_init_is_refused(tmp_path):
     save_source(source := tmp_path / "model", create_byte_level_tokenizer(), **SOURCES["added_tokens_decoder"][1])
-    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab")
     check_vocabulary(config, SimpleNamespace(tokenizer_json=create_encoder(str(source)).tokenizer_json))
     other = Tokenizer.from_str(create_encoder(str(source)).tokenizer_json)
     other.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=True)
@@ -181,7 +181,7 @@ def test_export_pads_and_truncates_on_the_sides_that_tokenizer_json_sets(tmp_pat
     (tokenizer := create_byte_level_tokenizer()).enable_padding(direction="left", pad_id=256, pad_token="<unk>")
     tokenizer.enable_truncation(20, direction="left")
     save_source(source := tmp_path / "model", tokenizer, tokenizer_config=GENERIC)
-    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab", 1)
+    config = store_initial_weights(resolve_config(tmp_path), tmp_path / "lab")
     stored = StoredTokenizer(create_encoder(str(source)).tokenizer_json, 258)
     export_model(config, lambda i: create_initial_weights(create_layout(config, i)), stored, tmp_path / "export")
     exported, expected = AutoTokenizer.from_pretrained(tmp_path / "export"), AutoTokenizer.from_pretrained(source)

@@ -180,14 +180,14 @@ def test_window_limits_the_microbatches_in_flight():
     assert estimate.roofline_tokens_per_s < 4 * config.microbatch_tokens / (3 * CPU_DESKTOP.rtt_s)
 
 
-def test_referee_disk_grows_with_the_run_and_with_churn_and_flags():
-    def estimate_disk_bytes(step_count, **faults):
-        swarm = Swarm(replica_counts=[167] * 24, machines=[CPU_DESKTOP], **faults)
-        return estimate_lab_requirements(CONFIG, swarm, step_count, interval_s=160).referee_disk_bytes
+def test_store_of_the_target_needs_at_most_4_5_tb_whatever_the_churn():
+    config = create_config({"model": "20b", "stage_count": 24})
 
-    segment_bytes = 20e9 * (4 + CONFIG.membership.snapshot_steps * CONFIG.optimizer.published_bits / 8)
-    calm_bytes, churn_bytes = (estimate_disk_bytes(50_000, churn_per_hour=rate) for rate in (0, 0.15))
-    assert estimate_disk_bytes(0, churn_per_hour=0.15) == pytest.approx(segment_bytes, rel=0.01)
-    assert 10 * segment_bytes < calm_bytes < churn_bytes
-    flag_bytes = estimate_disk_bytes(50_000, churn_per_hour=0.15, flags_per_hour=15) - churn_bytes
-    assert flag_bytes > 15 * 19 * 4 * 833e6  # The holding period lasts 19 hours.
+    def estimate_store_bytes(step_count, **faults):
+        swarm = Swarm(replica_counts=[167] * 24, machines=[CPU_DESKTOP], **{"churn_per_hour": 0} | faults)
+        return estimate_lab_requirements(config, swarm, step_count, interval_s=160).store_bytes
+
+    assert estimate_store_bytes(0) == pytest.approx(4 * 20e9, rel=0.01)
+    calm_bytes = estimate_store_bytes(50_000)
+    assert estimate_store_bytes(500) < calm_bytes == estimate_store_bytes(50_000, churn_per_hour=0.15)
+    assert calm_bytes < estimate_store_bytes(50_000, flags_per_hour=15) < 4.5e12

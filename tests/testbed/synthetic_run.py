@@ -1,5 +1,6 @@
 """Writes the directory of a made-up, correct run. A test edits one part before write_files, to plant a violation."""
 
+import asyncio
 import contextlib
 import shutil
 
@@ -15,11 +16,13 @@ from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.replication.stored_steps import put_snapshot, put_update
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.store.directory import ObjectDirectory
+from swarmpipe.store.memory import MemoryStore
 from swarmpipe.testbed.layout import Manifest, get_node_directory, save_manifest
 from swarmpipe.testbed.plan import create_plan
 from swarmpipe.testbed.scenario import Scenario
@@ -69,6 +72,7 @@ class SyntheticRun:
         self.log.append(entries.NodesAdmitted(records))
         self.records = {}  # by step and stage; write_files computes their digests
         self.stored_blobs = []  # (node id, stage index, blob)
+        self.store = MemoryStore()  # of the steps
         self._weights = [SavedWeights(create_layout(self.config, stage_index)) for stage_index in range(2)]
         self._copies = {}  # of the weights, by step and stage
         self._pending_updates = {}
@@ -138,6 +142,10 @@ class SyntheticRun:
             blob = self._advance_weights(weights, step, weights_step)
             self._copies[step, stage_index] = weights.read_weights(step).copy()
             blobs = [blob] if step % self.config.membership.snapshot_steps else [blob, copy_snapshot(weights)]
+            if step and weights_step is None:
+                asyncio.run(put_update(self.store, stage_index, step, blob))
+            else:
+                asyncio.run(put_snapshot(self.store, weights.layout, step, blob))
             round_id = b"round %d %d" % (step, stage_index)
             work = []
             for node_id, updates in self._pending_updates.items():
@@ -211,6 +219,8 @@ class SyntheticRun:
         archive.close()
         shutil.rmtree(directory / "store", ignore_errors=True)
         with contextlib.closing(ObjectDirectory(directory / "store")) as store:
+            for key, data in self.store.objects.items():
+                store.write_object(key, 1, data)
             position = LogPosition()
             for data in encoded_entries:
                 store.write_object(create_entry_key(0, position, data).format(), 1, data)

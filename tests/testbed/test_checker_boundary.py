@@ -1,12 +1,10 @@
 """Plants faults at the trust boundary, in the lifecycle and in the progress of a run, for the checker to find."""
 
-import shutil
-
 import pytest
 from msgspec.structs import replace
 
 from swarmpipe.cli.main import main
-from swarmpipe.protocol.contact import REFEREE_ID, REFEREE_IDS, Contact
+from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.reports.hops import iterate_hops
 from swarmpipe.runlog import entries
@@ -452,16 +450,10 @@ def test_log_of_a_real_run(run, capsys):
     assert status == 1 and "on 1 hosts" in output and "reissues batch 0" in output
 
 
-def test_flag_without_evidence(run, capsys):
+def test_flag_without_evidence_is_not_verified_unless_the_store_is_known_to_be_whole(run, capsys):
     run.flag_node(run.cheater_id)
     status, output = check_lab(run, capsys)
-    assert status == 3 and "4. credit and exclusion: NOT VERIFIED" in output
-    shutil.copytree(run.directory / "lab/coordinator-0", run.directory / "lab/referee")
-    status, output = check_lab(run, capsys)
-    assert status == 1 and "has no evidence" in output
-    run.log.append(entries.RefereeAdded(Contact(REFEREE_IDS[1], "127.0.0.1", 7451)))
-    status, output = check_lab(run, capsys)
-    assert status == 3 and "1 of 2 referee directories" in output
+    assert status == 3 and "4. credit and exclusion: NOT VERIFIED" in output and "has no evidence" in output
 
 
 # Failures of the lab

@@ -135,6 +135,8 @@ def test_majority_of_the_coordinators_restarts_without_a_referee(tmp_path):
             world.kill_machine(machine, is_silent=False)
         for machine in world.coordinators[:2]:
             world.start_machine(machine)
+        submit_entry(simulation, entries.LearningRateChanged(simulation.oracle.state.base_learning_rate / 2))
+        world.start_machine(world.referees[0])
         wait_for_steps(simulation, 2)
 
 

@@ -35,7 +35,8 @@ def test_replicas_that_reach_no_referee_get_a_step_that_only_the_referee_has(tmp
         case.wait_until(lambda: case.state.step > step + 1, lambda: "two steps", 90.0)
 
 
-def test_supervisor_forwards_no_request_while_replicas_can_supply_the_step(tmp_path):
+def test_lab_serves_no_forwarded_request_while_replicas_can_supply_the_step(tmp_path, monkeypatch):
+    monkeypatch.setattr("swarmpipe.replication.joiner_budget.FEW_REPLICA_COUNT", 1)
     with start_copy_case(tmp_path) as case:
         case.wait_for_steps(2)
         machine, root, tasks = case.list_workers(0)[0], case.state.stages[0].history[-1].weights_root, []

@@ -10,9 +10,9 @@ from swarmpipe.planning.reference_stage import REFERENCE_STAGE
 from swarmpipe.planning.requirements import RETAINED_SEGMENT_COUNT
 from swarmpipe.planning.roofline import Swarm
 from swarmpipe.replication.retention import (
-    MAX_OLD_EVIDENCE_BYTES,
     RECENT_SNAPSHOT_COUNT,
     SNAPSHOT_SPACING,
+    count_old_flags,
     list_milestones,
 )
 from swarmpipe.verification.memory import count_referee_replays, estimate_check_bytes
@@ -45,18 +45,16 @@ def estimate_lab_requirements(config: RunConfig, swarm: Swarm, step_count: int, 
     # Recent steps, and those of the flags that can be appealed, are consecutive. A held check keeps no step.
     spacing, holding_steps = SNAPSHOT_SPACING * snapshot_steps, config.verification.holding_steps
     retained_count = max(config.retained_step_count, holding_steps if swarm.flags_per_hour else 0) + spacing
-    snapshot_count = retained_count / spacing + RECENT_SNAPSHOT_COUNT + 1
-    # The best step may be old, and the two best recent ones are among the recent steps.
-    snapshot_count += len(list_milestones(step_count, snapshot_steps)) + 1
-    update_count = min(step_count, retained_count + snapshot_steps + spacing)
-    snapshot_bytes = 4 * parameter_count * min(snapshot_count, step_count / snapshot_steps + 1)
-    flag_bytes = get_quantized_size(largest, config.optimizer.update_bits)
+    # Each release follows a snapshot interval of growth. An old best step and open appeals would add their segments.
+    old_steps = [step for step in list_milestones(step_count, snapshot_steps) if step < step_count - retained_count]
+    snapshot_count = math.ceil(retained_count / spacing) + RECENT_SNAPSHOT_COUNT + 1 + len(old_steps)
+    snapshot_count = min(snapshot_count, step_count // snapshot_steps + 1)
+    update_count = min(step_count, retained_count + snapshot_steps)
     recent_hour_count = min(hour_count, holding_steps * interval_s / 3600)
-    old_flag_count = swarm.flags_per_hour * (hour_count - recent_hour_count)
-    old_flag_count = min(old_flag_count, MAX_OLD_EVIDENCE_BYTES // (4 * layouts[0].parameter_count))
-    old_step_bytes = 4 * largest.parameter_count + spacing * get_published_size(largest)
-    evidence_bytes = flag_bytes * swarm.flags_per_hour * recent_hour_count
-    evidence_bytes += old_flag_count * (flag_bytes + old_step_bytes)
+    flag_bytes = get_quantized_size(largest, config.optimizer.update_bits)
+    old_flag_count = min(swarm.flags_per_hour * (hour_count - recent_hour_count), count_old_flags(config))
+    evidence_bytes = flag_bytes * (swarm.flags_per_hour * recent_hour_count + old_flag_count)
+    evidence_bytes += old_flag_count * (4 * largest.parameter_count + spacing * get_published_size(largest))
 
     state_bytes = NODE_MEMORY_BYTES * sum(swarm.replica_counts) * (1 + swarm.churn_per_hour / 2 * hour_count)
     token_count = count_evaluated_sequences(config) * config.model.sequence_length
@@ -70,7 +68,7 @@ def estimate_lab_requirements(config: RunConfig, swarm: Swarm, step_count: int, 
         + activation_bytes
         + replay_bytes
         + RESIDENT_BYTES_PER_PARAMETER * largest.parameter_count,
-        store_bytes=snapshot_bytes + update_count * published_bytes + evidence_bytes,
+        store_bytes=snapshot_count * 4 * parameter_count + update_count * published_bytes + evidence_bytes,
         referee_disk_bytes=RETAINED_SEGMENT_COUNT * (4 * parameter_count + snapshot_steps * published_bytes),
         referee_download_bytes=published_bytes,
         evaluation_core_count=math.ceil(evaluation_core_s / EVALUATION_INTERVAL_S),

@@ -119,7 +119,7 @@ def _describe_swarm(
         "  coordinator disk, a month": format_bytes(log_rate * SECONDS_PER_MONTH),
         "  relay traffic, at most": _format_rate(RELAYED_PAIR_FRACTION * worker_count * upload_rate),
         "  memory for the state of all nodes": format_bytes(lab.state_bytes),
-        "  store, each copy": format_bytes(lab.store_bytes),
+        "  store, each copy": format_bytes(lab.store_bytes + log_rate * step_count * interval_s),
         "Each referee needs": "",
         "  memory": format_bytes(lab.referee_memory_bytes),
         "  disk, as a cache": format_bytes(referee_share * lab.referee_disk_bytes),

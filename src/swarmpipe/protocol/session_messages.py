@@ -17,7 +17,6 @@ from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Count, Digest, PathSignatur
 RunPhase = Literal["training", "finishing", "settling", "finished"]
 MAX_REPORTED_NEIGHBOURS = 32
 MAX_REPORTED_FAILURES = 256
-MAX_FORMER_STAGES = 64
 MAX_PROBED_PEERS = 32
 ROOT_PREFIX_SIZE = 8  # bytes; a collision would only keep an obsolete file for one more step
 
@@ -144,7 +143,6 @@ class Heartbeat(Message, frozen=True):
     # The share of each category in the core time since the previous report. Most heartbeats have none.
     core_shares: Annotated[dict[Label, Fraction], msgspec.Meta(max_length=32)] = {}
     has_unsaved_work: bool = True
-    former_stage_indices: Annotated[list[Count], msgspec.Meta(max_length=MAX_FORMER_STAGES)] = []  # It has their files.
     is_audit_only: bool = False  # It downloads no step, as after its traffic cap is spent.
     has_unsubmitted_work: bool = False  # The last step of a pause waits for it.
 

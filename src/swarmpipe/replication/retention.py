@@ -3,7 +3,8 @@
 import bisect
 from collections.abc import Collection, Iterable, Sequence
 
-from swarmpipe.model.layout import create_layout
+from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import create_layout, get_published_size
 from swarmpipe.protocol.work import get_checked_steps
 from swarmpipe.runlog.divergence import list_best_recent_losses
 from swarmpipe.runlog.entries import Flag, Segment
@@ -12,10 +13,10 @@ from swarmpipe.runlog.state import RunState
 
 # In snapshot intervals. With 48 steps of 160 s, the older milestone of each is 17-34 hours, 6-11 or 46-91 days old.
 MILESTONE_SPACINGS = (8, 64, 512)
-# In snapshot intervals, within consecutive retained steps. For `20b`, 4 saves 2 TB; journal/retention.md.
+# In snapshot intervals, within consecutive retained steps. For `20b`, 4 saves 1.7 TB; journal/retention.md.
 SNAPSHOT_SPACING = 4
 RECENT_SNAPSHOT_COUNT = 2  # These are kept whatever their spacing, so that a recent step is rebuilt quickly.
-MAX_OLD_EVIDENCE_BYTES = 64 << 30  # of snapshots, for all flags that are no longer contestable
+MAX_OLD_EVIDENCE_BYTES = 64 << 30  # with their weights, for all flags that are no longer contestable
 
 
 def list_milestones(step: int, snapshot_steps: int) -> set[int]:
@@ -43,12 +44,17 @@ def list_contestable_flags(state: RunState) -> list[Flag]:
     return [state.flags[node_id] for node_id in sorted(appealed_ids.union(state.recent_flag_steps))]
 
 
+def count_old_flags(config: RunConfig) -> int:
+    """Return how many flags keep their evidence, and so a segment of one stage, after they can be contested."""
+    layout, update_count = create_layout(config, 0), SNAPSHOT_SPACING * config.membership.snapshot_steps
+    return MAX_OLD_EVIDENCE_BYTES // (4 * layout.parameter_count + update_count * get_published_size(layout))
+
+
 def list_kept_flags(state: RunState) -> list[Flag]:
     """Return the contestable flags, those that the next step will log, and the latest others."""
-    stage_bytes = 4 * create_layout(state.config, 0).parameter_count
     flags = {flag.node_id: flag for flag in (*list_contestable_flags(state), *state.convictions.values())}
     others = sorted((flag for flag in state.flags.values() if flag.node_id not in flags), key=lambda f: -f.entry_count)
-    return [*flags.values(), *others[: MAX_OLD_EVIDENCE_BYTES // stage_bytes]]
+    return [*flags.values(), *others[: count_old_flags(state.config)]]
 
 
 def is_step_retained(state: RunState, stage_index: int, step: int) -> bool:

@@ -191,9 +191,6 @@ class Auditor:
             self.context.evidence.hold_bundles(self.context.saved_step)
         self._pin_steps()
 
-    def list_former_stages(self) -> list[int]:
-        return [checkpoints.layout.stage_index for checkpoints in self._former_checkpoints]
-
     def get_former_blob(self, root: bytes) -> Blob | None:
         """Return a step or an update of a former stage. Blocking."""
         return next(filter(None, (checkpoints.get_blob(root) for checkpoints in self._former_checkpoints)), None)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
-from swarmpipe.protocol.session_messages import MAX_FORMER_STAGES, Heartbeat, StageView
+from swarmpipe.protocol.session_messages import Heartbeat, StageView
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.errors import UnavailableError
@@ -66,7 +66,6 @@ class Replica:
         self._replica_budget = FetchBudget(context.layout.parameter_count)
         self._outside_budget = FetchBudget(context.layout.parameter_count, MAX_OUTSIDE_BUDGETS)
         self._fetch_locks = weakref.WeakValueDictionary[int, asyncio.Lock]()  # by peer id
-        self._cleanup_step = context.saved_step + 2
         self.handlers: Handlers = {
             StageView: (self.handle_view, COORDINATORS),
             FetchChunks: (self.handle_fetch, ("worker", "referee", "admin", "coordinator")),
@@ -184,7 +183,6 @@ class Replica:
             self.context.endpoint.max_connections,
             has_unsaved_work=self.has_unsaved_work,
             has_unsubmitted_work=self.has_unsubmitted_work,
-            former_stage_indices=self.auditor.list_former_stages()[:MAX_FORMER_STAGES],
             is_audit_only=self.is_audit_only,
         )
 
@@ -271,8 +269,7 @@ class Replica:
         if not was_able:
             await context.changes.wait_until(lambda: self.saver.follower.durable_step >= step, RETRY_DELAY_S)
             context.session.request_heartbeat()
-        if step >= self._cleanup_step:  # later steps have replaced the copy that a moved worker holds
-            self.auditor.remove_former_stages()
+        self.auditor.remove_former_stages()
 
     async def _salvage_hops(self) -> None:
         while True:

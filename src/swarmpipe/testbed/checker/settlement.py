@@ -14,7 +14,9 @@ from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
+from swarmpipe.store.base import Store
 from swarmpipe.store.locations import count_complete_directories
+from swarmpipe.store.majority import MajorityStore
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.verification.evidence import replay_evidence
 from swarmpipe.verification.evidence_format import EarlierEvidenceError
@@ -86,11 +88,15 @@ def _check_store(location: RunLocation, archive: Archive, state: RunState, findi
 
 def _report_missing(location: RunLocation, findings: Findings, promise: Promise, message: str) -> None:
     """An acknowledged object may be absent from a minority of the store's directories."""
+
+    async def is_store_whole(store: Store) -> bool:
+        await store.list_keys(VERDICTS_PREFIX)
+        if not isinstance(store, MajorityStore):  # a live lab or a bucket
+            return True
+        return 2 * count_complete_directories(Path(location.name)) > len(location.load_description().coordinators)
+
     try:
-        read_store(location, lambda store: store.list_keys(VERDICTS_PREFIX))
-        description = location.load_description()
-        is_whole = bool(location.live or description.store)
-        is_whole |= 2 * count_complete_directories(Path(location.name)) > len(description.coordinators)
+        is_whole = read_store(location, is_store_whole)
     except (UserError, UnavailableError, OSError):
         is_whole = False
     if is_whole:

@@ -8,6 +8,7 @@ import pytest
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
+from swarmpipe.planning.requirements import estimate_requirements
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.machine import Memory
 from swarmpipe.storage.spill import HeapBudget
@@ -62,6 +63,13 @@ def measure_margin_at_20b(monkeypatch, arithmetic, stage_index):
 @pytest.mark.parametrize("stage_index", [0, 1, 23])
 def test_machine_of_16_gb_audits_at_20b(monkeypatch, stage_index):
     assert measure_margin_at_20b(monkeypatch, "int8", stage_index) > 0
+
+
+@pytest.mark.parametrize("arithmetic", ["int8", "bf16"])
+def test_plan_tells_whether_a_machine_of_16_gb_audits(monkeypatch, arithmetic):
+    config = create_config({"model": "20b", "stage_count": 24, "arithmetic": arithmetic})
+    is_planned = estimate_requirements(config, arithmetic).auditing_memory_bytes < 16e9
+    assert is_planned == (measure_margin_at_20b(monkeypatch, arithmetic, 1) > 0) == (arithmetic == "int8")
 
 
 @pytest.mark.parametrize(("byte_count", "expected_peak_bytes"), [(300, 900), (600, 600)])

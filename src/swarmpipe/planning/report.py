@@ -45,6 +45,7 @@ def render_plan(
     fixed_rows = [
         ("Each worker needs", ""),
         ("  memory", format_bytes(needs.memory_bytes)),
+        ("  memory, to audit others too", format_bytes(needs.auditing_memory_bytes)),
         ("  disk, at most", format_bytes(needs.disk_bytes)),
         ("  download to join", format_bytes(needs.download_bytes)),
     ]

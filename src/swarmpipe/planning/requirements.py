@@ -9,7 +9,8 @@ from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout, get_published_size, get_quantized_size
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS
 from swarmpipe.runtime.events import MAX_FILE_BYTES
-from swarmpipe.worker.memory import estimate_memory_bytes
+from swarmpipe.verification.memory import estimate_check_bytes
+from swarmpipe.worker.memory import MAX_MEMORY_SHARE, estimate_memory_bytes
 
 RECOMPUTED_PASS_COUNT = 4
 RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
@@ -19,6 +20,7 @@ HOP_BYTES_PER_S = 40e6 / 8  # of inputs; a worker under a disk cap exceeds this 
 @dataclass(frozen=True)
 class Requirements:
     memory_bytes: float
+    auditing_memory_bytes: float  # of a machine that also replays updates; a smaller one leaves them to others
     disk_bytes: float
     download_bytes: float  # to join for a worker; each step for the referee
 
@@ -59,6 +61,7 @@ def estimate_requirements(config: RunConfig, precision: Precision) -> Requiremen
     stages = [_estimate_stage(layout, precision) for layout in list_distinct_layouts(config)]
     return Requirements(
         max(stage.memory_bytes for stage in stages),
+        max(stage.auditing_memory_bytes for stage in stages),
         max(stage.disk_bytes for stage in stages),
         max(stage.download_bytes for stage in stages),
     )
@@ -97,7 +100,8 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     update_count = config.max_unsaved_updates + config.revertible_step_count * config.optimizer.local_steps
     evidence_bytes = update_count * update_bytes + _estimate_pass_bytes(config)
     return Requirements(
-        memory_bytes=estimate_memory_bytes(layout, precision),
+        memory_bytes=(memory_bytes := estimate_memory_bytes(layout, precision)),
+        auditing_memory_bytes=(memory_bytes + estimate_check_bytes(layout)) / MAX_MEMORY_SHARE,
         disk_bytes=checkpoint_bytes + snapshot_bytes + evidence_bytes + 2 * MAX_FILE_BYTES,
         download_bytes=estimate_download_bytes(layout),
     )

@@ -116,6 +116,9 @@ def check_resources(config: RunConfig, directory: Path, device: str, limits: Lim
     if memory_finding.level == "ok" and needs.memory_bytes > memory.available_bytes:
         text = f"{memory_finding.text}, but only {format_bytes(memory.available_bytes)} is free; close other programs"
         memory_finding = Finding("warn", "memory", text)
+    elif memory_finding.level == "ok" and needs.auditing_memory_bytes > (limits.memory_bytes or memory.total_bytes):
+        text = f"{memory_finding.text}; paid audits of others need {format_bytes(needs.auditing_memory_bytes)}"
+        memory_finding = Finding("ok", "memory", text)
     try:
         tempfile.TemporaryFile(dir=existing_directory).close()
     except OSError as error:

@@ -150,7 +150,7 @@ def test_explanation_accounts_for_every_change(log):
         "12 became pending (overturned)",
         "12 held by a check",
         "20 final, 12 pending (12 held), 0 void",
-        "12 credits are held by 1 open checks",
+        "open audits: 1, since step 0; 12 credits are held",
         "5 hops refused (stale): too many steps old",
     ]:
         assert expected in output

@@ -260,6 +260,11 @@ class _Restore:
                 f"{self._describe_loss(state)} The run continues with the new id {state.backups.run_id}. Its next "
                 "`swarmpipe ledger payout` needs --last-payout with the latest payout file, or with none."
             )
+            if held_credit := state.accounts.credit.held:
+                self._report(
+                    f"Open audits hold {held_credit:,} credits. Workers may have deleted that evidence since, so pay "
+                    "what stays held with `swarmpipe admin compensate`; `swarmpipe ledger unverified` lists it."
+                )
         else:
             self._report(f"The new lab continues from step {state.step}, with every entry of {self._source.name}.")
         if self._fence_errors:

@@ -111,9 +111,9 @@ def _describe_hold(state: RunState, node_id: int) -> str:
             "If that directory is lost, ask the operator to compensate them"
         )
     else:
-        advice = "Checks are routine; leave the worker connected until they pass"
+        advice = "Audits are routine; leave the worker connected until they pass"
     first_step = min(check.step for check in checks)
-    return f"{balance.totals.held:,} credits are held by {len(checks)} open checks, since step {first_step}. {advice}"
+    return f"open audits: {len(checks)}, since step {first_step}; {balance.totals.held:,} credits are held. {advice}"
 
 
 def _describe_step(state: RunState, step: int) -> str:

@@ -260,7 +260,7 @@ class VolunteerRunner:
     def _describe_exit(self) -> str:
         if self._is_run_finished:
             if self.credit and self.credit.held:
-                return f"the run has finished; {self.credit.held:,} credits are held until the worker joins again"
+                return f"the run has finished; {self.credit.held:,} credits are held (`swarmpipe volunteer ledger`)"
             return "the run has finished, and your credit is settled"
         text, advice = "stopped", "the pending credit is held until you join again and the worker answers them"
         if self.progress is not None and self.progress.open_audit_count:

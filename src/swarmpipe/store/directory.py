@@ -10,7 +10,7 @@ from pathlib import Path
 
 from swarmpipe.protocol.blobs import DIGEST_SIZE
 from swarmpipe.storage.database import Database, Schema
-from swarmpipe.storage.files import create_directory, delete_file, write_durably
+from swarmpipe.storage.files import create_directory, delete_file, sync_directory, write_durably
 from swarmpipe.store.messages import PAGE_KEY_COUNT, Cursor, ObjectCopy, is_present
 from swarmpipe.store.objects import compute_checksum, extract_data, is_valid_key
 
@@ -41,6 +41,7 @@ class ObjectDirectory:
         self.path = path
         self.damaged_keys: set[str] = set()  # that reads have found, for a later repair
         self._locks = [threading.Lock() for _ in range(LOCK_COUNT)]
+        self._tree_lock, self._open_paths = threading.Lock(), set[Path]()  # No deletion removes a directory of these.
         schema = Schema("store index", int.from_bytes(b"SWPS"), 1, _STATEMENTS, self._index_files)
         self._index = Database((index_directory or path) / INDEX_FILE_NAME, schema, read_only=read_only)
         if not (read_only or index_directory):
@@ -79,8 +80,7 @@ class ObjectDirectory:
             if not is_present(version):
                 self._delete_file(path)  # first, because a full disk needs the space for the index
             elif data is not None and stored.data is None:
-                create_directory(path.parent)
-                write_durably(path, [data, compute_checksum(key, data)])
+                self._write_file(path, [data, compute_checksum(key, data)])
             if version > stored.version and is_recorded:
                 self.record_changes([(key, version)])
             (self.damaged_keys.add if is_present(version) and data is None else self.damaged_keys.discard)(key)
@@ -128,11 +128,26 @@ class ObjectDirectory:
     def close(self) -> None:
         self._index.close()
 
+    def _write_file(self, path: Path, chunks: list[bytes]) -> None:
+        with self._tree_lock:
+            create_directory(path.parent)
+            self._open_paths.add(path)
+        try:
+            write_durably(path, chunks)
+        finally:
+            with self._tree_lock:
+                self._open_paths.discard(path)
+
     def _delete_file(self, path: Path) -> None:
+        """Also remove the directories that become empty, below the first level."""
         delete_file(path)
-        with contextlib.suppress(OSError):
-            for parent in path.parents[: len(path.parents) - len(self.path.parents) - 3]:  # below the first level
-                parent.rmdir()
+        with contextlib.suppress(FileNotFoundError):
+            sync_directory(path.parent)
+        with self._tree_lock, contextlib.suppress(OSError):
+            busy_paths = {other.parent for other in self._open_paths}
+            for parent in path.parents[: len(path.parents) - len(self.path.parents) - 3]:
+                if parent not in busy_paths:
+                    parent.rmdir()
 
     def _index_files(self, connection: sqlite3.Connection) -> None:
         connection.executemany(_INSERT_CHANGE, ((_create_tag(), key, 1) for key in self._iterate_file_keys()))

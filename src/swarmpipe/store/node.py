@@ -183,12 +183,12 @@ class StoreNode:
         directory, run_in_thread = self._directory, self.member.run_in_thread
         node_id, changes = self._endpoint.credentials.peer.node_id, list[tuple[str, int]]()
         while True:
-            await asyncio.sleep(0 if changes else SCRUB_PAUSE_S)
+            await asyncio.sleep(1 / SCRUB_OBJECTS_PER_S if changes else SCRUB_PAUSE_S)
             try:
                 changes, end = await run_in_thread(
                     directory.list_changes, await run_in_thread(directory.get_cursor, node_id)
                 )
-                for key, _ in changes:
+                for key in [key for key, version in changes if is_present(version)]:
                     copy = await run_in_thread(directory.read_object, key, math.inf, byte_count=SCRUB_BYTES_PER_S)
                     await asyncio.sleep(1 / SCRUB_OBJECTS_PER_S + copy.byte_count / SCRUB_BYTES_PER_S)
                 await run_in_thread(directory.save_cursor, node_id, end if changes else Cursor())

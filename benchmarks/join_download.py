@@ -16,15 +16,16 @@ from pathlib import Path
 
 import numpy as np
 
+from swarmpipe.compression.byte_planes import pack_floats
 from swarmpipe.compression.tiles import encode_tile
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.published import compute_saved_tile
 from swarmpipe.optimization.schedule import get_outer_rate_ratio
 from swarmpipe.protocol.blobs import Blob, hash_bytes
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import decode
-from swarmpipe.protocol.peer_messages import FetchChunks
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import Sources, StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.replication import catch_up, download
@@ -42,7 +43,7 @@ SNAPSHOT_STEPS = CONFIG.membership.snapshot_steps
 HISTORY_LENGTH = 2 * SNAPSHOT_STEPS + CONFIG.pipeline.max_staleness
 STEP_INTERVAL_S = 150.0
 AVERAGING_S = 54.0  # All uplinks are full for this long before each commit.
-MAX_JOIN_STEP_COUNT = 8
+MAX_JOIN_STEP_COUNT = 20
 HOP_BYTES = 7_500_000
 TILE_BYTES = 3_000_000
 AVERAGING_FRAME_BYTES = 2_000_000
@@ -98,6 +99,29 @@ async def send_averaging(source: Endpoint, sink: Contact, commit_time: float) ->
         await asyncio.sleep(0.2)
 
 
+async def start_referee(
+    network: Network, blobs: dict[bytes, Blob], history: list[StepSummary], mbps: float
+) -> Endpoint:
+    """Like a referee, it rebuilds and packs each requested tile of a step, for one request of the joiner at a time."""
+    steps, lock = {summary.weights_root: summary.step for summary in history}, asyncio.Lock()
+    base, update = blobs[history[0].weights_root], blobs[history[1].update_root]
+
+    def read_chunks(request: FetchChunks) -> Chunks:
+        for index in range(request.start, request.stop) if request.root in steps else ():
+            values = np.frombuffer(base.chunks[index], np.float32)
+            updates = [(update.chunks[index], 0.01)] * (steps[request.root] % SNAPSHOT_STEPS)
+            pack_floats(bytes(view_bytes(compute_saved_tile(CONFIG, LAYOUT.tiles[index], values, updates))))
+        return select_chunks(blobs.get(request.root), request)
+
+    async def handle_fetch(_, request: FetchChunks) -> Chunks:
+        async with lock:
+            return await asyncio.to_thread(read_chunks, request)
+
+    referee = await network.start_node(REFEREE_ID, "referee", link=ShapedLink(LinkSettings("lab", mbps, mbps, 125)))
+    referee.register(FetchChunks, handle_fetch, ["worker"], Priority.BULK)
+    return referee
+
+
 async def print_progress(endpoint: Endpoint, start_time: float) -> None:
     while True:
         await asyncio.sleep(10)
@@ -132,6 +156,8 @@ async def measure_join(network: Network, arguments: argparse.Namespace) -> None:
             asyncio.create_task(send_load(source, sink, TILE_BYTES, OTHER_BULK_MBPS, Priority.BULK)),
             asyncio.create_task(send_averaging(source, sink, commit_time)),
         ]
+    if arguments.lab_mbps:
+        sources.append(await start_referee(network, blobs, history, arguments.lab_mbps))
     loads.append(asyncio.create_task(print_progress(endpoint, start_time)))
     while joiner.durable_step < (step := join_step + int((time.monotonic() - commit_time) / STEP_INTERVAL_S)):
         assert step <= history[-1].step, f"the join takes more than {MAX_JOIN_STEP_COUNT} steps"
@@ -151,8 +177,11 @@ def main() -> None:
     parser.add_argument("--phase-s", type=float, default=0.0, help="the seconds from the latest commit to the join")
     parser.add_argument("--download-mbps", type=float, default=200.0, help="what the pacer leaves of the downlink")
     parser.add_argument("--source-count", type=int, default=catch_up.JOIN_SOURCE_COUNT)
+    parser.add_argument("--lab-mbps", type=float, default=0.0, help="the uplink of a referee that also serves")
+    parser.add_argument("--referee-request-count", type=int, default=download.REFEREE_REQUEST_COUNT)
     arguments = parser.parse_args()
-    catch_up.JOIN_SOURCE_COUNT = arguments.source_count
+    download.REFEREE_REQUEST_COUNT = arguments.referee_request_count
+    catch_up.JOIN_SOURCE_COUNT = max(catch_up.JOIN_SOURCE_COUNT, arguments.source_count)
     download.pack_floats = functools.cache(download.pack_floats)  # All sources share the joiner's process.
     with tempfile.TemporaryDirectory() as directory:
         network = Network(Path(directory))

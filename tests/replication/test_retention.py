@@ -1,6 +1,7 @@
 """What ObjectsReleased keeps, on a store whose files are empty."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from hypothesis import given
@@ -13,6 +14,7 @@ from swarmpipe.replication.retention import is_step_retained, list_contestable_f
 from swarmpipe.replication.stored_steps import StepFile, list_stored_steps
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import Appeal
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.store.blobs import put_file
 from swarmpipe.store.memory import MemoryStore
 from swarmpipe.testbed.checker.findings import Findings
@@ -163,6 +165,16 @@ def test_rollback_that_is_requested_after_the_listing_keeps_its_step(run):
     run.append_entry(entries.RollbackRequested(5))
     run.append_entry(propose_release(run.state, inventory, ())[0])
     assert is_step_retained(run.state, 0, 5) and not is_step_retained(run.state, 0, 6)
+
+
+def test_nothing_is_released_for_a_snapshot_that_may_be_on_a_minority_of_the_store(run, monkeypatch):
+    for _ in range(60):
+        run.save_step()
+    keys = set(run.store.objects)
+    monkeypatch.setattr(run.store, "put", mock.AsyncMock(side_effect=UnavailableError("no majority")))
+    with pytest.raises(UnavailableError):
+        asyncio.run(run.releaser.release_objects())
+    assert set(run.store.objects) == keys
 
 
 def test_nothing_is_released_if_the_store_cannot_rebuild_the_latest_step(run):

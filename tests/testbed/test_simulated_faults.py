@@ -202,7 +202,7 @@ def test_conviction_reaches_the_log_after_a_crash_of_the_whole_lab(tmp_path, mon
 
     with simulation.enter_environment():
         with monkeypatch.context() as patch:
-            patch.setattr("swarmpipe.referee.verdicts.VerdictService._commit_flag", lose_flag)
+            patch.setattr("swarmpipe.referee.convictions.ConvictionStore.commit_flag", lose_flag)
             simulation.start_swarm()
             simulation.wait_until(lambda: flags, lambda: "a conviction")
         state, lab_machines = simulation.oracle.state, [*world.coordinators, *world.referees]

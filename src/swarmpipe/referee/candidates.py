@@ -20,8 +20,8 @@ from swarmpipe.replication.download import Source, download_update
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.replication.stored_steps import (
     MissingStepError,
+    confirm_snapshot,
     fetch_snapshot,
-    has_snapshot,
     put_snapshot,
     put_update,
 )
@@ -104,7 +104,7 @@ class CandidateStore:
         summary = StepSummary(candidate.step, 0.0, b"", candidate.weights_root)
         attempt.reason = f"it is storing the weights of step {candidate.source_step}"
         await stage.wait_for_step(-1)
-        if candidate.weights_root and await has_snapshot(self._store, candidate.stage_index, summary):
+        if candidate.weights_root and await confirm_snapshot(self._store, candidate.stage_index, summary):
             return (await fetch_snapshot(self._store, cache, summary)).root
         if candidate.weights_root:
             saved = await stage.load_step(candidate.source_step)

@@ -15,7 +15,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.store.base import Store
-from swarmpipe.store.blobs import has_file
+from swarmpipe.store.blobs import confirm_file
 from swarmpipe.verification.evidence_format import EvidenceHeader
 from swarmpipe.verification.evidence_keys import fetch_verdicts, get_evidence_name, put_verdict
 from swarmpipe.verification.materials import TileReader
@@ -100,7 +100,11 @@ class ConvictionStore:
                 self._verdicts = await fetch_verdicts(self.store, self._verdicts)
                 for flag in self._verdicts.values():
                     is_open = flag.node_id in self._state.nodes and self._state.accepts_flag(flag)
-                    if is_open and await has_file(self.store, get_evidence_name(flag.evidence_id)):
+                    if (
+                        is_open
+                        and flag.node_id not in self.pending_flags
+                        and await confirm_file(self.store, get_evidence_name(flag.evidence_id))
+                    ):
                         self.pending_flags.setdefault(flag.node_id, flag)
                 self._send_delays()
                 self.is_loaded = True

@@ -13,7 +13,7 @@ from swarmpipe.compression.byte_planes import pack_floats, unpack_floats
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout, get_published_tile_size
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, get_digest, hash_bytes
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.contact import REFEREE_IDS, Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
@@ -22,6 +22,7 @@ from swarmpipe.transport.endpoint import Endpoint
 MAX_REPLY_BYTES = 4 << 20
 REQUEST_BYTES = 1 << 19
 MAX_SOURCE_COUNT = 16
+REFEREE_REQUEST_COUNT = 4  # journal/commit-rule.md
 MAX_OPEN_REQUEST_BYTES = 384 << 20  # The transport closes a connection when 512 MiB of all replies are incomplete.
 MIN_SOURCE_RATE = 50_000  # bytes a second
 BASE_TIMEOUT_S = 60.0  # the transport closes the connection to a dead peer much earlier
@@ -69,6 +70,8 @@ class Source:
 
 
 def create_sources(contacts: Sequence[Contact]) -> list[Source]:
+    """A referee has a faster uplink than a replica, so it gets several requests at once."""
+    contacts = [*contacts, *[item for item in contacts if item.node_id in REFEREE_IDS] * (REFEREE_REQUEST_COUNT - 1)]
     return [Source(contact) for contact in random.sample(contacts, len(contacts))]
 
 

@@ -23,7 +23,7 @@ from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.blob_directory import encode_table
 from swarmpipe.storage.checked_blobs import ChunkHasher, DamagedFileError
 from swarmpipe.store.base import Store
-from swarmpipe.store.blobs import download_file, has_file, list_file_keys, list_files, put_file
+from swarmpipe.store.blobs import confirm_file, download_file, list_file_keys, list_files, put_file
 
 STEPS_PREFIX = "steps/"
 
@@ -141,8 +141,8 @@ async def list_step_keys(store: Store, archive: Archive, layout: StageLayout, st
     return [key for file in files for key in await list_file_keys(store, file.name)]
 
 
-async def has_snapshot(store: Store, stage_index: int, summary: StepSummary) -> bool:
-    return await has_file(store, StepFile.for_snapshot(stage_index, summary).name)
+async def confirm_snapshot(store: Store, stage_index: int, summary: StepSummary) -> bool:
+    return await confirm_file(store, StepFile.for_snapshot(stage_index, summary).name)
 
 
 async def fetch_update(store: Store, cache: Checkpoints, summary: StepSummary) -> Blob:

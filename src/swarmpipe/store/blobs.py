@@ -44,6 +44,13 @@ async def has_file(store: Store, name: str) -> bool:
     return bool(await list_files(store, f"{name}/"))
 
 
+async def confirm_file(store: Store, name: str) -> bool:
+    """Return whether the file exists, and make it durable if so. A read can find a part whose put never returned."""
+    if (first_part := await store.get(key := get_part_key(name, 0))) is not None:
+        await store.put(key, first_part)
+    return first_part is not None
+
+
 async def list_file_keys(store: Store, name: str) -> list[str]:
     """Return the keys of a complete file in the order in which to copy them, or none."""
     keys = await store.list_keys(f"{name}/")

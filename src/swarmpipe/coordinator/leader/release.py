@@ -12,10 +12,11 @@ from swarmpipe.replication.retention import list_kept_flags, list_needed_steps, 
 from swarmpipe.replication.stored_steps import STEPS_PREFIX, StepFile, get_stage_prefix, select_committed_files
 from swarmpipe.runlog.entries import Entry, Flag, ObjectsReleased, Proposal, Segment
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import Store
-from swarmpipe.store.blobs import get_file_name, is_first_part
+from swarmpipe.store.blobs import confirm_file, get_file_name, is_first_part
 from swarmpipe.verification.evidence_keys import ACCUSATIONS_PREFIX, EVIDENCE_PREFIX, fetch_verdicts, parse_id
 
 MAX_NAME_COUNT = 2000  # of one entry
@@ -42,6 +43,10 @@ async def take_inventory(store: Store, archive: Archive, state: RunState) -> Inv
     committed = await select_committed_files(archive, files)
     verdicts = await fetch_verdicts(store, {})
     complete_files = [file for file in files if file in committed and is_first_part(keys[file.name][0])]
+    for file in complete_files:  # A release may rely on each snapshot that is new since the previous one.
+        is_new = all(file.step > first for first, _ in state.stages[file.stage_index].segments)
+        if file.kind == "snapshot" and is_new and not await confirm_file(store, file.name):
+            raise UnavailableError(f"{file.name} has vanished from the store")
     uncommitted_names = [file.name for file in files if file not in committed]
     return Inventory(step, {**keys, **{key: [key] for key in verdicts}}, complete_files, uncommitted_names, verdicts)
 

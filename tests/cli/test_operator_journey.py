@@ -147,8 +147,9 @@ def test_replacement_coordinator_catches_up_and_completes_a_majority(tmp_path, d
         run.create_invite("second")
         survivor, replacement = run.lab / "coordinator-1", run.lab / "coordinator-0"
         run_command("admin", "replace-coordinator", survivor, "--index=0", "--output-directory", replacement)
+        (tmp_path / "coordinator-0.log").unlink()
         run.start_lab("coordinator-0")
-        run.wait_until(lambda: "leader 127" in run.read_log("coordinator-0").rpartition("starting")[2])
+        run.wait_until(lambda: "leader 127" in run.read_log("coordinator-0"))
 
         kill_machine("coordinator-1")
         run.create_invite("third")

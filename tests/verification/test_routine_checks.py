@@ -189,6 +189,11 @@ def test_check_that_a_lossy_restore_has_reopened_holds_the_escrow_but_pauses_nob
     harness.report_all("withheld")
     harness.record_outcomes()
     assert harness.get_credit().held and not (harness.audits.excluded_ids or harness.get_retention().unserved_ids)
+    assert not harness.audits.has_checks(SUBJECT_ID)  # So the worker can drain, and exits at the finish.
+    end_training(harness)
+    harness.report_all("passed")
+    harness.record_outcomes()
+    assert harness.audits.is_settled and not harness.count_tasks() and harness.get_credit().held
 
 
 def test_registration_with_the_last_update_of_a_former_node_id_opens_no_check():

@@ -55,6 +55,7 @@ class Check(abc.ABC):
         self.connected_s = 0.0  # The subject had a session at this time.
         self.failure_count = 0  # of the referee's attempts
         self.extension_count = 0  # of the timeouts during which evidence was arriving
+        self.is_lost = False  # The subject released the evidence in a history that a restore has lost.
 
     @property
     def node_id(self) -> int:
@@ -162,7 +163,7 @@ class CheckTable:
 
     def start_attempts(self, node_id: int) -> None:
         for check in list(self.list_checks(node_id)):
-            if not check.verifier_id and check.due_s <= self._stage.now and check.can_start():
+            if not (check.verifier_id or check.is_lost) and check.due_s <= self._stage.now and check.can_start():
                 self._start_attempt(check)
 
     def expire_attempt(self, check: Check) -> None:

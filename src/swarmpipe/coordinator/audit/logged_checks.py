@@ -141,6 +141,7 @@ class LoggedCheck(Check):
             stage.offenses.record_outcome("auditing", verifier_id, has_failed=verdict is NO_REPORT)
         if event == "unanswered" and verifier_id:
             self.is_unserved = verdict.outcome != "unanswered" and self.is_answerable
+            self.is_lost = verdict.outcome != "unanswered" and not self.is_answerable
             self._log.changed_ids.add(self.node_id)
         if is_closed:
             self._log.close_check(self, verdict)
@@ -207,7 +208,7 @@ class CheckLog:
             check.state = "with_referee"
             self._add_check(check)
         for check in self.list_checks(node_id):
-            check.is_unserved = False  # This may be another copy of the directory.
+            check.is_unserved = check.is_lost = False  # This may be another copy of the directory.
         self._table.retry_subject(node_id)
 
     def list_checks(self, node_id: int) -> list[LoggedCheck]:
@@ -215,7 +216,8 @@ class CheckLog:
 
     def list_retained_checks(self, node_id: int) -> list[LoggedCheck]:
         """A closed check is included until the log has its result, because a failover would reopen it."""
-        return [*self.list_checks(node_id), *(check for check, _ in self._results.get(node_id, {}).values())]
+        checks = [check for check in self.list_checks(node_id) if not check.is_lost]
+        return [*checks, *(check for check, _ in self._results.get(node_id, {}).values())]
 
     def has_check(self, statement: Signed) -> bool:
         """Return whether statement has an open or a closed check."""

@@ -249,7 +249,7 @@ class AuditScheduler:
         if not stage.state.has_training_ended:
             return False
         silent_ids = {check.node_id for check in checks if check.state == "held" and check.failure_count >= ROUTE_COUNT}
-        checks_to_await = (check for check in checks if check.node_id not in silent_ids)
+        checks_to_await = (check for check in checks if check.node_id not in silent_ids and not check.is_lost)
         is_waiting = any(stage.get_subject(check.node_id) or check.verifier_id for check in checks_to_await)
         return not (is_waiting or any(self._log.iterate_unlogged_events()))
 

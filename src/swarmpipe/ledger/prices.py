@@ -3,7 +3,6 @@
 import functools
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.layout import create_layout, get_block_indices
 
 PRICE_SCALE = 100  # A hop price of this value is one credit.
 
@@ -15,6 +14,8 @@ def compute_hop_price(config: RunConfig, initial_config: RunConfig, stage_index:
     One credit is a hop through blocks_per_stage blocks, with the microbatch that the run was created with.
     Recomputation is not paid, since it depends on the worker's memory and nobody can verify it.
     """
+    from swarmpipe.model.layout import create_layout, get_block_indices  # The ledger's commands start without numpy.
+
     layout, block_count = create_layout(config, stage_index), len(get_block_indices(config, stage_index))
     head_products = config.model.vocabulary_size * config.model.width  # For each token; the embedding is a lookup.
     block_parameters = (layout.parameter_count - head_products * (layout.is_first or layout.is_last)) / block_count

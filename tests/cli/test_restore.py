@@ -203,3 +203,10 @@ def test_store_of_another_run_at_the_origin_is_not_fenced(lab, dataset):
     shutil.move(other.lab, lab.lab)
     assert "holds another run" in run_command(*lab.get_restore_command("--yes"))
     assert not is_fenced(lab.coordinators[0])
+
+
+def test_restore_after_a_lossy_one_continues_that_lab_and_not_the_discarded_steps(lab):
+    run_command(*lab.get_restore_command("--outdated", "--yes", name="first"))
+    assert "The old lab is fenced" in run_command(*lab.get_restore_command(name="second"))
+    first, second = (read_state(lab.root / name) for name in ("first", "second"))
+    assert (second.step, second.backups.run_id) == (1, first.backups.run_id)

@@ -12,14 +12,12 @@ from pathlib import Path
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.operations.fencing import probe_authorities
 from swarmpipe.operations.provisioning import create_output_directory, get_next_key_generation, write_lab
-from swarmpipe.operations.restore_sources import SOURCE_ERRORS, Source, Successor, find_files, open_source
+from swarmpipe.operations.restore_sources import SOURCE_ERRORS, SourceSearch, Successor, find_files
 from swarmpipe.operations.run_file import RunFile, load_run_file, read_toml
 from swarmpipe.operations.store_copy import (
-    ORIGIN_FILE_NAME,
     SUCCESSOR_PREFIX,
     copy_log,
     copy_objects,
-    create_scratch_archive,
     describe_damage,
     fetch_manifest,
     find_missing_step,
@@ -35,7 +33,6 @@ from swarmpipe.runlog.replica import update_archive
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import check_generation, get_marker_key, read_generation, write_marker
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import write_durably
 from swarmpipe.store.base import Store
 from swarmpipe.store.locations import open_store
@@ -63,125 +60,62 @@ async def restore_run(request: RestoreRequest, report: Callable[[str], None]) ->
     """The old lab is fenced only after every refusal and most of the copy, so a failure before that changes nothing."""
     with create_output_directory(request.output_directory) as directory:
         async with AsyncExitStack() as stack:
-            await _Restore(request, directory, stack, report).run()
+            lab_table, search = read_toml(request.run_path).get("lab"), SourceSearch(directory, stack)
+            store_url = str(lab_table.get("store", "")) if isinstance(lab_table, dict) else ""
+            await search.run(request.source, store_url, request.is_outdated)
+            (node_directory := directory / "coordinator-0").mkdir(mode=0o700)  # The others copy its store.
+            restore = _Restore(request, search, directory, report)
+            await restore.run(await stack.enter_async_context(open_store(store_url or node_directory, writable=True)))
 
 
 class _Restore:
-    _source: Source  # whose log continues
-    _archive: Archive  # of that log
-
     def __init__(
-        self, request: RestoreRequest, directory: Path, stack: AsyncExitStack, report: Callable[[str], None]
+        self, request: RestoreRequest, search: SourceSearch, directory: Path, report: Callable[[str], None]
     ) -> None:
-        self._request, self._directory, self._stack, self._report = request, directory, stack, report
-        self._old_stores: list[Source] = []  # of labs, which need a fence
-        self._locations = [request.source]  # of the stores and labs that may continue the source
+        self._request, self._search, self._directory, self._report = request, search, directory, report
+        self._source, self._given, self._archive = search.source, search.given, search.archive
+        self._old_stores = list(search.lab_stores.values())
+        self._loss_reason = search.loss_reason
         self._doubts: list[str] = []  # Like a loss, these need a confirmation.
-        self._loss_reasons: list[str] = []  # why entries after the log may have been acknowledged
-        self._fence_errors: list[str] = []
+        self._fence_errors = [f"the store of {search.unreached_lab} cannot be reached"] * bool(search.unreached_lab)
 
-    async def run(self) -> None:
-        request, given = self._request, await open_source(self._request.source, self._stack)
-        await self._select_source(given)
-        source, archive, state = self._source, self._archive, require_state(self._archive)
-        run_file = _load_lab_file(request.run_path, state)
-        predecessor = self._find_predecessor(given, state)
-        is_in_place = run_file.store.rstrip("/") == source.name.rstrip("/") and not (
-            source.is_backup or self._loss_reasons
-        )
-        if run_file.store and not is_in_place:
-            await _check_unused(await self._stack.enter_async_context(open_store(run_file.store)), run_file.store)
-        await self._probe_old_labs(given)
+    async def run(self, target: Store) -> None:
+        archive, state = self._archive, require_state(self._archive)
+        run_file, predecessor = _load_lab_file(self._request.run_path, state), self._find_predecessor(state)
+        is_in_place = run_file.store.rstrip("/") == self._source.name.rstrip("/") and not self._loss_reason
+        if not is_in_place:
+            await _check_unused(target, run_file.store)
+        await self._probe_old_labs()
         self._require_confirmation(state)
 
-        (node_directory := self._directory / "coordinator-0").mkdir(mode=0o700)  # The others copy its store.
-        location = run_file.store or node_directory
-        target = await self._stack.enter_async_context(open_store(location, writable=True))
-        if not is_in_place:
-            await copy_objects(source.store, target, self._report)
-        await self._complete_objects(target, given, is_in_place)
+        if not is_in_place:  # A running lab goes on meanwhile, so the next pass copies the rest.
+            await copy_objects(self._source.store, target, self._report)
+        await self._complete_objects(target, is_in_place)
         generation = await self._fence_old_stores(state)
         self._require_confirmation(state)
-        state = await self._complete_objects(target, given, is_in_place)
+        state = await self._complete_objects(target, is_in_place)
 
         self._write_lab(run_file, state, predecessor, generation)
-        grant_key = LabDirectory.open(node_directory).load_secret().grant_signer.public_key
-        entry = RunRestored(generation, grant_key, not self._loss_reasons, revokes_invites=predecessor is None)
+        grant_key = LabDirectory.open(self._directory / "coordinator-0").load_secret().grant_signer.public_key
+        entry = RunRestored(generation, grant_key, not self._loss_reason, revokes_invites=predecessor is None)
         archive.append_entries(state.entry_count, [encode(entry)])
         await copy_log(archive, target, generation, state.entry_count if is_in_place else 0)
         await write_marker(target, generation)  # last, since it makes a new store look complete
         await check_generation(target, generation)
-        successor = Successor(generation, os.fsencode(request.output_directory.resolve()), run_file.store)
+        successor = Successor(generation, os.fsencode(self._request.output_directory.resolve()), run_file.store)
         for old in self._old_stores:
             with contextlib.suppress(*SOURCE_ERRORS):
                 await old.put_on_quorum(f"{SUCCESSOR_PREFIX}{generation:015}", encode(successor))
         state.apply_entry(entry)
-        self._report_outcome(state, run_file, predecessor, given)
+        self._report_outcome(state, run_file, predecessor)
 
-    async def _select_source(self, given: Source) -> None:
-        """Select the store of the latest lab if it continues given, and otherwise given itself."""
-        self._source, self._archive = given, await self._read_log(given)
-        if reason := await find_missing_step([given.store], self._archive, require_state(self._archive)):
-            raise UserError(f"{given.name} cannot be restored: {reason}")
-        self._old_stores = [] if given.is_backup else [given]
-        if given.is_backup:
-            description = given.description
-            self._locations += [
-                os.fsdecode(given.files.get(ORIGIN_FILE_NAME, b"")),
-                description.store if description else "",
-            ]
-        self._locations.append(str(read_toml(self._request.run_path).get("lab", {}).get("store", "")))
-        errors, other = [], given
-        for location in self._locations:  # It grows.
-            try:
-                if location and location != self._request.source:
-                    await self._consider_source(other := await open_source(location, self._stack), given)
-            except SOURCE_ERRORS as error:
-                errors.append(str(error))
-            if other.successor and (directory := os.fsdecode(other.successor.directory)) not in self._locations:
-                self._locations += [directory, other.successor.store]
-        source, generation = self._source, require_state(self._archive).backups.generation
-        for old in self._old_stores:
-            if old.successor and old.successor.generation > generation and not self._request.is_outdated:
-                directory = os.fsdecode(old.successor.directory)
-                source.doubt = f"the run was restored to {directory} since"
-                self._fence_errors.append(f"the store of {directory} cannot be reached")
-        if self._request.is_outdated:
-            self._loss_reasons.append("--outdated ignores the lab's store")
-        elif source.is_backup:
-            self._loss_reasons.append(f"the lab's store is unusable ({'; '.join(errors) or 'its location is unknown'})")
-        elif source.doubt or self._archive.count_entries() < source.min_entry_count:
-            doubt = source.doubt or f"a cache of its log has {source.min_entry_count} entries"
-            self._loss_reasons.append(f"the store in {source.name} may be out of date: {doubt}")
-        if not self._old_stores:
-            self._fence_errors.append("its store cannot be reached")
-
-    async def _consider_source(self, other: Source, given: Source) -> None:
-        if other.is_backup or any(other.name == old.name for old in self._old_stores):
-            return
-        archive = await self._read_log(other)
-        if archive.read_position(1) != self._archive.read_position(1):
-            raise UserError(f"{other.name} holds another run")
-        self._old_stores.append(other)
-        if not archive.contains_position(self._archive.read_position()):
-            raise UserError(f"{other.name} does not continue the log of {self._source.name}")
-        if reason := await find_missing_step([other.store, given.store], archive, require_state(archive)):
-            raise UserError(f"{other.name}: {reason}")
-        if not self._request.is_outdated:
-            self._source, self._archive = other, archive
-
-    async def _read_log(self, source: Source) -> Archive:
-        archive = self._stack.enter_context(create_scratch_archive(self._directory))
-        await update_archive(archive, source.store, source.entry_count)
-        if archive.count_entries() < (source.entry_count or 1):
-            raise UserError(f"the log in {source.name} ends after {archive.count_entries()} entries, so it is damaged")
-        return archive
-
-    def _find_predecessor(self, given: Source, state: RunState) -> CertificateAuthority | None:
+    def _find_predecessor(self, state: RunState) -> CertificateAuthority | None:
         """Return the latest authority of the run that can be found. It endorses the new one."""
-        named, paths = self._request.authority_directory, [Path(location) for location in self._locations if location]
+        named, paths = self._request.authority_directory, [Path(location) for location in self._search.locations]
         directories = [named] if named else [path.parent if path.name == "admin" else path for path in paths]
-        authority = max(_list_authorities(given.files.get(AUTHORITY_FILE), directories), key=_get_rank, default=None)
+        authority = max(
+            _list_authorities(self._given.files.get(AUTHORITY_FILE), directories), key=_get_rank, default=None
+        )
         if named and authority is None:
             raise UserError(f"--authority {named} holds no intact {AUTHORITY_KEY_FILE} of this run's lab")
         if authority is None or _get_rank(authority)[0] < state.backups.generation:
@@ -192,33 +126,35 @@ class _Restore:
             )
         return authority
 
-    async def _probe_old_labs(self, given: Source) -> None:
-        descriptions = filter(None, (source.description for source in (given, *self._old_stores)))
+    async def _probe_old_labs(self) -> None:
+        descriptions = filter(None, (source.description for source in (self._given, *self._old_stores)))
         contacts = list({contact for description in descriptions for contact in description.coordinators})
-        if (pem := given.files.get(AUTHORITY_FILE)) and (addresses := await probe_authorities(contacts, pem)):
+        if (pem := self._given.files.get(AUTHORITY_FILE)) and (addresses := await probe_authorities(contacts, pem)):
             self._doubts.append(f"This run's coordinator at {min(addresses)} runs; a restore ends its lab for good.")
 
     def _require_confirmation(self, state: RunState) -> None:
-        doubts = [self._describe_loss(state)] * bool(self._loss_reasons) + self._doubts
+        doubts = [self._describe_loss(state)] * bool(self._loss_reason) + self._doubts
         if doubts and not self._request.is_confirmed:
             raise UserError(f"this restore needs --yes. {' '.join(doubts)}")
 
     def _describe_loss(self, state: RunState) -> str:
         return (
             f"Everything after step {state.step} (log entry {state.entry_count - 1}) is lost, because "
-            f"{', and '.join(self._loss_reasons)}: later steps, credit, payouts, invites, revocations and flags."
+            f"{self._loss_reason}: later steps, credit, payouts, invites, revocations and flags."
         )
 
-    async def _complete_objects(self, target: Store, given: Source, is_in_place: bool) -> RunState:
+    async def _complete_objects(self, target: Store, is_in_place: bool) -> RunState:
         """Read the log to its end, and copy the missing objects. The backup replaces those that the store has lost."""
         await update_archive(self._archive, self._source.store, self._source.entry_count)
         state = require_state(self._archive)
         damaged_keys = [] if is_in_place else await copy_objects(self._source.store, target, self._report)
-        if given is not self._source and (damaged_keys or await find_missing_step([target], self._archive, state)):
-            await copy_objects(given.store, target, self._report)
+        if self._given is not self._source and (
+            damaged_keys or await find_missing_step([target], self._archive, state)
+        ):
+            await copy_objects(self._given.store, target, self._report)
             damaged_keys = sorted(set(damaged_keys).difference(await target.list_keys("")))
         if reason := await find_missing_step([target], self._archive, state):
-            advice = "use another backup" if given is self._source else "--outdated restores the backup alone"
+            advice = "use another backup" if self._given is self._source else "--outdated restores the backup alone"
             raise UserError(f"{describe_damage(damaged_keys) if damaged_keys else reason}; {advice}")
         if damaged_keys and not self._request.is_confirmed:
             raise UserError(
@@ -235,8 +171,8 @@ class _Restore:
                 await old.put_on_quorum(get_marker_key(generation), b"")
             except SOURCE_ERRORS as error:
                 self._fence_errors.append(f"{old.name}: {error}")
-                if old is self._source and not self._loss_reasons:
-                    self._loss_reasons.append(f"the old lab cannot be fenced, and may go on ({error})")
+                if old is self._source and not self._loss_reason:
+                    self._loss_reason = f"the old lab cannot be fenced, and may go on ({error})"
         return generation
 
     def _write_lab(
@@ -252,10 +188,8 @@ class _Restore:
                 for node_directory in self._directory.glob("coordinator-*"):
                     write_durably(node_directory / Path(name).name, [data])
 
-    def _report_outcome(
-        self, state: RunState, run_file: RunFile, predecessor: CertificateAuthority | None, given: Source
-    ) -> None:
-        if self._loss_reasons:
+    def _report_outcome(self, state: RunState, run_file: RunFile, predecessor: CertificateAuthority | None) -> None:
+        if self._loss_reason:
             self._report(
                 f"{self._describe_loss(state)} The run continues with the new id {state.backups.run_id}. Its next "
                 "`swarmpipe ledger payout` needs --last-payout with the latest payout file, or with none."
@@ -274,7 +208,7 @@ class _Restore:
             )
         else:
             self._report("The old lab is fenced, and saves nothing more. Stop its processes.")
-        description = self._source.description or given.description
+        description = self._source.description or self._given.description
         old_addresses = {(item.host, item.port) for item in description.coordinators} if description else None
         if predecessor is None:
             self._report("Every invite is revoked. Volunteers need new invites and empty directories.")

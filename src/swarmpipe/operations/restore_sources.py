@@ -1,6 +1,8 @@
 """The copies of a run's store that a restore can continue: a backup, and the store of the lab that it replaces."""
 
 import contextlib
+import os
+import tempfile
 from collections.abc import Iterator
 from contextlib import AsyncExitStack, closing
 from dataclasses import dataclass, field
@@ -9,11 +11,13 @@ from pathlib import Path
 import msgspec
 
 from swarmpipe.operations.client import LOG_CACHE_FILE_NAME, LiveRun
-from swarmpipe.operations.store_copy import ORIGIN_FILE_NAME, SUCCESSOR_PREFIX, fetch_manifest
+from swarmpipe.operations.store_copy import ORIGIN_FILE_NAME, SUCCESSOR_PREFIX, fetch_manifest, find_missing_step
 from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
 from swarmpipe.protocol.encoding import decode, decode_json
+from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME, LabDirectory, RunDescription
-from swarmpipe.runlog.stored_log import read_generation
+from swarmpipe.runlog.replica import update_archive
+from swarmpipe.runlog.stored_log import contains_position, read_generation
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import Store
@@ -50,6 +54,15 @@ class Source:
             return decode_json(self.files[DESCRIPTION_FILE_NAME], RunDescription)
         return None
 
+    def list_later_locations(self) -> list[str]:
+        """Return where a lab may have continued this log."""
+        if self.is_backup:
+            return [
+                os.fsdecode(self.files.get(ORIGIN_FILE_NAME, b"")),
+                self.description.store if self.description else "",
+            ]
+        return [os.fsdecode(self.successor.directory), self.successor.store] if self.successor else []
+
     async def put_on_quorum(self, key: str, data: bytes) -> None:
         """Write to every directory that permits it, even to a minority. Raises UnavailableError without a quorum."""
         if not self.directories:
@@ -64,6 +77,87 @@ class Source:
                 reason = str(error)
         if count < self.quorum_size:
             raise UnavailableError(reason)
+
+
+class SourceSearch:
+    """Finds the latest store of a run, from the source that the operator gave. It writes to no store."""
+
+    given: Source
+    source: Source  # whose log continues
+    archive: Archive  # of that log
+
+    def __init__(self, scratch_directory: Path, stack: AsyncExitStack) -> None:
+        self.locations: list[str] = []  # of the backup, the labs and the buckets that were tried
+        self.lab_stores: dict[str, Source] = {}  # by name: those of this run, which all need a fence
+        self.loss_reason = ""  # why entries after archive may have been acknowledged
+        self.unreached_lab = ""  # a lab of this run that is not among lab_stores
+        self._scratch_directory, self._stack = scratch_directory, stack
+
+    async def run(self, location: str, store_url: str, is_outdated: bool) -> None:
+        """store_url is that of the new lab. With is_outdated, the other stores are only found, and not continued."""
+        self.source = self.given = given = await open_source(location, self._stack)
+        self.archive = self._given_archive = await self._read_log(given, None)
+        if reason := await find_missing_step([given.store], self.archive, require_state(self.archive)):
+            raise UserError(f"{given.name} cannot be restored: {reason}")
+        if not given.is_backup:
+            self.lab_stores[given.name] = given
+        self.locations, pending, errors = [location], [*given.list_later_locations(), store_url], []
+        while pending:
+            if (location := pending.pop(0)) and location not in self.locations:
+                self.locations.append(location)
+                try:
+                    pending += (other := await open_source(location, self._stack)).list_later_locations()
+                    await self._add_lab_store(other, is_outdated)
+                except SOURCE_ERRORS as error:
+                    errors.append(str(error))
+        self._assess_source(is_outdated, errors)
+
+    async def _add_lab_store(self, other: Source, is_outdated: bool) -> None:
+        if other.is_backup or other.name in self.lab_stores:
+            return
+        if not await contains_position(other.store, self._given_archive.read_position(1)):
+            raise UserError(f"{other.name} holds another run")
+        self.lab_stores[other.name] = other
+        if not await contains_position(other.store, self._given_archive.read_position()):
+            raise UserError(f"{other.name} does not continue the log of {self.given.name}")
+        if not is_outdated:
+            state = require_state(archive := await self._read_log(other, self._given_archive))
+            if reason := await find_missing_step([other.store, self.given.store], archive, state):
+                raise UserError(f"{other.name}: {reason}")
+            selected = require_state(self.archive)
+            if (state.backups.generation, state.entry_count) >= (selected.backups.generation, selected.entry_count):
+                self.source, self.archive = other, archive
+
+    def _assess_source(self, is_outdated: bool, errors: list[str]) -> None:
+        source, doubt = self.source, self.source.doubt
+        successors = (item.successor for item in self.lab_stores.values() if item.successor)
+        if latest := max(successors, key=lambda item: item.generation, default=None):
+            directory = os.fsdecode(latest.directory)
+            if latest.generation > require_state(self.archive).backups.generation:
+                doubt = f"the run was restored to {directory} since"
+            if {directory, latest.store}.isdisjoint(self.lab_stores):
+                self.unreached_lab = directory
+        if self.archive.count_entries() < source.min_entry_count:
+            doubt = doubt or f"a cache of its log has {source.min_entry_count} entries"
+        if is_outdated:
+            self.loss_reason = "--outdated ignores the lab's store"
+        elif source.is_backup:
+            self.loss_reason = f"the lab's store is unusable ({'; '.join(errors) or 'its location is unknown'})"
+        elif doubt:
+            self.loss_reason = f"the store in {source.name} may be out of date: {doubt}"
+        if not self.lab_stores:
+            self.unreached_lab = "the lab"
+
+    async def _read_log(self, source: Source, prefix: Archive | None) -> Archive:
+        path = Path(self._stack.enter_context(tempfile.TemporaryDirectory(dir=self._scratch_directory)), "log")
+        if prefix:
+            prefix.copy_file(path)
+        await update_archive(
+            archive := self._stack.enter_context(closing(Archive(path))), source.store, source.entry_count
+        )
+        if archive.count_entries() < (source.entry_count or 1):
+            raise UserError(f"the log in {source.name} ends after {archive.count_entries()} entries, so it is damaged")
+        return archive
 
 
 def find_files(directory: Path, pattern: str) -> Iterator[Path]:

@@ -1,9 +1,6 @@
 """Copies one store to another, and defines the manifest that marks the end of a complete backup."""
 
-import tempfile
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
-from pathlib import Path
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -110,9 +107,3 @@ async def find_missing_step(stores: Sequence[Store], archive: Archive, state: Ru
 
 def describe_damage(keys: Sequence[str]) -> str:
     return f"the store has no intact copy of {len(keys)} objects, such as {keys[0]}"
-
-
-@contextmanager
-def create_scratch_archive(parent: Path) -> Iterator[Archive]:
-    with tempfile.TemporaryDirectory(dir=parent) as directory, closing(Archive(Path(directory, "log"))) as archive:
-        yield archive

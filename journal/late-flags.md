@@ -1,0 +1,39 @@
+# Flags repeat a step's rounds once
+
+**Problem.** A step needs all stages prepared together, and each flag restarted the rounds that depended on its node. With a new forger every 1.7 s (`scenarios/steady_flags.toml`), 0.5.0 saved nothing in the last 93 s.
+A restarted round also waited for repeated passes until 0.4 intervals after the *scheduled* cutoff. After a failover that time had passed, so the outage's valid hops became stale: 11 to 13% of the honest hops were unpaid.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep further verdicts in the leader's memory until the commit | Not built. A failover loses them, the node keeps working, and the supervisors need another message |
+| Each supervisor counts its own restarts | Not built. The leader cannot know without a clock whether a flag reaches a supervisor before its repetition starts |
+| The log orders it: `RoundsRepeated`, then `NodesConvicted`, then `StepSaved.late_flags` | **Chosen.** An abandoned round starts only after the first entry, and no flag follows that entry, so the bound holds by construction. The checker needs only the log |
+
+## What each change gained
+
+Simulated, `benchmarks/simulate.py scenario scenarios/steady_flags.toml` with seeds 1 to 3. The round trips are 1.2 to 1.6 s. The calm twins save 7 steps, 18 to 20 s apart, and the goal is 80% of them. Each row includes those above it.
+
+| Change | Steps | Longest gap, s |
+|---|---|---|
+| Late flags and reused contributions, but still with deferral and before the store (twin: 6 steps) | 3 | 57 |
+| [No waits behind suspects](suspect-waits.md) | 4, 4 | 43, 47 |
+| A referee stores its verdicts concurrently. A commit waits only for those from before it was ready. The wait for passes follows the valid hops that would expire | 4, 5, 6 | 40, 38, 36 |
+| The wait before a cutoff follows the median replica's expiring hops | 6, 5, 6 | 30, 37, 29 |
+| The step after a repeated one omits the margin for late updates, 4.5 s here | 6, 6, 6 | 26, 32, 33 |
+
+**A wrong guess:** that one repetition would be enough. Saves also waited for every verdict whose evidence was being stored, 2.4 s each and one at a time, so a backlog stopped them just as the restarts had.
+My first wait, 0.4 times the age of the oldest dropped update, took 22 s for two hops, because that age included a long save.
+
+**Reused contributions.** A contribution is valid in both attempts, whose ids differ in one bit. Aggregators keep their inputs until the commit, and only changed contributors or moved tiles are sent again.
+The repetition's result then came after 1.4 s instead of 2.8 s, or 4.5 s if a new aggregator needed connections. The rest of its 10 s is storage, replays and the lab's copy, which cannot be reused.
+The price is memory for one more contribution during a round, 104 MB at `20b` (computed).
+
+**Real processes,** measured at 72488fcb with the same file: 8 steps against 8, and a longest gap of 24 s against a median of 16 s.
+After a frozen leader's failover, four runs with one forger left at most 0.4% of the hops unpaid that had not crossed it, against 6.8 to 8.6% in 0.5.0. In one of the four, the flag restarted the rounds.
+
+## What remains
+
+- A flag that arrives when the step is nearly ready still costs a whole save, once.
+- With verdicts this frequent, almost every step has late flags. The three runs saved 125 to 198 forged hops. At 15 flags an hour and saves of 3 minutes, about a quarter of the steps would (projected).

@@ -18,7 +18,7 @@ and send noise, zeros or flipped gradients. In the control they are honest. The 
 **Choice: no waits.** Its mean is within 0.02 nats, although single seeds are not. Holding the commit gains less than the noise, and would let any false alarm delay all stages.
 
 **A wrong guess.** I expected the waits to halve the forged hops, as in 2 stages. They saved more of them in each of the four seeds. The probable reason is that the later stages of a deep pipeline
-save a forged activation before any screen has seen it, and that a verdict follows an alarm too soon for deferral to matter. Flags came after 5.0 s with the waits, and 4.3 s without. I did not isolate the cause.
+save a forged activation before any screen has seen it, and that a verdict follows an alarm too soon for deferral to matter. Flags came after 4.9 s with the waits, and 4.4 s without. I did not isolate the cause.
 The forgers also cost 4% of the tokens, and each flag discards a stage's momentum, so the forgeries explain only part of any row.
 
 **Forgers that serve no evidence** (`--silent`) get no flag. A timeout of the peer and one of the referee, two steps each, precede their pause.

@@ -9,11 +9,12 @@ from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, Op
 
 STATES, EVENTS = get_args(OpenState), get_args(Event)
 EXPECTED_TABLE = """
-.             peer_passed  referee_passed  inconclusive  failed    unjudged      unanswered  forfeited
-with_peer     passed       with_peer       with_peer     disputed  with_referee  held        with_peer
-with_referee  passed       passed          with_referee  disputed  with_referee  held        with_referee
-disputed      disputed     passed          disputed      disputed  disputed      held        disputed
-held          held         passed          held          disputed  held          held        forfeited
+.            peer_passed  referee_passed inconclusive failed   unjudged     screen_unserved unanswered forfeited
+with_peer    passed       with_peer      with_peer    disputed with_referee unserved        held       with_peer
+with_referee passed       passed         with_referee disputed with_referee with_referee    held       with_referee
+unserved     unserved     passed         unserved     disputed unserved     unserved        held       unserved
+disputed     disputed     passed         disputed     disputed disputed     disputed        held       disputed
+held         held         passed         held         disputed held         held            held       forfeited
 """
 
 
@@ -34,8 +35,8 @@ def test_each_event_in_each_state(state, event):
 
 
 def test_properties_of_every_sequence_of_events():
-    """A longer sequence would repeat a state, so it shows nothing new."""
-    for events in itertools.product(EVENTS, repeat=len(STATES) + 1):
+    """A longer sequence would repeat a state before its last event, so it shows nothing new."""
+    for events in itertools.product(EVENTS, repeat=len(STATES)):
         states = run_events(events)
         last_event, was_paused = events[len(states) - 2], not set(states).isdisjoint(PAUSING_STATES)
         if states[-1] == "forfeited":

@@ -1,9 +1,7 @@
-"""A forger that serves no screen gets no work after the timeouts of one peer and the referee."""
+"""A forger that serves no screen gets no work after the first screen has timed out."""
 
 import asyncio
 
-from swarmpipe.coordinator.audit.screening import MIN_TIMEOUT_S
-from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
@@ -19,16 +17,14 @@ class IgnoreFetches(Dishonest, Replica):
         return await super().handle_fetch(connection, request)
 
 
-def test_silent_forger_is_paused_after_two_timeouts(tmp_path, monkeypatch):
+def test_silent_forger_is_paused_after_the_first_timeout(tmp_path, monkeypatch):
     monkeypatch.setitem(COMPONENTS, "noise_activation", (NoiseActivation, IgnoreFetches))
     with start_case(tmp_path, "noise_activation", replica_count=5, stage=0, start_s=8.0) as case:
         records, (forger_id,) = [], case.list_cheater_ids()
         case.oracle.listeners.append(lambda entry, saved: records.extend(saved))
         case.wait_for_steps(16)
     verdicts = (event for event in case.list_events("audit_verdict") if event["kind"] == "screen")
-    timeouts = [(event["time"], event["verifier_id"]) for event in verdicts if event["outcome"] == "unanswered"]
-    pause_time = min(time for time, verifier_id in timeouts if verifier_id == REFEREE_ID)
-    assert pause_time < min(timeouts)[0] + MIN_TIMEOUT_S + 1
+    pause_time = min(event["time"] for event in verdicts if event["outcome"] == "unanswered")
     step = max(event["step"] for event in case.list_events("round_started") if event["time"] < pause_time)
     assert not any(work.node_id == forger_id and work.updates for r in records if r.step > step for work in r.work)
     # Its values that are in flight become stale.

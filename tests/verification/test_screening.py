@@ -154,7 +154,7 @@ def test_alarm_on_a_consumed_receipt_pauses_its_signer_until_the_referee_has_rep
 def test_screen_that_no_verifier_gets_is_held_as_an_exact_check_across_a_failover(harness, outcome, referee_outcome):
     update = harness.submit()
     _, task = harness.report(outcome)
-    assert not harness.audits.excluded_ids
+    assert bool(harness.audits.excluded_ids) == (outcome in ("unanswered", "withheld"))
     assert harness.report(referee_outcome) == (REFEREE_ID, task)
     fail_over(harness)
     assert harness.audits.excluded_ids == {SUBJECT_ID} and harness.get_retention().checked_ids == [update.update_id]

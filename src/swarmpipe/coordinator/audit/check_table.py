@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from typing import ClassVar, Literal
 
-from swarmpipe.audit.transitions import INITIAL_STATE, Event, OpenState, get_next_state
+from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, OpenState, get_next_state
 from swarmpipe.coordinator.audit.peers import select_peer
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.protocol.audit_messages import (
@@ -63,6 +63,10 @@ class Check(abc.ABC):
 
     def get_statement_id(self) -> bytes:
         return self.task.statement.compute_id()
+
+    @property
+    def pauses_subject(self) -> bool:
+        return self.state in PAUSING_STATES
 
     def list_task_ids(self) -> Sequence[bytes]:
         return [self.task_id]
@@ -143,9 +147,12 @@ class CheckTable:
             elif sender_id == check.verifier_id:
                 check.due_s = self._stage.now + check.timeout_s + REPORT_DELAY_S
         else:
-            is_subject_asked = sender_id == REFEREE_ID and check.source_id == check.node_id
-            is_unanswered = is_subject_asked and verdict.outcome in UNSERVED_OUTCOMES
-            self._apply_verdict(check, sender_id, verdict, "unanswered" if is_unanswered else "unjudged")
+            event = "unjudged"
+            if sender_id == REFEREE_ID and check.source_id == check.node_id and verdict.outcome in UNSERVED_OUTCOMES:
+                event = "unanswered"
+            elif check.kind == "screen" and verdict.outcome in ("unanswered", "withheld"):
+                event = "screen_unserved"
+            self._apply_verdict(check, sender_id, verdict, event)
 
     def tick(self) -> None:
         stage = self._stage

@@ -85,6 +85,10 @@ class LoggedCheck(Check):
         """False if a restore has lost the entries that may have closed the check, and with it released the evidence."""
         return not self.is_restored or self.opened.step > self._log.stage.state.backups.lost_step
 
+    @property
+    def pauses_subject(self) -> bool:
+        return super().pauses_subject and self.is_answerable
+
     def read_witnesses(self) -> dict[int, bytes]:
         """Return the attested witness of each auditor. That of a failed replay is empty."""
         return {signed.signer_id: signed.read(Attestation).witness for signed in self.attestations}
@@ -190,7 +194,7 @@ class CheckLog:
         origin = replace(origin, update_sequence=self.edges.find_sequence(origin.task))
         check_id, node_id = origin.task.statement.compute_id(), origin.task.node_id
         if check := self.checks.get(check_id):
-            if state in PAUSING_STATES:
+            if state in ("disputed", "held"):
                 self._table.apply_event(check, "failed" if state == "disputed" else "unanswered")
             return check
         opened = CheckOpened(check_id, node_id, self.stage.state.step, sequence, encode(origin))
@@ -299,7 +303,7 @@ class CheckLog:
 
     def update_exclusions(self) -> None:
         checks = self.checks.values()
-        self.excluded_ids = {check.node_id for check in checks if check.state in PAUSING_STATES and check.is_answerable}
+        self.excluded_ids = {check.node_id for check in self._table.checks.values() if check.pauses_subject}
         accusers = ((check.screener_id, *check.read_witnesses()) for check in checks if check.state == "disputed")
         self._table.barred_ids = self.excluded_ids.union(*accusers)
         counts = Counter(check.node_id for check in checks if check.hop_count and check.state != "held")

@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
-from swarmpipe.audit.transitions import PAUSING_STATES, Event
+from swarmpipe.audit.transitions import Event
 from swarmpipe.coordinator.audit.check_table import NO_REPORT, Check, CheckTable
 from swarmpipe.coordinator.audit.logged_checks import CheckLog, LoggedCheck, Origin
 from swarmpipe.coordinator.stage_context import Member, StageContext
@@ -66,8 +66,10 @@ class Screen(Check):
 
     def handle_event(self, event: Event, verifier_id: int, verdict: Verdict, is_closed: bool) -> None:
         self._screens.record_verdict(self, verifier_id, verdict)
-        if event == "inconclusive" or self.state in PAUSING_STATES:
+        if event == "inconclusive" or self.state in ("disputed", "held"):
             self._screens.continue_exactly(self, verifier_id, verdict)
+        elif self.state == "unserved":
+            self._screens.log.update_exclusions()
 
 
 class Screens:
@@ -76,7 +78,7 @@ class Screens:
         self.false_alarms: dict[int, FalseAlarm] = {}
         self._stage = stage
         self._table = table
-        self._log = log
+        self.log = log
         self._due_steps: dict[tuple[int, type], int] = {}  # by node id and statement type
         self._drifts: deque[tuple[int, int, float]] = deque(maxlen=DRIFT_SAMPLE_COUNT)  # subject, screener and error
 
@@ -108,7 +110,7 @@ class Screens:
     def handle_passed_check(self, check: LoggedCheck) -> None:
         """An alarm on a true pass suggests forged local weights, which only the checks of more updates reveal."""
         if check.screener_id:
-            self._log.sampler.raise_rate(check.node_id, self._stage.config.revertible_step_count)
+            self.log.sampler.raise_rate(check.node_id, self._stage.config.revertible_step_count)
             self.false_alarms[check.node_id] = FalseAlarm(check.screener_id, self._stage.state.step)
 
     def follow_log(self) -> None:
@@ -136,10 +138,10 @@ class Screens:
         """Replace screen by a logged check in the same state."""
         self._table.remove_check(screen)
         update_id = screen.evidence_ids[0] if screen.task.tiles_root else b""
-        check = self._log.open_check(Origin(self._select_task(screen.task, verdict), update_id), screen.state)
+        check = self.log.open_check(Origin(self._select_task(screen.task, verdict), update_id), screen.state)
         if check and screen.state == "disputed":
             check.screener_id = check.screener_id or screener_id
-            self._log.update_exclusions()
+            self.log.update_exclusions()
 
     def is_drift(self, node_id: int, verdict: Verdict) -> bool:
         """Return whether local weights explain the alarm. They move far in the first steps, and before a late save."""
@@ -156,7 +158,7 @@ class Screens:
         stage, config = self._stage, self._stage.config.verification
         if not config.screening or len(self.list_screens(node_id)) >= MAX_OPEN_SCREENS:
             return False
-        excess_rate = self._log.sampler.get_rate(node_id, math.ceil(hop_count)) - config.audit_rate
+        excess_rate = self.log.sampler.get_rate(node_id, math.ceil(hop_count)) - config.audit_rate
         rate = max(hop_count / config.screen_interval_hops, excess_rate)
         return stage.state.step >= self._due_steps.get((node_id, statement_type), 0) or stage.random.random() < rate
 

@@ -92,6 +92,7 @@ def test_upgrade_continues_after_a_kill_at_each_move(lab):
     old_files, kill_count = read_files(lab), 0
     while kill_upgrade(lab, "rename", min(kill_count, 1)):
         assert list_versions(lab) != {1, 2}, "two releases could run"
+        assert "admin upgrade" in get_error("ledger", "export", lab)
         kill_count += 1
     assert kill_count > 40
     assert_upgraded(lab, old_files)

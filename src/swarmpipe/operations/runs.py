@@ -23,6 +23,7 @@ from swarmpipe.runlog.lab_directories import (
     DESCRIPTION_FILE_NAME,
     LabDirectory,
     RunDescription,
+    check_directory_format,
     parse_address,
 )
 from swarmpipe.runlog.messages import CountEntries
@@ -147,6 +148,8 @@ def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocati
     lab_directory = path / "lab" if (path / "lab").is_dir() else path
     is_single_node = (path / DESCRIPTION_FILE_NAME).exists()
     lab_nodes = [path] if is_single_node else sorted(lab_directory.glob("*/"))
+    for directory in (path, *lab_nodes):
+        check_directory_format(directory)
     archive_paths = [node / ARCHIVE_FILE_NAME for node in lab_nodes if (node / ARCHIVE_FILE_NAME).exists()]
     admin_directory = path if is_single_node else lab_directory / "admin"
     is_finished = (path / "report.json").exists()

@@ -1,5 +1,6 @@
 """The directories of the lab's processes: identities, secrets and the addresses of one run."""
 
+import contextlib
 import secrets
 import shutil
 from collections.abc import Mapping, Sequence
@@ -24,6 +25,7 @@ LAB_FORMAT_VERSION = 2
 DESCRIPTION_FILE_NAME = "run.json"
 SECRET_FILE_NAME = "run.secret"
 ARCHIVE_FILE_NAME = "archive.sqlite"
+UPGRADE_DIRECTORY_NAME = "before-upgrade"  # `admin upgrade` moves an earlier release's files there.
 AUTHORITY_DIRECTORY_NAME = "authority"
 
 Address = tuple[str, int]
@@ -63,10 +65,9 @@ class LabDirectory:
 
     @classmethod
     def open(cls, path: Path, role: DirectoryRole | None = None) -> "LabDirectory":
+        check_directory_format(path)
         try:
-            data = (path / DESCRIPTION_FILE_NAME).read_bytes()
-            require_format_version(path, decode_json(data, FormatHeader).format_version, LAB_FORMAT_VERSION)
-            description = decode_json(data, RunDescription)
+            description = decode_json((path / DESCRIPTION_FILE_NAME).read_bytes(), RunDescription)
         except (OSError, msgspec.DecodeError) as error:
             raise UserError(f"{path} is not a directory that `swarmpipe init` wrote: {error}") from error
         lab = cls(path, description, Credentials.load(path))
@@ -97,6 +98,15 @@ class LabDirectory:
         """Return the free and the total bytes."""
         usage = shutil.disk_usage(self.path)
         return usage.free, usage.total
+
+
+def check_directory_format(path: Path) -> None:
+    """Raise UserError if another release wrote this node's directory or backup. The caller reports a damaged one."""
+    if not (path / DESCRIPTION_FILE_NAME).exists() and (path / UPGRADE_DIRECTORY_NAME).exists():
+        raise UserError(f"the upgrade of {path} was interrupted; repeat `swarmpipe admin upgrade`")
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        header = decode_json((path / DESCRIPTION_FILE_NAME).read_bytes(), FormatHeader)
+        require_format_version(path, header.format_version, LAB_FORMAT_VERSION)
 
 
 def get_referee_name(index: int) -> str:

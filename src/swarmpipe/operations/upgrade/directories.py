@@ -1,7 +1,7 @@
 """Upgrades the directories of a stopped run, so that an interruption at any point loses nothing.
 
 1. Each directory gets its new files in STAGING_NAME, which no release reads.
-2. Each moves its run.json into BACKUP_NAME. Then no release starts there, so the converted log stays the latest.
+2. Each moves its run.json into UPGRADE_DIRECTORY_NAME. Then no release starts there, so the converted log stays the latest.
 3. Each moves its other old files there, and then its new ones into place, run.json last.
 
 A repeated command starts again from 1 while a coordinator still has its old run.json, and otherwise continues.
@@ -29,6 +29,7 @@ from swarmpipe.runlog.lab_directories import (
     DESCRIPTION_FILE_NAME,
     LAB_FORMAT_VERSION,
     SECRET_FILE_NAME,
+    UPGRADE_DIRECTORY_NAME,
     RunDescription,
 )
 from swarmpipe.runlog.state import RunState
@@ -50,7 +51,6 @@ from swarmpipe.transport.certificates import AUTHORITY_FILE, Credentials
 from swarmpipe.transport.stream import MAGIC
 
 STAGING_NAME = ".upgrade"
-BACKUP_NAME = "before-upgrade"
 MOVED_MARKER_NAME = "moved"  # With it, an archive in the directory is the new one.
 OLD_PATTERNS = (*(f"{name}*" for name in LOG_FILE_NAMES), "stage-*", "evidence", "restored")
 PROBE_TIMEOUT_S = 3.0
@@ -70,7 +70,7 @@ class Node:
     @classmethod
     def open(cls, path: Path) -> "Node":
         is_fenced = not (path / DESCRIPTION_FILE_NAME).exists()
-        description_path = path / (BACKUP_NAME if is_fenced else "") / DESCRIPTION_FILE_NAME
+        description_path = path / (UPGRADE_DIRECTORY_NAME if is_fenced else "") / DESCRIPTION_FILE_NAME
         try:
             fields = decode_json(description_path.read_bytes(), dict[str, Any])
             check_format_version(path, version := fields["format_version"], LAB_FORMAT_VERSION)
@@ -93,7 +93,7 @@ class Node:
 
     def list_logs(self) -> list[Path]:
         """A referee that was upgraded alone still has its old files."""
-        directory = self.path / (BACKUP_NAME if self.is_current else "")
+        directory = self.path / (UPGRADE_DIRECTORY_NAME if self.is_current else "")
         return [directory / name for name in LOG_FILE_NAMES if (directory / name).exists()]
 
 
@@ -114,7 +114,10 @@ def upgrade_directory(directory: Path, report: Report) -> None:
         if needs_store:
             _check_lab(directory, nodes, holders)
         for path in (
-            n.path / name for n in old_nodes if not n.is_fenced for name in (BACKUP_NAME, STORE_DIRECTORY_NAME)
+            n.path / name
+            for n in old_nodes
+            if not n.is_fenced
+            for name in (UPGRADE_DIRECTORY_NAME, STORE_DIRECTORY_NAME)
         ):
             if path.exists() and (path.name == STORE_DIRECTORY_NAME or any(path.iterdir())):
                 raise UserError(f"the upgrade writes {path}, which exists; move it away")
@@ -131,18 +134,20 @@ def upgrade_directory(directory: Path, report: Report) -> None:
                 write_durably(node.path / STAGING_NAME / DESCRIPTION_FILE_NAME, [encode_json(node.description)])
             staging.pop_all()
         for node in old_nodes:
-            create_directory(node.path / BACKUP_NAME)
-            _move_files([] if node.is_fenced else [node.path / DESCRIPTION_FILE_NAME], node.path / BACKUP_NAME)
+            create_directory(node.path / UPGRADE_DIRECTORY_NAME)
+            _move_files(
+                [] if node.is_fenced else [node.path / DESCRIPTION_FILE_NAME], node.path / UPGRADE_DIRECTORY_NAME
+            )
         _upgrade_scenario(directory / "testbed.json")
         for node in old_nodes:
             _switch_node(node)
     report(f"Upgraded {', '.join(node.path.absolute().name for node in old_nodes)}.")
-    report(f"The earlier release's files are in {BACKUP_NAME}/ of each. Delete those once the upgraded run works.")
+    report(f"The old files are in {UPGRADE_DIRECTORY_NAME}/ of each. Delete those once the upgraded run works.")
 
 
 def _list_node_paths(directory: Path) -> list[Path]:
     for candidates in ([directory], directory.glob("lab/*/"), directory.glob("*/")):
-        names = DESCRIPTION_FILE_NAME, f"{BACKUP_NAME}/{DESCRIPTION_FILE_NAME}"
+        names = DESCRIPTION_FILE_NAME, f"{UPGRADE_DIRECTORY_NAME}/{DESCRIPTION_FILE_NAME}"
         if paths := [path for path in sorted(candidates) if any((path / name).exists() for name in names)]:
             return paths
     raise UserError(
@@ -193,7 +198,7 @@ def _check_lab(directory: Path, nodes: Sequence[Node], holders: Sequence[Node]) 
 
 
 async def _stage_store(directory: Path, nodes: Sequence[Node], holders: Sequence[Node], report: Report) -> RunState:
-    sources = [path for node in nodes for path in (node.path, node.path / BACKUP_NAME)]
+    sources = [path for node in nodes for path in (node.path, node.path / UPGRADE_DIRECTORY_NAME)]
     sources += sorted(directory.glob("workers/*/"))
     secret_path = holders[0].path / SECRET_FILE_NAME
     grant_key = RunSecret(secret_path.read_bytes()).grant_signer.public_key if secret_path.exists() else b""
@@ -231,7 +236,9 @@ def _describe_run(state: RunState) -> str:
 
 def _switch_node(node: Node) -> None:
     if not (marker_path := node.path / STAGING_NAME / MOVED_MARKER_NAME).exists():
-        _move_files([path for pattern in OLD_PATTERNS for path in node.path.glob(pattern)], node.path / BACKUP_NAME)
+        _move_files(
+            [path for pattern in OLD_PATTERNS for path in node.path.glob(pattern)], node.path / UPGRADE_DIRECTORY_NAME
+        )
         write_durably(marker_path, [])
     for name in (STORE_DIRECTORY_NAME, *[ARCHIVE_FILE_NAME] * (not node.is_backup), DESCRIPTION_FILE_NAME):
         _move_files(list((node.path / STAGING_NAME).glob(name)), node.path)

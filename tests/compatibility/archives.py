@@ -15,6 +15,8 @@ run-1903c3bc       0.5.0: `local` and its `backup` have two flags, appeals, an o
 lab-1903c3bc       0.5.0: three coordinators, the first of which lags, and three referees; killed under load.
 *-evidence         The workers' files for the open checks of the archive with the rest of this name.
 random-logs-*      Made-up logs of 0.3.0 and 0.5.0, with random work, checks, flags, decisions, restores and finishes.
+                   In `upgraded`, 0.5.0 continues those of 0.3.0, also with rollbacks, retired keys and changed
+                   settings, the removed notice_stage_count among them.
 """
 
 import contextlib

@@ -1,6 +1,7 @@
 """Made-up logs, with the exports of their release, cover the events that the stored runs lack."""
 
 import contextlib
+import json
 
 import pytest
 
@@ -14,6 +15,7 @@ from tests.cli.commands import run_command
 from tests.compatibility.archives import assert_same_exports, convert_log, extract_archive, parse_rows, read_exports
 
 LOGS = [("ae0f47b", index) for index in range(8)] + [("1903c3bc", index) for index in range(20)]
+LOGS += [("upgraded", index) for index in range(10)]
 
 
 @pytest.fixture(scope="module")
@@ -36,6 +38,22 @@ def test_exports_are_unchanged_and_closed_periods_outlast_the_finish(stored, tmp
         final, pending, void, compensation = (int(row[key]) for key in ("final", "pending", "void", "compensation"))
         earned = sum(int(earlier[key]) for key in ("final", "pending", "void"))
         assert pending == 0 and void == int(earlier["void"]) and earned - void <= final + compensation <= earned
+
+
+@pytest.mark.parametrize("index", range(10))
+def test_data_position_rate_invites_and_keys_are_unchanged(stored, tmp_path, index):
+    state = convert_log((directory := stored["upgraded"] / f"log-{index}") / "coordinator-0", tmp_path)
+    assert json.loads((directory / "state.json").read_text()) == {
+        "next_step": state.next_step,
+        "base_learning_rate": state.base_learning_rate,
+        "min_version": state.min_version,
+        "next_batch_id": state.batches.next_batch_id,
+        "reissue_ids": state.batches.reissue_ids,
+        "revoked_invites": sorted(invite_id.hex() for invite_id in state.revoked_invite_ids),
+        "key_generations": sorted(map(list, state.key_generations.items())),
+        "referee_ids": [contact.node_id for contact in state.added_referees],
+        "flagged_ids": sorted(state.flags),
+    }
 
 
 def test_transfers_are_split_at_the_size_limit_of_an_entry(stored, tmp_path, monkeypatch):

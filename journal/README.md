@@ -103,7 +103,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [ledger](ledger.md): credit as a function of the log
 - [account-names](account-names.md): one account for all spellings, and repeated imports
 - [account-suspension](account-suspension.md): what a flag costs an account, and the way back
-- [log-migration](log-migration.md): opening the logs of earlier releases
+- [log-migration](log-migration.md): opening the logs of earlier releases in place, up to 0.5.0
+- [offline-upgrade](offline-upgrade.md): converting a stopped run once, with its credit as transfers
 - [log-growth](log-growth.md): a lab whose run is five months old
 - [held-credit](held-credit.md): transfers, and why cheating still loses money when silence only holds credit
 - [payouts](payouts.md): paying each credit once, through interruptions, restores and upgrades

@@ -3,7 +3,7 @@
 ## Problem
 
 Up to 0.5.0, [every read converted old entries](log-migration.md), and the live ledger replayed old rules: a subclass for 0.3.0 and earlier,
-and eight fields that meant "0.4.0 wrote this". 0.6.0 changes the rules of credit again, and moves the log and the weights into a store.
+and several fields that meant "0.4.0 wrote this". 0.6.0 changes the rules of credit again, and moves the log and the weights into a store.
 Labs have paid from the old balances, so every balance, hop row and closed period must stay equal.
 
 ## Options

@@ -1,7 +1,7 @@
 """Upgrades the directories of a stopped run, so that an interruption at any point loses nothing.
 
 1. Each directory gets its new files in STAGING_NAME, which no release reads.
-2. Each moves its run.json into UPGRADE_DIRECTORY_NAME. Then no release starts there, so the converted log stays the latest.
+2. Each moves its run.json into before-upgrade/. Then no release starts there, so the converted log stays the latest.
 3. Each moves its other old files there, and then its new ones into place, run.json last.
 
 A repeated command starts again from 1 while a coordinator still has its old run.json, and otherwise continues.

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 import random
 
 from swarmpipe.runtime.event_loop import run_event_loop
@@ -44,3 +45,7 @@ async def check_paged_listing(store):
     del keys[995:1005]
     assert await store.list_keys("many/") == keys
     assert await store.list_keys("many/", keys[49]) == keys[50:]
+
+
+def set_environment(environment):
+    os.environ.update(environment)

@@ -2,19 +2,26 @@
 
 import asyncio
 import contextlib
+import functools
+import os
+import shutil
 import signal
+from unittest import mock
 
 import obstore.store
 import psutil
 import pytest
 
+from swarmpipe.data.writer import write_dataset
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.store import s3
 from swarmpipe.store.s3 import S3Store
 from swarmpipe.testbed.launch.preparation import find_free_ports
 from swarmpipe.testbed.s3_server import BUCKET, PORT_COUNT, S3Server
-from tests.store.contract import check_contract, check_paged_listing, run_async
+from tests.cli.commands import get_error, run_command
+from tests.cli.deployment import Deployment
+from tests.store.contract import check_contract, check_paged_listing, run_async, set_environment
 
 pytestmark = pytest.mark.swarm
 
@@ -164,3 +171,39 @@ def test_invalid_url_is_refused_without_being_repeated(text):
     with pytest.raises(UserError, match="must be s3://BUCKET/PREFIX") as error:
         s3.parse_url(text)
     assert "secret" not in str(error.value)
+
+
+def test_lab_on_a_bucket_keeps_its_credentials_to_the_environment(server, url, tmp_path, monkeypatch):
+    documents = (bytes([index]) * 4096 for index in range(100))
+    write_dataset(tmp_path / "dataset", documents, vocabulary_size=256, tokenizer_json=None, heldout_fraction=0.3)
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    with Deployment(tmp_path, tmp_path / "dataset") as run:
+        shutil.rmtree(run.lab)
+        run.path.write_text(run.path.read_text().replace("[lab]\n", f'[lab]\nstore = "{url}"\n'))
+        init = "init", run.path, "--output-directory"
+        assert "needs the environment variable AWS_ACCESS_KEY_ID" in get_error(*init, run.lab)
+        with mock.patch.dict(os.environ, server.environment):
+            run_command(*init, run.lab)
+
+        def start_coordinator(**changes):
+            prepare = functools.partial(set_environment, server.environment | changes)
+            run.start_command("coordinator-0", "coordinator", run.lab / "coordinator-0", prepare=prepare)
+
+        start_coordinator(AWS_SECRET_ACCESS_KEY="wrong-value")
+        run.wait_until(lambda: "403 Forbidden" in run.read_log("coordinator-0"))
+        assert "403 Forbidden" in get_error("status", run.lab / "admin")
+        run.stop_process("coordinator-0")
+        start_coordinator()
+        run.start_lab("referee")
+        invite = run.create_invite("ada")
+        assert "ada" in run_command("invite", "list", run.lab / "admin")
+        run_command("ledger", "export", run.lab / "admin")
+        run.check_logs()
+    with mock.patch.dict(os.environ, server.environment):
+        assert "already holds a run" in get_error(*init, tmp_path / "second")
+        run_command("ledger", "export", url)
+    assert not (run.lab / "coordinator-0/store").exists()
+    contents = [invite.encode(), *(path.read_bytes() for path in tmp_path.rglob("*") if path.is_file())]
+    for secret in ("wrong-value", server.environment["AWS_ACCESS_KEY_ID"], server.environment["AWS_SECRET_ACCESS_KEY"]):
+        assert not any(secret.encode() in content for content in contents)

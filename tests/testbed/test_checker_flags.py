@@ -57,3 +57,14 @@ def test_late_flag_is_reported_and_excludes_its_node_from_the_next_step(tmp_path
     violations = examine(run).list_violations()
     assert bool(violations) == has_later_work and not any("step 2 " in message for message in violations)
     assert f"step 2 had repeated its rounds when nodes [{run.cheater_id}] were convicted" in check_lab(run, capsys)[1]
+
+
+@pytest.mark.parametrize(("holder_count", "violation_count"), [(3, 1), (4, 0)])
+def test_convicted_node_does_not_count_as_a_holder(holder_count, violation_count):
+    rules = FlagRules(findings := Findings())
+    holders = [entries.Holder(SECOND.node_id + index, f"host-{index}") for index in range(holder_count)]
+    record = entries.StageRecord(0, 5, b"", b"", b"", holders, [], b"", [], entries.AuditOutcomes())
+    for entry in (FLAGGED, REPEATED, CONVICTED):
+        rules.check_entry(entry, [])
+    rules.check_entry(create_step(SECOND), [record])
+    assert len(findings.list_violations()) == violation_count

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import Flag, StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
@@ -61,15 +62,15 @@ class FlagRules:
         late_ids = sorted(flag.node_id for flag in entry.late_flags)
         if entry.late_flags != list(self._convictions.values()):
             self._report(f"step {entry.step} flags {late_ids}, but nodes {sorted(self._convictions)} were convicted")
-        holder_ids = {holder.node_id for record in records for holder in record.holders}
         if late_ids:
             self._findings.coverage["steps with late flags"] += 1
             self._findings.add_warning(
                 f"step {entry.step} had repeated its rounds when nodes {late_ids} were convicted, so it can contain "
                 "their work; their flags follow it, and they earn nothing for it"
             )
-        if convicted_ids := sorted(holder_ids.intersection(late_ids)):
-            self._report(f"step {entry.step} names the convicted holders {convicted_ids}")
+        for record in records if late_ids else ():
+            if len({item.host_id for item in record.holders if item.node_id not in late_ids}) < MIN_HOLDER_COUNT:
+                self._report(f"step {entry.step} of stage {record.stage_index} needs a convicted node as its holder")
 
     def _report(self, message: str) -> None:
         self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)

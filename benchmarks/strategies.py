@@ -56,7 +56,8 @@ def summarize_run(directory: Path) -> dict[str, object]:
         compute_s = 0.0
         for node_id in node_ids:
             records = iterate_records(get_node_directory(directory, state.nodes[node_id].account) / EVENTS_FILE_NAME)
-            compute_s += sum([item for item in records if item["event"] == "usage"][-1]["compute_s"].values())
+            # Each session counts from zero, so this can only overstate the pay of a node that has had several.
+            compute_s += max(sum(item["compute_s"].values()) for item in records if item["event"] == "usage")
         return sum_credit(node_ids) / compute_s if compute_s else math.nan  # a simulation without [emulation]
 
     def count_penalties(node_ids: set[int]) -> Counter[str]:

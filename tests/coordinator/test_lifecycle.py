@@ -240,3 +240,19 @@ def test_settings_are_checked_against_the_run(values, expected):
     measure_losses(state, [3.0] * 20)
     rejection = find_operator_rejection(state, entries.SettingsChanged(values), False)
     assert expected in rejection and bool(rejection) == bool(expected)
+
+
+def test_finish_ignores_a_status_from_before_the_latest_check_of_its_stage():
+    state = create_state(total_steps=3)
+    measure_losses(state, [3.0] * 3)
+    state.apply_entry(entries.TrainingEnded())
+    statuses = {index: StageStatus(index, [], "", 0.0, 0.0, is_settled=True) for index in range(len(state.stages))}
+    leader = Leader(state, statuses, 0.0)
+    assert isinstance(propose_entry(leader), entries.RunFinished)
+    state.apply_entry(
+        entry := entries.AuditsRecorded(0, entries.AuditOutcomes([entries.CheckOpened(b"", 100, 3, -1, b"")]))
+    )
+    leader.handle_entry(entry, 0.0)
+    assert propose_entry(leader) is None
+    statuses[0] = StageStatus(0, [], "", 0.0, 0.0, is_settled=True, entry_count=state.entry_count)
+    assert isinstance(propose_entry(leader), entries.RunFinished)

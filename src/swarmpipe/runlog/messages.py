@@ -101,6 +101,7 @@ class StageStatus(Message, frozen=True):
     groups: list[ReplicaGroup] | None = None  # the result of a current link survey
     isolated_count: int = 0  # of the replicas that are "suspended" because they are outside the side that trains
     is_settled: bool = False  # Training has ended, and each check of a connected node has a logged result or is held.
+    entry_count: int = 0  # of the supervisor's log
 
 
 class StagePrepared(Message, frozen=True):

@@ -45,6 +45,7 @@ class Leader:
         self._prepared: dict[int, StagePrepared] = {}  # by stage index; each has a record
         self._arrival_times: dict[int, float] = {}  # of those messages
         self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
+        self._checked_entry_counts: dict[int, int] = {}  # by stage: after its latest AuditsRecorded
         self._cutoff_time = now
         self._commit_times: deque[float] = deque(maxlen=state.config.pipeline.max_staleness)
         self._finish_time = now
@@ -67,6 +68,7 @@ class Leader:
             self._prepared = {}
         if isinstance(entry, entries.AuditsRecorded):
             self.pending_audits.pop(entry.stage_index, None)
+            self._checked_entry_counts[entry.stage_index] = self.state.entry_count
         if isinstance(entry, entries.StepSaved):
             self._prepared = {}
             self._commit_times.append(now)
@@ -139,7 +141,9 @@ class Leader:
         """A requested finish forgoes its last step if that step has no work or cannot be saved."""
         state = self.state
         if state.has_training_ended:
-            is_settled = sum(status.is_settled for status in self._statuses.values()) == len(state.stages)
+            counts = self._checked_entry_counts  # An earlier status may precede a check that has opened since.
+            statuses = [status for key, status in self._statuses.items() if status.entry_count >= counts.get(key, 0)]
+            is_settled = sum(status.is_settled for status in statuses) == len(state.stages)
             is_due = state.phase == "settling" and is_settled and state.is_step_evaluated
             return entries.RunFinished() if is_due and not self.pending_flags else None
         if state.rollback:

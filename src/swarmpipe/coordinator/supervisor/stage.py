@@ -555,4 +555,5 @@ class Supervisor:
             groups=self._survey.groups,
             isolated_count=self._count_isolated(),
             is_settled=self._recorder.is_settled(),
+            entry_count=self.stage.state.entry_count,
         )

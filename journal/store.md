@@ -75,5 +75,27 @@ Sorting by the log's leader would have needed the state in every caller, and wou
 
 ## Figures
 
-Measured with `benchmarks/store.py --object-count 1000000`: three nodes and the client in one process, on three cores and one disk of a machine with a load average near 100.
+Measured with `benchmarks/store.py --object-count 1000000`: three nodes and the client in one process, on three cores and one disk of a machine with a load average of 100 to 160. Two runs.
+
+| Operation | Result |
+|---|---|
+| One put of 500 bytes, median | 3.8 and 4.4 ms |
+| Puts of 500 bytes, 16 at a time | 410 and 253 a second |
+| Puts of 8 MiB; gets | 49 and 66 MB/s; 194 and 179 MB/s. A `20b` run needs about 7 MB/s for its updates (projected) |
+| A listing over a million deleted keys | 2 and 5 ms |
+| A restart, until the node votes | 0.2 s |
+| The refill of 5,400 objects and a million deletions | 267 s, and 130 s once a deletion without a file touches only the index |
+| The index of a million deleted keys | 414 MB |
+
+Terabytes and a million live files were not measured.
+
+`scenarios/faults/store.toml` on three cores (measured, once; a step takes 1.7 s): the longest gap between saves was 5.6 s when one directory was erased, 1.9 s with one slow or full, 11.9 and 12.3 s around
+10 s without a majority, 3.0 s when the leader lost its disk, and 8.3 s when all workers and the referee lost theirs.
+
+With the leader frozen for good and one cheater, 3 stages of 5 replicas on three cores, three runs each in turn (measured; the later figures include this release's other changes):
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Second step after the failover, s | 3.4, 3.3, 3.4 | 1.4, 1.3, 1.6 |
+| From the first forgery to the flag, s | 10.8, 8.0, 9.7 | 3.3, 2.2, 2.8 |
 

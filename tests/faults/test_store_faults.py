@@ -21,7 +21,7 @@ def watch_outages(event_indices, reasons, is_done):
             start_time, end_time = swarm.find_fault_period(index)
             if start_time < end_time == math.inf:
                 status = json.loads(run_command("status", swarm.directory, "--json"))
-                reasons.setdefault(index, set()).update(status["pause_reasons"])
+                reasons.setdefault(index, set()).update(status["pause_reasons"], map(str, status["alerts"]))
         return is_done(swarm)
 
     return poll_status
@@ -37,18 +37,21 @@ def test_saving_needs_a_majority_of_the_directories_and_survives_the_loss_of_any
         {"at_step": 2, "action": "restart_empty", "target": "store", "count": 1},
         {"at_step": 7, "action": "restart", "target": "store", "count": 2, "duration_s": 8},
         {"at_step": 10, "action": "pause", "target": "store", "count": 2, "duration_s": 12},
-        {"at_step": 13, "action": "kill", "target": "leader"},
-        {"at_step": 16, "action": "restart", "target": "leader", "duration_s": 1},
+        {"at_step": 13, "action": "fill_disk", "target": "store", "count": 1, "duration_s": 8},
+        {"at_step": 24, "action": "kill", "target": "leader"},
+        {"at_step": 27, "action": "restart", "target": "leader", "duration_s": 1},
     ]
 
     def is_done(swarm):
-        start_time = swarm.find_fault_period(4)[1]
+        start_time = swarm.find_fault_period(5)[1]
         return any(swarm.has_saved_work(start_time, f"coordinator-{index}") for index in range(3))
 
-    swarm = run_swarm(tmp_path, [3, 3], events, watch_outages([1, 2], reasons := {}, is_done), coordinator_count=3)
+    swarm = run_swarm(tmp_path, [3, 3], events, watch_outages([1, 2, 3], reasons := {}, is_done), coordinator_count=3)
     for index, reason in ((1, "the store needs 2 of its 3 machines"), (2, "the store has not answered")):
         assert_nothing_saved(swarm, index)
         assert any(reason in text for text in reasons[index]), reasons
+    assert any("no full copy of the store" in text and "No space left" in text for text in reasons[3]), reasons
+    assert swarm.find_records("step_saved", swarm.find_fault_period(3)[0] + IN_FLIGHT_S, swarm.find_fault_period(3)[1])
     (name,) = swarm.list_targets(0)
     assert any((swarm.directory / "lab" / name / "store/objects/log/0000000").glob("0000000000-*"))
 

@@ -48,7 +48,8 @@ def test_coordinator_with_an_old_disk_waits_for_the_referee_and_then_refuses(tmp
             run.stop_process(name)
 
         run.start_command("image", "coordinator", tmp_path / "image")
-        run.wait_for_status(lambda status: "waiting for a referee" in status["pause_reasons"][0])
+        status = run.wait_for_status(lambda status: "waiting for a referee" in status["pause_reasons"][0])
+        assert not status["is_current"]
         shutil.copytree(run.lab / "admin", tmp_path / "admin", ignore=shutil.ignore_patterns("log-cache.sqlite*"))
         assert "waiting for a referee" in get_error("ledger", "export", tmp_path / "admin")
         position = read_position(tmp_path / "image")

@@ -33,7 +33,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list, update_relay
 from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AnnouncePresence, LogAdvanced, Page, ReadCurrentLog, StageStatus
+from swarmpipe.runlog.messages import AnnouncePresence, CountEntries, LogAdvanced, Page, ReadCurrentLog, StageStatus
 from swarmpipe.runlog.pages import read_log_page
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.replica import LogReplica
@@ -163,6 +163,7 @@ class Coordinator:
             self.endpoint = Endpoint(self.lab.credentials, link=self._link, max_connections=MAX_CONNECTIONS)
             stack.push_async_callback(self.endpoint.close)
             peers = [contact for index, contact in enumerate(description.coordinators) if index != self.index]
+            self.endpoint.register(CountEntries, self._refuse_request, LAB_ROLES)  # until the log is joined
             for register_handlers in self.on_listen:
                 register_handlers(self.endpoint)
             store_path, tasks = settings.directory / STORE_DIRECTORY_NAME, TaskSet()
@@ -292,6 +293,9 @@ class Coordinator:
     def _handle_presence(self, connection: Connection, message: AnnouncePresence) -> None:
         self.links.record_presence(message, connection.peer.generation, time.monotonic())
         self._reachability.record_redirects(message.redirects, time.monotonic())
+
+    def _refuse_request(self, connection: Connection, message: CountEntries) -> None:
+        raise UnavailableError(self.log_error or "this coordinator is starting")
 
     def _set_log_error(self, reason: str) -> None:
         if reason not in ("", self.log_error):

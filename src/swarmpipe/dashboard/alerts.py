@@ -51,6 +51,7 @@ HELDOUT_ACTION = (
     "Repair its copy of the dataset, or restart it with `--dataset`. Unless other referees have its stages, no "
     "held-out loss is measured, and the run cannot finish."
 )
+STORE_ACTION = "Free or repair its disk, or wait until it has caught up. Saving stops if a majority has a fault."
 BACKUP_ACTION = "Run `swarmpipe admin backup`, or read the output of the scheduled one."
 ROUND_ACTION = "The stage retries by itself. If this lasts, read events.jsonl of the coordinator that supervises it."
 
@@ -79,6 +80,8 @@ def list_alerts(
         alerts.append(Alert("heldout", summary, HELDOUT_ACTION, detail=error))
     if observations.running_s > MIN_OVERDUE_S or state.stop_reason:
         alerts += _iterate_lab_alerts(observations)
+    for index, fault in observations.store_faults.items():
+        alerts.append(Alert("store", f"Coordinator {index} has no full copy of the store", STORE_ACTION, detail=fault))
     for disk in [disk for disk in observations.disks if disk.free_bytes < MIN_FREE_FRACTION * disk.total_bytes]:
         if disk.free_bytes < AMPLE_BYTES + AMPLE_BYTES_PER_PARAMETER * count_parameters(state.config):
             summary = f"The disk of {disk.name} has {format_bytes(disk.free_bytes)} free"

@@ -26,6 +26,7 @@ class Observations:
     heldout_errors: Mapping[Contact, str] = field(default_factory=dict)  # why a referee cannot read the first dataset
     referee_task_count: int = 0
     disks: Sequence[DiskRow] = ()
+    store_faults: Mapping[int, str] = field(default_factory=dict)  # of each coordinator's directory, by index
     failed_etcd_endpoints: Sequence[str] = ()
     unlinked_indices: Sequence[int] = ()  # of the live coordinators that this one cannot reach directly
     unreachable_supervisors: Sequence[Contact] = ()  # that lost a stage because its workers could not reach them

@@ -16,6 +16,7 @@ AlertKind = Literal[
     "heldout",
     "coordinator",
     "etcd",
+    "store",
     "link",
     "clock",
     "disk",

@@ -17,6 +17,7 @@ from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.storage.etcd_client import EtcdClient
+from swarmpipe.store.messages import GetStoreFault
 from swarmpipe.transport.endpoint import Connection
 
 POLL_INTERVAL_S = 2.0
@@ -38,6 +39,7 @@ class StatusService:
         self._heldout_errors: dict[Contact, str] = {}  # likewise
         self._task_counts: dict[Contact, int] = {}  # of the referees that answer
         self._disks: dict[str, DiskRow] = {}
+        self._store_faults: dict[int, str] = {}  # by coordinator index
         self._failure_scores: Counter[str | int] = Counter()  # by etcd endpoint, and by unlinked coordinator
 
     async def run(self) -> None:
@@ -61,6 +63,7 @@ class StatusService:
             referees = list_referees(coordinator.lab.description, coordinator.state)
             await asyncio.gather(
                 *map(self._poll_referee, referees),
+                *(self._poll_store(index, contact) for index, contact in enumerate(contacts)),
                 *(self._poll_disk(f"coordinator-{index}", contact) for index, contact in enumerate(contacts)),
                 *(self._poll_disk(get_referee_name(REFEREE_IDS.index(item.node_id)), item) for item in referees),
             )
@@ -109,6 +112,15 @@ class StatusService:
         except (UnavailableError, OSError):
             self._disks.pop(name, None)
 
+    async def _poll_store(self, index: int, contact: Contact) -> None:
+        coordinator, fault = self._coordinator, ""
+        if coordinator.store_node and index == coordinator.index:
+            fault = coordinator.store_node.describe_fault()
+        elif coordinator.store_node:
+            with contextlib.suppress(UnavailableError):  # which another alert reports
+                fault = await coordinator.endpoint.call(contact, GetStoreFault(), str, POLL_INTERVAL_S)
+        self._store_faults[index] = fault
+
     def list_silent_referees(self) -> list[Contact]:
         return [contact for contact in self._referee_times if contact not in self._task_counts]
 
@@ -133,12 +145,13 @@ class StatusService:
             path_scores=self._path_scores,
             pause_reasons=[*reasons, log_error] if log_error and not coordinator.log_error else reasons,
             log_error=(coordinator.log_error or log_error) if is_log_lost else "",
-            is_log_unconfirmed=bool(log_error),
+            is_log_unconfirmed=bool(log_error or coordinator.log.find_missing_witness()),
             referee_silences_s={contact: now - answer_time for contact, answer_time in self._referee_times.items()},
             stale_stage_indices=set(range(len(state.stages))) - current_indices,
             heldout_errors={contact: error for contact, error in self._heldout_errors.items() if error},
             referee_task_count=sum(self._task_counts.values()),
             disks=[disk for _, disk in sorted(self._disks.items())],
+            store_faults={index: fault for index, fault in sorted(self._store_faults.items()) if fault},
             failed_etcd_endpoints=[key for key in failed if isinstance(key, str)],
             unlinked_indices=[key for key in failed if isinstance(key, int)],
             unreachable_supervisors=[contact for node_id, contact in supervisors.items() if node_id in unreachable_ids],

@@ -19,6 +19,7 @@ from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import require_format_version, write_durably
+from swarmpipe.store.directory import STORE_DIRECTORY_NAME
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 
 LAB_FORMAT_VERSION = 2
@@ -95,8 +96,9 @@ class LabDirectory:
         return CertificateAuthority.load(self.path / AUTHORITY_DIRECTORY_NAME)
 
     def read_disk_space(self) -> tuple[int, int]:
-        """Return the free and the total bytes."""
-        usage = shutil.disk_usage(self.path)
+        """Return the free and the total bytes of this directory's disk, or its store's if that has less free."""
+        paths = [self.path, *self.path.glob(f"{STORE_DIRECTORY_NAME}/")]
+        usage = min(map(shutil.disk_usage, paths), key=lambda usage: usage.free)
         return usage.free, usage.total
 
 

@@ -40,7 +40,7 @@ class ObjectDirectory:
     def __init__(self, path: Path, *, read_only: bool = False, index_directory: Path | None = None) -> None:
         self.path = path
         self.damaged_keys: set[str] = set()  # that reads have found, for a later repair
-        self._locks = [threading.Lock() for _ in range(LOCK_COUNT)]
+        self._locks = [threading.RLock() for _ in range(LOCK_COUNT)]
         self._tree_lock, self._open_paths = threading.Lock(), set[Path]()  # No deletion removes a directory of these.
         schema = Schema("store index", int.from_bytes(b"SWPS"), 1, _STATEMENTS, self._index_files)
         self._index = Database((index_directory or path) / INDEX_FILE_NAME, schema, read_only=read_only)
@@ -63,7 +63,9 @@ class ObjectDirectory:
                 return ObjectCopy(version, byte_count)
             if (data := extract_data(key, file.read())) is not None:
                 return ObjectCopy(version, byte_count, data)
-        self.damaged_keys.add(key)
+        with self._locks[hash(key) % LOCK_COUNT]:
+            if self.get_versions([key]) == [version]:  # Otherwise it was deleted meanwhile.
+                self.damaged_keys.add(key)
         return ObjectCopy(version)
 
     def write_object(self, key: str, version: int, data: bytes | None, is_recorded: bool = True) -> int:

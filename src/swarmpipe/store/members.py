@@ -50,6 +50,7 @@ class LocalMember:
         self.name = str(directory.path)
         self.directory = directory
         self.refusal = ""  # why this member does not vote
+        self.write_error = ""  # of the latest write that a client requested
         self._is_closed = False
         self._executors = {
             priority: ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="store")
@@ -68,7 +69,13 @@ class LocalMember:
     async def write_object(self, request: WriteObject) -> int:
         self._check_request(request.key)
         arguments = request.key, request.version, request.data
-        return await self.run_in_thread(self.directory.write_object, *arguments, byte_count=len(request.data))
+        try:
+            version = await self.run_in_thread(self.directory.write_object, *arguments, byte_count=len(request.data))
+        except UnavailableError as error:
+            self.write_error = str(error)
+            raise
+        self.write_error = ""
+        return version
 
     async def read_object(self, request: ReadObject) -> ObjectCopy:
         self._check_request(request.key, request.needs_vote)

@@ -76,6 +76,10 @@ class ChangePage(Message, frozen=True):
     is_complete: bool
 
 
+class GetStoreFault(Message, frozen=True):
+    """Reply: why that node does not hold a full copy, or ""."""
+
+
 class PutObject(Message, frozen=True):
     """To a gateway. Reply: None."""
 

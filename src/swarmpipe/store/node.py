@@ -16,6 +16,7 @@ from swarmpipe.store.messages import (
     PAGE_KEY_COUNT,
     ChangePage,
     Cursor,
+    GetStoreFault,
     GetVersions,
     ListChanges,
     ListObjects,
@@ -53,11 +54,17 @@ class StoreNode:
         self._copy_lock = asyncio.Lock()  # Every peer lists each change, and one transfer suffices.
         self.member.refusal = "it is starting"
         endpoint.register(ListChanges, self._handle_changes, COORDINATORS)
+        endpoint.register(GetStoreFault, lambda *_: self.describe_fault(), COORDINATORS)
         member, register, roles = self.member, endpoint.register, COORDINATORS
         register(WriteObject, lambda _, request: member.write_object(request), roles)
         register(ListObjects, lambda _, request: member.list_objects(request), roles)
         register(GetVersions, lambda _, request: member.get_versions(request), roles)
         register(ReadObject, lambda _, read: member.read_object(read), roles, lambda r: select_priority(r.max_bytes))
+
+    def describe_fault(self) -> str:
+        keys = self.damaged_keys.copy()
+        damage = f"{len(keys)} objects are damaged, such as {min(keys)}" if keys else ""
+        return self.member.refusal or self.member.write_error or damage
 
     async def run(self) -> None:
         tasks = TaskSet()

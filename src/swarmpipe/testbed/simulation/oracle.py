@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.protocol.blobs import DIGEST_SIZE
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.replication.stored_steps import StepFile
@@ -17,6 +16,7 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
 from swarmpipe.store.blobs import get_part_key
 from swarmpipe.store.directory import OBJECTS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
+from swarmpipe.store.objects import extract_data
 from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
 from swarmpipe.testbed.simulation.world import World
@@ -94,7 +94,7 @@ class Oracle:
 
     def _read_records(self, entry: entries.StepSaved) -> list[StageRecord]:
         paths = [self._find_copies(get_record_key(digest)) for digest in entry.record_digests]
-        return [decode_record(copies[0].read_bytes()[:-DIGEST_SIZE]) for copies in paths]
+        return [decode_record(copies[0]) for copies in paths]
 
     def _check_previous_entry(self, data: bytes) -> None:
         """The writer of data has acted on the entry before it."""
@@ -103,10 +103,11 @@ class Oracle:
         self._previous_key = create_entry_key(0, self._position, data).format()
         self._position = self._position.add_entry(data)
 
-    def _find_copies(self, key: str) -> list[Path]:
+    def _find_copies(self, key: str) -> list[bytes]:
         """Require a majority. A wiped machine may have had a copy."""
         machines, name = self._world.coordinators, f"{STORE_DIRECTORY_NAME}/{OBJECTS_DIRECTORY_NAME}/{key}"
         paths = {machine: path for machine in machines if (path := machine.directory / name).exists()}
-        if 2 * sum(machine in paths or machine.is_wiped for machine in machines) <= len(machines):
-            self.findings.add_violation(Promise.DURABILITY, f"{key} is on only {len(paths)} machines of the store")
-        return list(paths.values())
+        copies = {machine: data for machine, path in paths.items() if (data := extract_data(key, path.read_bytes()))}
+        if 2 * sum(machine in copies or machine.is_wiped for machine in machines) <= len(machines):
+            self.findings.add_violation(Promise.DURABILITY, f"{key} is on only {len(copies)} machines of the store")
+        return list(copies.values())

@@ -20,7 +20,7 @@ from swarmpipe.store.memory import MemoryStore
 from swarmpipe.testbed.checker.findings import Findings
 from swarmpipe.testbed.checker.release_rules import ReleaseRules
 from swarmpipe.verification.evidence_keys import get_accusations_prefix, get_evidence_name, put_verdict
-from tests.ledger.run_log import RunLog, get_check_id, open_check
+from tests.ledger.run_log import RunLog, close_check, get_check_id, open_check
 
 INTERVAL, RETAINED_STEPS, HOLDING_STEPS = 4, 16, 100
 
@@ -112,7 +112,7 @@ def test_accusation_remains_while_its_check_is_open_or_may_not_be_logged_yet(run
     run.record_checks(open_check(100, 1, step=4))
     run.train_until(40)
     assert run.has_file(name)
-    run.record_checks(entries.CheckClosed(get_check_id(1), 100, "cancelled"))
+    run.record_checks(close_check(100, 1))
     run.train_until(48)
     assert not run.has_file(name)
 

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from swarmpipe.planning.requirements import count_segments
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.runlog.entries import StepSaved
 from tests.testbed.copy_cases import flip_last_bit, start_copy_case
@@ -52,3 +53,11 @@ def test_last_holders_leave_at_once_and_new_workers_continue(tmp_path):
             machine.wipe_disk()
         case.restart_machines([*machines, *case.world.referees])
         case.wait_for_steps(2)
+
+
+def test_checkpoints_stay_within_the_disk_estimate_at_every_step(tmp_path):
+    with start_copy_case(tmp_path, audit_rate=0.2, screening=False, snapshot_steps=8) as case:
+        directories = [get_checkpoint_directory(machine.directory, 0) for machine in case.list_workers(0)]
+        for _ in range(34):
+            case.wait_for_steps(1)
+            assert max(len(list(path.glob("[0-9]*"))) for path in directories) <= count_segments(case.state.config)

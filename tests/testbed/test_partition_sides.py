@@ -1,5 +1,7 @@
 """Lasting partitions among workers, in which only the smaller side has three hosts in every stage."""
 
+import itertools
+
 import pytest
 
 from tests.testbed.copy_cases import start_copy_case
@@ -41,3 +43,25 @@ def test_three_connected_hosts_of_sixteen_save_while_the_other_links_of_their_st
             case.faults.cut_links([replicas[index]], replicas[:index])
         case.advance_time(20.0)
         wait_for_work(case, replicas[:3], 60.0)
+
+
+def measure_max_save_gap_s(case, duration_s):
+    case.advance_time(duration_s)
+    save_times = [*case.oracle.save_times, case.world.scheduler.now]
+    return max(later - earlier for earlier, later in itertools.pairwise(save_times))
+
+
+def test_bridged_partition_delays_no_save_longer_than_a_complete_one(tmp_path):
+    with start_copy_case(tmp_path, replica_counts=[7, 7]) as case:
+        case.wait_for_steps(2)
+        first, second = case.list_workers(0), case.list_workers(1)
+        case.faults.cut_links(first[:3] + second[:3], first[3:6] + second[3:6])
+        assert measure_max_save_gap_s(case, 120.0) <= 18.0
+
+
+def test_partition_with_a_small_side_delays_no_save_beyond_57_seconds(tmp_path):
+    with start_copy_case(tmp_path, replica_counts=[3, 23]) as case:
+        case.wait_for_steps(2)
+        case.advance_time(1.0)
+        case.faults.cut_links(case.list_workers(0) + case.list_workers(1)[:3], case.list_workers(1)[3:])
+        assert measure_max_save_gap_s(case, 114.0) <= 57.0

@@ -7,7 +7,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.evaluation_size import count_evaluated_sequences
 from swarmpipe.model.layout import create_layout, get_published_size, get_quantized_size
 from swarmpipe.planning.reference_stage import REFERENCE_STAGE
-from swarmpipe.planning.requirements import RETAINED_SEGMENT_COUNT
+from swarmpipe.planning.requirements import count_segments
 from swarmpipe.planning.roofline import Swarm
 from swarmpipe.replication.retention import (
     RECENT_SNAPSHOT_COUNT,
@@ -69,7 +69,7 @@ def estimate_lab_requirements(config: RunConfig, swarm: Swarm, step_count: int, 
         + replay_bytes
         + RESIDENT_BYTES_PER_PARAMETER * largest.parameter_count,
         store_bytes=snapshot_count * 4 * parameter_count + update_count * published_bytes + evidence_bytes,
-        referee_disk_bytes=RETAINED_SEGMENT_COUNT * (4 * parameter_count + snapshot_steps * published_bytes),
+        referee_disk_bytes=count_segments(config) * (4 * parameter_count + snapshot_steps * published_bytes),
         referee_download_bytes=published_bytes,
         evaluation_core_count=math.ceil(evaluation_core_s / EVALUATION_INTERVAL_S),
     )

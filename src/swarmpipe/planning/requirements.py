@@ -7,13 +7,12 @@ from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout, get_published_size, get_quantized_size
-from swarmpipe.protocol.work import MAX_UPDATE_HOPS
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS, get_checked_steps
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 from swarmpipe.verification.memory import estimate_check_bytes
 from swarmpipe.worker.memory import MAX_MEMORY_SHARE, estimate_memory_bytes
 
 RECOMPUTED_PASS_COUNT = 4
-RETAINED_SEGMENT_COUNT = 2  # each is a snapshot and the updates after it
 HOP_BYTES_PER_S = 40e6 / 8  # of inputs; a worker under a disk cap exceeds this rate only if the cap leaves room
 
 
@@ -92,7 +91,7 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
         4 * layout.parameter_count,
         get_published_size(layout),
     )
-    checkpoint_bytes = RETAINED_SEGMENT_COUNT * (snapshot_bytes + config.membership.snapshot_steps * published_bytes)
+    checkpoint_bytes = count_segments(config) * (snapshot_bytes + config.membership.snapshot_steps * published_bytes)
     update_bytes = get_quantized_size(layout, config.optimizer.update_bits) + get_quantized_size(
         layout, config.optimizer.offset_bits
     )
@@ -105,3 +104,8 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
         disk_bytes=checkpoint_bytes + snapshot_bytes + evidence_bytes + 2 * MAX_FILE_BYTES,
         download_bytes=estimate_download_bytes(layout),
     )
+
+
+def count_segments(config: RunConfig) -> int:
+    """Return how many snapshots a node keeps, each with its updates: two, and those of a check that is in progress."""
+    return 2 + len(get_checked_steps(config, 0)) // config.membership.snapshot_steps

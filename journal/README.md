@@ -81,6 +81,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [save-time](save-time.md): where the time from a cutoff to its commit goes
 - [join-time](join-time.md): the sources of a download, returning workers, hashing in threads, and waking from sleep
 - [saturated-rounds](saturated-rounds.md): deadlines on saturated machines, saves with a flag, and the slowest joins
+- [late-flags](late-flags.md): flags repeat a step's rounds at most once
+- [suspect-waits](suspect-waits.md): whether other nodes' work waits behind a suspect
 - [cheap-faults](cheap-faults.md): what a flag or a departure costs
 - [one-restore](one-restore.md): a restore as a failover with new keys, and backups as copies of the store
 - [run-lifecycle](run-lifecycle.md): divergence, rollback, restore and the end of a run

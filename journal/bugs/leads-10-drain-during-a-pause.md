@@ -10,8 +10,9 @@
 The log decides whether that step is still due (`RunState.pause_entry_count`), so a new supervisor saves it after a failover or an outage, and `admin finish` waits for it as for any last step.
 If hops are unsaved nevertheless, the timeout of `volunteer drain` does not run while the run is paused, and the command says so. On real processes, it waited through a pause of 80 s and lost no hop.
 
-**What remains.** Hops stay unsaved in a pause for divergence, and if their worker was disconnected, or a dispute deferred them, at the cutoff of that one step.
-Only saved hops are paid, so paying these needs a step that the pause forbids: `check` allows none after a divergence, and one after `admin pause`.
+Since 0.6.0, a pause for divergence saves such a step too. Its cutoff also waits, for up to one interval, while a heartbeat reports unsubmitted work.
+
+**What remains.** Hops stay unsaved if their worker was disconnected or paused at the cutoff of that one step. Further steps for stragglers would let one withheld update decide a stage's whole step.
 SIGTERM and the caps cannot wait without a bound, so those drains then time out, and say how many hops are unpaid.
 
 **Cost.** The last step before a pause is saved one to two intervals later, plus a repeated round. Leases stop at once, as before. A new supervisor first waits `heartbeat_timeout_s` and one interval for its workers, and failed rounds are repeated until that step is saved.

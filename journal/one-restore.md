@@ -28,12 +28,17 @@ With one store, both are facts: the store has every acknowledged entry, and a ma
   (`test_former_grant_keys.py`). 0.5.0 hid this by voiding open checks. The log now has each lab's grant key, and checks accept former ones. Live traffic accepts only the current one.
 - **After a loss, honest workers lack evidence.** They answered the backup's open checks in the lost history, and deleted it. Such checks stay open, but stop no work and hold only earlier credit.
 - **Workers keep checkpoints above the restored step.** Files are named by their roots, so none is misread. But a worker served only its three highest directories, which could all be stale. It now serves all.
+- **The fenced lab's last entry stays in its store.** It stores an entry, and only then sees the marker. Nobody acts on that entry, but `export` of the old directory read it as a second content of
+  that step. The restore now also puts its own entry at that index in the old store.
 - **The marker of a new bucket must be written last.** Otherwise an interrupted lossy restore looks like the latest store, and its repetition keeps the run id.
 - **A missing authority key must be confirmed before the fence,** because the entry that revokes all invites cannot be taken back in a shared bucket.
 
 ## Limits
 
 An old image of a whole store looks like the latest one, unless a cache beside it has more entries. The operator must then give `--outdated`.
+
+Signed statements do not name the run id. After a loss, a cheater could offer an honest node's receipt from the lost history, if the new one leases the same batch along the same path
+at the same step. The check would be held, since the evidence is gone. No test tries this.
 
 ## Measurements
 

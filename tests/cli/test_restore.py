@@ -210,3 +210,10 @@ def test_restore_after_a_lossy_one_continues_that_lab_and_not_the_discarded_step
     assert "The old lab is fenced" in run_command(*lab.get_restore_command(name="second"))
     first, second = (read_state(lab.root / name) for name in ("first", "second"))
     assert (second.step, second.backups.run_id) == (1, first.backups.run_id)
+
+
+def test_step_that_the_fenced_lab_stores_late_is_not_read_as_saved(lab):
+    run_command(*lab.get_restore_command())
+    lab.save_step()
+    lab.write_stores()
+    assert read_state(lab.coordinators[0]).step == 2

@@ -31,7 +31,13 @@ from swarmpipe.runlog.entries import PeriodClosed, RunCreated, RunRestored
 from swarmpipe.runlog.lab_directories import AUTHORITY_DIRECTORY_NAME, LabDirectory
 from swarmpipe.runlog.replica import update_archive
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runlog.stored_log import check_generation, get_marker_key, read_generation, write_marker
+from swarmpipe.runlog.stored_log import (
+    check_generation,
+    create_entry_key,
+    get_marker_key,
+    read_generation,
+    write_marker,
+)
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_durably
 from swarmpipe.store.base import Store
@@ -98,7 +104,8 @@ class _Restore:
         self._write_lab(run_file, state, predecessor, generation)
         grant_key = LabDirectory.open(self._directory / "coordinator-0").load_secret().grant_signer.public_key
         entry = RunRestored(generation, grant_key, not self._loss_reason, revokes_invites=predecessor is None)
-        archive.append_entries(state.entry_count, [encode(entry)])
+        entry_key = create_entry_key(generation, archive.read_position(), data := encode(entry)).format()
+        archive.append_entries(state.entry_count, [data])
         await copy_log(archive, target, generation, state.entry_count if is_in_place else 0)
         await write_marker(target, generation)  # last, since it makes a new store look complete
         await check_generation(target, generation)
@@ -106,6 +113,8 @@ class _Restore:
         for old in self._old_stores:
             with contextlib.suppress(*SOURCE_ERRORS):
                 await old.put_on_quorum(f"{SUCCESSOR_PREFIX}{generation:015}", encode(successor))
+                if old is self._source and entry.is_complete:  # It hides an entry that the fence left unacknowledged.
+                    await old.put_on_quorum(entry_key, data)
         state.apply_entry(entry)
         self._report_outcome(state, run_file, predecessor)
 

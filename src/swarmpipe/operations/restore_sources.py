@@ -133,7 +133,8 @@ class SourceSearch:
         successors = (item.successor for item in self.lab_stores.values() if item.successor)
         if latest := max(successors, key=lambda item: item.generation, default=None):
             directory = os.fsdecode(latest.directory)
-            if latest.generation > require_state(self.archive).backups.generation:
+            is_successor = source.name in (directory, latest.store)
+            if not is_successor and latest.generation >= require_state(self.archive).backups.generation:
                 doubt = f"the run was restored to {directory} since"
             if {directory, latest.store}.isdisjoint(self.lab_stores):
                 self.unreached_lab = directory

@@ -74,9 +74,10 @@ def test_aggregator_that_feigns_crashes_after_honest_work_loses_all_of_its_escro
         machine = case.world.machines[case.state.nodes[cheater_id].account]
         case.wait_until(lambda: machine.event_counts["cheated"], lambda: "a forgery")
         earlier, tiles = ledger.get_credit(cheater_id), record_tiles(case)
+        stake = ledger.get_balance(cheater_id).escrow.stake  # Older lots wait only for the checks of honest work.
         case.wait_for_steps(4)
         credit = ledger.get_credit(cheater_id)
-        assert credit.void >= earlier.pending > 0 and credit.final == earlier.final
+        assert credit.void >= stake > 0 and credit.final - earlier.final <= earlier.pending - stake
         assert tiles and cheater_id not in {tile.aggregator_id for tile in tiles}
 
 

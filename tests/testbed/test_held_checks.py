@@ -91,8 +91,11 @@ def test_worker_gets_no_work_while_its_check_is_held_and_works_again_after_its_a
             end_fault = patch.stop
         wait_until_held(case, machine)
         case.wait_for_steps(2)
+        hop_count = machine.event_counts["forward"]
+        case.wait_for_steps(6)  # The credit for its earlier work reaches the log.
         credit = case.get_credit(machine)
-        case.wait_for_steps(20)
+        case.wait_for_steps(16)
+        assert machine.event_counts["forward"] == hop_count
         assert case.get_credit(machine).pending == credit.pending == credit.held
         end_fault()
         wait_for_results(case, machine)

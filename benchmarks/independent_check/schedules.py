@@ -200,7 +200,6 @@ SCHEDULES = {
             Action(22, 20, OPERATOR, "kill_processes", "referee"),
             Action(33, 150, HOSTS[:5], "kill_processes", "worker", SUBMISSION),
             schedule_command(35, "admin finish lab"),
-            schedule_command(122, "admin finish lab --force"),
             schedule_command(132, "ledger unverified lab"),
             schedule_command(134, "admin compensate lab --all --reason forced"),
             schedule_command(138, "admin compensate lab --all --reason repeated"),

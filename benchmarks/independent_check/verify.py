@@ -125,7 +125,7 @@ class RecordCheck(CrossCheck):
         counts = defaultdict(Counter)
         for row in self.read_ledger_rows():
             counts[int(row["node_id"])][row["void_reason"] or row["state"]] += 1
-        expected_states = {"final", "unverified" if self.list_replies("--force") else "pending"}
+        expected_states = {"final", "pending"}
         for node_id in filter(self.is_honest, counts):
             is_paid = counts[node_id].keys() <= expected_states
             self.require(is_paid, f"rule 6: the honest node {node_id} has the hops {dict(counts[node_id])}")

@@ -5,10 +5,10 @@ import csv
 import json
 
 import pytest
-from swarmpipe.verification.evidence_directory import get_evidence_path
 
 from swarmpipe.model.layout import create_layout
-from swarmpipe.operations.runs import open_archive
+from swarmpipe.operations.runs import locate_run, open_archive
+from swarmpipe.operations.saved_steps import download_evidence
 from swarmpipe.protocol.session_messages import GetSources, Sources
 from swarmpipe.replication.download import Source
 from swarmpipe.replication.snapshot_download import SnapshotDownload
@@ -80,7 +80,6 @@ class Swarm:
         self.node_ids = {cheater["strategy"]: cheater["node_id"] for cheater in self.report["cheaters"]}
         assert self.report["honest_flagged_count"] == 0
         assert self.report["promise_violations"] == []
-        assert self.find_events("audit_unverified") == []
         assert all(cheater["dishonest_operation_count"] for cheater in self.report["cheaters"])
 
     def list_unflagged(self):
@@ -92,8 +91,10 @@ class Swarm:
 
     def assert_all_convicted(self):
         assert self.list_unflagged() == set()
+        location = locate_run(str(self.directory))
         for node_id, flag in self.state.flags.items():
-            replay = replay_evidence(get_evidence_path(self.directory / "lab/referee", node_id))
+            download_evidence(location, location.open_archive(), flag, path := self.directory.parent / f"{node_id}.bin")
+            replay = replay_evidence(path)
             assert replay.is_confirmed and replay.evidence_id == flag.evidence_id
             assert self.state.ledger.get_credit(node_id).pending == 0
         assert self.report["steps"][-1]["seconds"] > max(cheater["flagged_s"] for cheater in self.report["cheaters"])

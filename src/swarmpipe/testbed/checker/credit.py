@@ -360,7 +360,9 @@ class CreditRules:
             is_forfeited = node.forfeit_step > work.step or row.sequence <= node.forfeited_sequence
             has_cause = is_forfeited or row.sequence in node.disputed_sequences or node.flag_step is not None
             return "" if has_cause else "has no flag or forfeit as its cause"
-        if row.sequence in node.sampled_sequences or row.sequence in node.disputed_sequences:
+        # Without sampling there is no escrow, so an update can be final before the alarm of its screen.
+        is_disputed = row.sequence in node.disputed_sequences and self._config.verification.audit_rate > 0
+        if row.sequence in node.sampled_sequences or is_disputed:
             return "has a sampled audit that has not passed"
         if any(step <= work.step <= node.lost_steps.get(key, work.step) for key, step in node.open_steps.items()):
             return "was released although an audit of its node has been open since it was saved"

@@ -136,12 +136,16 @@ def test_credit_behind_an_audit_of_another_arithmetic_is_held_without_a_check(ru
     assert "swarmpipe 0.3.0" in error and (run.directory / "evidence.bin").exists()
 
 
-@pytest.mark.parametrize("run", ["0.5.0"], indirect=True)
-def test_first_payout_needs_the_last_paid_step(run, tmp_path):
+@pytest.mark.parametrize(("run", "paid_step"), [("0.5.0", 11), ("0.5.0 lab", 20)], indirect=["run"])
+def test_first_payout_needs_the_last_paid_step(run, paid_step, tmp_path):
+    """Only the lab before the restore can have had step 20."""
+    if run.path == "lab":  # As the output of `local`, it pays without a coordinator.
+        run.directory = run.directory.parent
+        (run.directory / "report.json").touch()
     options = "--budget", 1000, "--currency", "USD", "--output", tmp_path / "payout.csv"
     assert "--paid-through" in get_error("ledger", "payout", run.directory, *options)
-    expected = parse_rows(run_command("ledger", "export", run.directory, "--accounts", "--from-step", 12))
-    run_command("ledger", "payout", run.directory, *options, "--paid-through", 11)
+    expected = parse_rows(run_command("ledger", "export", run.directory, "--accounts", "--from-step", paid_step + 1))
+    run_command("ledger", "payout", run.directory, *options, "--paid-through", paid_step)
     credits = {row["account"]: int(row["payable"]) + int(row["compensation"]) for row in expected}
     rows = parse_rows((tmp_path / "payout.csv").read_text())
     assert any(credits.values())

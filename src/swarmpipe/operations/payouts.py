@@ -141,7 +141,7 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
     if isinstance(request.paid_through, int):
         # The lost lab may have paid later steps, and with them all that was pending when this log lost its entries.
         is_lost = book.has_lost_history and request.paid_through > state.backups.lost_step
-        statements.check_last_step(last_step := state.backups.lost_step if is_lost else request.paid_through)
+        last_step = state.backups.lost_step if is_lost else request.paid_through  # An upgraded log may have skipped it.
         credits = Counter[str]()
         for row in statements.compute_node_rows(Period(0, last_step)):
             credits[get_payee(state, row.account)] += row.payable + row.compensation + row.pending * is_lost

@@ -195,6 +195,28 @@ def test_two_copies_of_a_single_coordinator_do_not_both_extend_one_bucket(lab):
     lab.run(run_case)
 
 
+def test_entry_without_an_intact_copy_is_stored_again_from_the_ordered_log(lab, monkeypatch):
+    async def run_case():
+        await lab.assert_agreement(0)
+        key, get = (await lab.store.list_keys("log/"))[-1], lab.store.get
+        lab.store.objects[key] = None
+
+        async def get_intact(other):
+            if lab.store.objects.get(other, b"") is None:
+                raise UnavailableError("no intact copy")
+            return await get(other)
+
+        async def replace_object(other, data):
+            lab.store.objects[other] = data
+
+        monkeypatch.setattr(lab.store, "get", get_intact)
+        monkeypatch.setattr(lab.store, "put", replace_object)
+        await lab.open_log(0).join()
+        assert lab.logs[0].replica.state.step == 0 and lab.store.objects[key]
+
+    lab.run(run_case)
+
+
 def test_no_run_is_created_before_every_referee_has_shown_its_log(lab):
     async def run_case():
         await lab.assert_agreement(0)

@@ -61,7 +61,7 @@ class ReplicatedLog:
             await stored_log.write_marker(store, self._description.generation)
         await stored_log.check_generation(store, self._description.generation)
         await self._require_stored(replica.position, str(replica.archive.path))
-        while encoded_entries := await stored_log.fetch_entries(store, replica.position):
+        while encoded_entries := await self._fetch_stored_entries(replica.position):
             await self._apply_entries(replica.position, encoded_entries)
         await self.log.skip_entries(position := replica.position)
         with contextlib.suppress(CompactedError):
@@ -173,6 +173,17 @@ class ReplicatedLog:
         if (index := self.replica.entry_count - RETAINED_ENTRY_COUNT) >= self._compacted_index + RETAINED_ENTRY_COUNT:
             await self.log.compact(index)
             self._compacted_index = index
+
+    async def _fetch_stored_entries(self, position: LogPosition) -> list[bytes]:
+        """The only copy of an unacknowledged entry may be damaged. The ordered log has it, so it is stored again."""
+        try:
+            return await stored_log.fetch_entries(self._store, position)
+        except UnavailableError:
+            with contextlib.suppress(CompactedError, DivergedLogError):
+                ordered = await self.log.read(position.entry_count, 1, position.digest)
+                if ordered and await stored_log.contains_position(self._store, position.add_entry(ordered[0])):
+                    return ordered
+            return await stored_log.fetch_entries(self._store, position, limit=1)
 
     async def _apply_entries(self, position: LogPosition, encoded_entries: Sequence[bytes], wait_s: float = 0) -> None:
         """The writer of the last entry may have crashed before it stored it, or have been fenced."""

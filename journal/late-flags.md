@@ -22,6 +22,7 @@ Simulated, `benchmarks/simulate.py scenario scenarios/steady_flags.toml` with se
 | A referee stores its verdicts concurrently. A commit waits only for those from before it was ready. The wait for passes follows the valid hops that would expire | 4, 5, 6 | 40, 38, 36 |
 | The wait before a cutoff follows the median replica's expiring hops | 6, 5, 6 | 30, 37, 29 |
 | The step after a repeated one omits the margin for late updates, 4.5 s here | 6, 6, 6 | 26, 32, 33 |
+| The same at 71269c2b, after unrelated changes of the timing | 6, **5**, 6 | 26, 35, 29 |
 
 **A wrong guess:** that one repetition would be enough. Saves also waited for every verdict whose evidence was being stored, 2.4 s each and one at a time, so a backlog stopped them just as the restarts had.
 My first wait, 0.4 times the age of the oldest dropped update, took 22 s for two hops, because that age included a long save.
@@ -36,4 +37,5 @@ After a frozen leader's failover, four runs with one forger left at most 0.4% of
 ## What remains
 
 - A flag that arrives when the step is nearly ready still costs a whole save, once.
+- The margin is thin. In the run with 5 steps, two repetitions waited 9 and 10 s for a few expiring hops. Skipping the wait for a small share of the hops would gain that time, but leave valid hops unpaid at every flag, so I kept it.
 - With verdicts this frequent, almost every step has late flags. The three runs saved 125 to 198 forged hops. At 15 flags an hour and saves of 3 minutes, about a quarter of the steps would (projected).

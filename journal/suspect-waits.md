@@ -21,12 +21,13 @@ and send noise, zeros or flipped gradients. In the control they are honest. The 
 save a forged activation before any screen has seen it, and that a verdict follows an alarm too soon for deferral to matter. Flags came after 4.9 s with the waits, and 4.4 s without. I did not isolate the cause.
 The forgers also cost 4% of the tokens, and each flag discards a stage's momentum, so the forgeries explain only part of any row.
 
-**Forgers that serve no evidence** (`--silent`) get no flag. A timeout of the peer and one of the referee, two steps each, precede their pause.
+**Forgers that serve no evidence** (`--silent`) get no flag. At first, a timeout of the peer and one of the referee, two steps each, preceded their pause.
 
 | 3 seeds | Loss above the control | Steps | Forged hops in saved steps | Honest hops unpaid |
 |---|---|---|---|---|
 | 0.5.0 | 0.082 | 73 | 1,575 | 12% |
 | 72488fcb | 0.058 | 81 | 5,129 | 0.3% |
+| a6490549, where the peer's timeout already pauses the subject (control of 72488fcb) | 0.039 | 81 | 3,042 | 0.2% |
 
-Here the waits do keep out two thirds of the forged hops, but lose more by the honest work that becomes stale. **Neither meets 0.02 nats** when all of the 5% attack within 50 steps, near the run's end.
+Here the waits do keep out two thirds of the forged hops, but lose more by the honest work that becomes stale. **None meets 0.02 nats** when all of the 5% attack within 50 steps, near the run's end.
 Each key can do so once, and a long run was not simulated.

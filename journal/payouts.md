@@ -4,11 +4,11 @@
 
 Up to 0.5.0 the operator paid from period exports, and the lab kept no record of payments. Whether a credit was paid twice therefore depended on
 the operator's choice of periods. A restore could not know what the lost lab had paid, so it voided all pending credit, and marked more as `uncertain`.
-Five of the restore's known issues came from that guess.
+Several known issues came from that guess.
 
 ## Where a payout's rows live
 
-A payout has up to 50,000 rows, about 2 to 3 MB, and a log entry has at most 1 MiB.
+A payout has up to 50,000 rows, about 2 MB, and a log entry has at most 1 MiB.
 
 | Option | Outcome |
 |---|---|
@@ -40,3 +40,7 @@ the others would pay that credit's money now, and the credit itself again from t
 
 `--last-payout` reads a file that a spreadsheet may have saved. A user who filters out the rows with the amount 0 would make those accounts look unpaid, so each row carries a
 hash of all totals and of the time of step 0. Order, delimiter, decimal comma and byte order mark do not affect it. A missing row, a changed total or another run's file does.
+
+## Cost
+
+For 50,000 accounts a payout takes 0.9 to 1.1 CPU seconds, or 1.7 with `--last-payout`, and five entries. Its file has 3.8 MB (measured in one process, with the leader's rules and without a network).

@@ -55,7 +55,6 @@ def test_open_check_holds_the_escrow_without_limit_and_survives_a_restart(log, s
     assert (log.get_amounts(100), log.get_amounts(101)) == ((0, 10, 0), (10, 0, 0))
     (check,) = load_state(log.archive).ledger.iterate_open_checks()
     assert (check.opened, check.state) == (opened, b"disputed")
-    assert [log.state.ledger.list_audited_steps(index) for index in range(2)] == [{1}, set()]
     log.save_step(checks=[close_check(100, sequence, auditor_ids=[REFEREE_ID], audit_amount=100)])
     assert (log.get_amounts(100), log.get_amounts(REFEREE_ID)) == ((10, 0, 0), (0, 0, 0))
 

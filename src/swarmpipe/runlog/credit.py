@@ -269,10 +269,6 @@ class Ledger(msgspec.Struct):
         for node_id in sorted(self.audited_ids):
             yield from self.balances[node_id].open_checks.values()
 
-    def list_audited_steps(self, stage_index: int) -> set[int]:
-        """Return the steps at which this stage's statements with an open check were admitted."""
-        return {check.opened.step for check in self.iterate_open_checks() if check.stage_index == stage_index}
-
     def list_changes(self) -> list[tuple[int, Totals, Totals]]:
         """Complete the totals after an entry, and return the node id, previous and current totals of each change."""
         changes = []

@@ -22,7 +22,7 @@ def check_lab_failures(directories: Iterable[Path], log: LogRules, findings: Fin
             disputes.pop(event.flagged_id, None)
         elif event.event == "audit_forfeited":
             disputes.pop(event.subject_id, None)
-    for node_id in sorted(disputes.keys() - log.flagged_ids - log.voids.open_checks.keys()) if log.is_finished else ():
+    for node_id in sorted(disputes.keys() - log.flagged_ids - set(log.open_checks.values())) if log.is_finished else ():
         findings.add_violation(
             Rule.LAB_FAILURES_COST_NO_PAY,
             f"the run paid node {node_id}, although no referee judged the replay that failed at node "

@@ -13,7 +13,6 @@ from swarmpipe.testbed.checker.log_position import LogPosition
 from swarmpipe.testbed.checker.mapping_rules import MappingRules
 from swarmpipe.testbed.checker.optimizer_rules import OptimizerRules
 from swarmpipe.testbed.checker.release_rules import ReleaseRules
-from swarmpipe.testbed.checker.void_rules import VoidRules
 
 REQUIRED_HOST_COUNT = 3
 IPV6_PREFIX_LENGTH = 64
@@ -38,7 +37,7 @@ class LogRules(LogPosition):
         super().__init__(creation.config, findings)
         self.worker_ids: dict[int, list[int]] = {}  # by stage, of its latest step with work
         self.is_finished = False
-        self.voids = VoidRules(self.flagged_ids)
+        self.open_checks: dict[bytes, int] = {}  # the subject by check id
         self._host_ids = host_ids
         self._reported_indices: set[int] = set()  # of the datasets whose failure has caused a warning
         self._lifecycle = LifecycleRules(creation, findings)
@@ -57,7 +56,12 @@ class LogRules(LogPosition):
         self._releases.check_entry(entry)
         self._optimizer.follow_entry(entry)
         self.is_finished |= isinstance(entry, entries.RunFinished)
-        self.voids.check_entry(entry, records)
+        for record in [entry] if isinstance(entry, entries.AuditsRecorded) else records:
+            for event in record.audits.checks:
+                if isinstance(event, entries.CheckOpened):
+                    self.open_checks[event.check_id] = event.node_id
+                elif isinstance(event, entries.CheckClosed):
+                    self.open_checks.pop(event.check_id, None)
         if isinstance(entry, entries.InviteCreated) and entry.invite.is_trusted:
             self._trusted_invite_ids.add(entry.invite.invite_id)
         elif isinstance(entry, entries.NodesAdmitted):

@@ -20,8 +20,8 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_log import EtcdLog
 from swarmpipe.storage.log import CompactedError
-from swarmpipe.store.memory import MemoryStore
 from tests.storage.support import retry_until_available, start_cluster
+from tests.store.memory import MemoryStore
 from tests.transport.network import Network, wait_until
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2})

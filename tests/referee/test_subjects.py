@@ -12,9 +12,9 @@ from swarmpipe.protocol.work import get_checked_steps, get_step_span
 from swarmpipe.referee.subjects import SubjectClient
 from swarmpipe.referee.verdicts import TaskReplayer
 from swarmpipe.replication.download import select_chunks
-from swarmpipe.store.memory import MemoryStore
 from swarmpipe.verification import verifier
 from swarmpipe.verification.materials import UnansweredError, UnsavedStepError
+from tests.store.memory import MemoryStore
 from tests.verification.audit_harness import Harness
 
 

@@ -16,11 +16,11 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.store.blobs import put_file
-from swarmpipe.store.memory import MemoryStore
 from swarmpipe.testbed.checker.findings import Findings
 from swarmpipe.testbed.checker.release_rules import ReleaseRules
 from swarmpipe.verification.evidence_keys import get_accusations_prefix, get_evidence_name, put_verdict
 from tests.ledger.run_log import RunLog, close_check, get_check_id, open_check
+from tests.store.memory import MemoryStore
 
 INTERVAL, RETAINED_STEPS, HOLDING_STEPS = 4, 16, 100
 

@@ -18,8 +18,8 @@ from swarmpipe.runlog.entries import AuditOutcomes, StageRecord, StepSaved
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.store import blobs
-from swarmpipe.store.memory import MemoryStore
 from tests.replication.test_catch_up import LAYOUT, train_steps
+from tests.store.memory import MemoryStore
 
 
 @pytest.fixture(autouse=True)

@@ -19,10 +19,10 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.gateway import GatewayStore, serve_gateway
 from swarmpipe.store.locations import open_store
-from swarmpipe.store.memory import MemoryStore
 from tests.cli.commands import get_error, run_command
 from tests.ledger.run_log import RunLog
 from tests.storage.test_archive import execute_script
+from tests.store.memory import MemoryStore
 from tests.transport.network import Network, wait_until
 
 RENAME_ACCOUNT = "UPDATE entries SET data = CAST(replace(data, 'bob', 'boc') AS BLOB) WHERE instr(data, 'bob')"

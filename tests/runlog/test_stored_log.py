@@ -6,8 +6,8 @@ from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.runlog import stored_log
 from swarmpipe.runlog.stored_log import append_entries, fetch_entries, put_entry, write_marker
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.store.memory import MemoryStore
 from tests.store.contract import run_async
+from tests.store.memory import MemoryStore
 
 ENTRIES = [b"%d" % index for index in range(7)]
 

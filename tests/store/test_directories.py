@@ -9,9 +9,9 @@ from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.store import node
 from swarmpipe.store.gateway import GatewayStore, serve_gateway
 from swarmpipe.store.locations import count_complete_directories, open_store
-from swarmpipe.store.memory import MemoryStore
 from tests.store.cluster import start_cluster
 from tests.store.contract import check_contract, check_paged_listing, run_async
+from tests.store.memory import MemoryStore
 from tests.transport.network import wait_until
 
 LARGE = bytes(range(256)) * 1000

@@ -22,11 +22,11 @@ from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.store.directory import ObjectDirectory
-from swarmpipe.store.memory import MemoryStore
 from swarmpipe.testbed.layout import Manifest, get_node_directory, save_manifest
 from swarmpipe.testbed.plan import create_plan
 from swarmpipe.testbed.scenario import Scenario
 from tests.ledger.run_log import open_check
+from tests.store.memory import MemoryStore
 
 LEARNING_RATE = 0.01
 STEP_INTERVAL_S = 10

@@ -31,7 +31,6 @@ from swarmpipe.protocol.work import (
     Receipt,
 )
 from swarmpipe.runtime.errors import UnavailableError, UserError
-from swarmpipe.store.memory import MemoryStore
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.cheaters.names import STRATEGIES
 from swarmpipe.testbed.cheaters.updates import negate_contribution, negate_tile
@@ -43,6 +42,7 @@ from swarmpipe.verification.stored_evidence import collect_chunks, put_evidence,
 from swarmpipe.verification.tolerances import MAX_CONTROL_SEVERITY, get_severity
 from swarmpipe.verification.verifier import list_convictions, verify_task
 from swarmpipe.worker.auditor import WorkerReplayer
+from tests.store.memory import MemoryStore
 from tests.verification.miniature import AUDITOR_ID, NODE_IDS, SEED, Miniature
 
 replace = msgspec.structs.replace

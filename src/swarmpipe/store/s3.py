@@ -11,7 +11,6 @@ from urllib.parse import urlsplit
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.store.objects import check_key, compute_checksum, extract_data, is_valid_key
 
-URL_PREFIX = "s3://"
 _URL_PATTERN = re.compile(r"s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/(.*?))?/?")
 _CREDENTIAL_VARIABLES = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
 CONNECT_TIMEOUT_S = 5.0

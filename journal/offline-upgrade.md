@@ -23,7 +23,7 @@ Step numbers that old restores skipped stay skipped (`StepsSkipped`), because pa
 | Option | Outcome |
 |---|---|
 | An open check without a task, as first planned | A stopped 0.5.0 run had 20 open checks among 12 nodes (measured). Each holds all later credit too, so nearly nobody would ever be paid again |
-| Hold the present escrow until a compensation | The operator must judge every volunteer without evidence. It remains for 0.3.0 and earlier, whose work cannot be replayed |
+| Hold the present escrow until a compensation | The operator must judge every volunteer without evidence. It remains for 0.3.0 and earlier, whose work cannot be replayed, and for backups, which lack the public key of the lab's signed statements |
 | **Hand the checks over with their tasks** | The arithmetic and the workers' evidence files are unchanged since 0.4.0. On real processes, all 69 checks of three runs were answered, and no credit became void (measured) |
 
 A routine check whose evidence was only in memory is dropped, as the worker's restart did in 0.5.0.
@@ -48,4 +48,5 @@ Otherwise two old coordinators could train on after an interruption, and a repea
 
 - Workers keep a receipt of the latest step, which names its records by hash. The conversion changes those hashes, so the first returning worker proved that the lab had lost a step, and the coordinator exited.
   Only a run with real workers showed it. The receipt's key now depends on the log format.
+- A backup and its lab get different logs, since each import ends at its own last entry. A restore took the lab for another run, and did not fence it. It now recognizes the lab by its authority.
 - The first version left the archives without a snapshot, so each process would have replayed the whole log at its first start. The verification now saves them on its way.

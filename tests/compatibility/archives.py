@@ -77,7 +77,7 @@ def convert_log(node_directory, output_directory):
         contextlib.closing(Archive(output_directory / "coordinator-0/archive.sqlite")) as archive,
     ):
         entries, records = zip(
-            *(converter := LogConverter(source, b"", Replay(archive))).iterate_entries(), strict=True
+            *(converter := LogConverter(source, bytes(32), Replay(archive))).iterate_entries(), strict=True
         )
         archive.put_blobs([record for items in records for record in items])
         archive.append_entries(0, entries)

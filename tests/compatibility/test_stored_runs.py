@@ -94,13 +94,20 @@ def assert_credit_kept(directory, exports):
         assert int(rows[row["node_id"]]["final"]) >= int(row["final"])
 
 
+def write_run_file(run, directory):
+    addresses = f'coordinators = ["127.0.0.1:{run.port}"]\nreferee = "127.0.0.1:{run.port + 12}"'
+    dataset, path = next(directory.rglob("dataset")), directory / "run.toml"
+    path.write_text(f'[lab]\ndataset = "{dataset}"\n{addresses}\n[run]\nmodel = "tiny"\n')
+    return path
+
+
 def list_check_ids(state):
     return {check.opened.check_id for check in state.ledger.iterate_open_checks()}
 
 
-def assert_checks_answered(earlier, state):
+def assert_checks_answered(earlier, state, cheater_ids):
     assert list_check_ids(state).isdisjoint(list_check_ids(earlier))
-    for node_id in earlier.nodes.keys() - state.flags.keys():
+    for node_id in earlier.nodes.keys() - cheater_ids:
         assert state.ledger.get_credit(node_id).void == earlier.ledger.get_credit(node_id).void
 
 
@@ -127,11 +134,16 @@ def test_earlier_steps_invites_and_appeals_are_kept(run):
     assert state.batches.next_batch_id == 3241
 
 
-@pytest.mark.parametrize("run", ["0.3.0"], indirect=True)
-def test_credit_behind_an_audit_of_another_arithmetic_is_held_without_a_check(run):
+@pytest.mark.parametrize("run", ["0.3.0", *BACKUPS], indirect=True)
+def test_credit_behind_an_audit_that_cannot_be_replayed_is_held_without_a_check(run):
+    """0.3.0 had another arithmetic, and a backup lacks the key of the lab's statements."""
     assert not list(read_state(run.directory).ledger.iterate_open_checks()), "a replay would flag honest work"
     rows = parse_rows(run_command("ledger", "export", run.directory))
     assert {row["held"] == row["pending"] for row in rows if row["held"] != "0"} == {True}
+
+
+@pytest.mark.parametrize("run", ["0.3.0"], indirect=True)
+def test_evidence_of_another_arithmetic_is_kept_and_names_its_release(run):
     error = get_error("admin", "evidence", run.directory, 107, "--output", run.directory / "evidence.bin")
     assert "swarmpipe 0.3.0" in error and (run.directory / "evidence.bin").exists()
 
@@ -157,9 +169,7 @@ def test_first_payout_needs_the_last_paid_step(run, paid_step, tmp_path):
 @pytest.mark.parametrize("run", BACKUPS, indirect=True)
 def test_restore_of_an_upgraded_backup_keeps_its_closed_periods(run, tmp_path):
     (run.directory / "origin").write_text(str(tmp_path / "lost"))
-    addresses = f'coordinators = ["127.0.0.1:{run.port}"]\nreferee = "127.0.0.1:{run.port + 12}"'
-    dataset, path = next(tmp_path.rglob("dataset")), tmp_path / "run.toml"
-    path.write_text(f'[lab]\ndataset = "{dataset}"\n{addresses}\n[run]\nmodel = "tiny"\n')
+    path = write_run_file(run, tmp_path)
     authority = next(
         path for path in tmp_path.rglob("authority") if "local" in path.parts or run.archive_name == "run-7d48098"
     )
@@ -167,6 +177,16 @@ def test_restore_of_an_upgraded_backup_keeps_its_closed_periods(run, tmp_path):
     assert "stay valid" in run_command("admin", "restore", run.directory, path, *options)
     assert_same_exports(tmp_path / "lab/coordinator-0", list_closed_exports(run.directory))
     assert_same_weights(tmp_path / "lab/coordinator-0", run.model)
+
+
+@pytest.mark.parametrize("run", ["0.5.0 backup"], indirect=True)
+def test_restore_of_an_upgraded_backup_names_and_fences_its_upgraded_lab(run, tmp_path):
+    run_command("admin", "upgrade", lab := run.directory.with_name("local"))
+    (run.directory / "origin").write_text(str(lab))
+    command = "admin", "restore", run.directory, write_run_file(run, tmp_path), "--output-directory", tmp_path / "lab"
+    assert "restore it instead" in get_error(*command)
+    assert "not fenced" not in run_command(*command, "--yes")
+    assert len(list(lab.glob("lab/coordinator-0/store/objects/generations/*"))) == 2
 
 
 @pytest.mark.swarm
@@ -181,7 +201,7 @@ def test_local_run_resumes_with_its_weights_and_credit(run):
     assert losses[max(losses)] < losses[run.step]
     assert_same_weights(run.directory, run.model, "--step", run.step)
     assert_credit_kept(run.directory, read_exports(run.directory))
-    assert_checks_answered(earlier, state)
+    assert_checks_answered(earlier, state, {cheater["node_id"] for cheater in report["cheaters"]})
 
 
 @pytest.mark.swarm
@@ -204,7 +224,7 @@ def test_volunteers_continue_a_restored_lab_with_their_directories_and_invite(ru
             return state.step > run.step + 2 and list_check_ids(state).isdisjoint(list_check_ids(earlier))
 
         wait_until(has_resumed, lambda: "\n".join(path.read_text()[-1000:] for path in root.glob("*.log")))
-    assert_checks_answered(earlier, state := read_state(run.directory / "coordinator-0"))
+    assert_checks_answered(earlier, state := read_state(run.directory / "coordinator-0"), set())
     assert (len(state.nodes), set(state.flags)) == (len(earlier.nodes), run.flagged_ids)
     assert_same_exports(run.directory / "coordinator-0", list_closed_exports(run.directory))
     run_command("check", run.directory / "coordinator-0")

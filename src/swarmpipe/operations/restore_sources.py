@@ -115,11 +115,15 @@ class SourceSearch:
     async def _add_lab_store(self, other: Source, is_outdated: bool) -> None:
         if other.is_backup or other.name in self.lab_stores:
             return
-        if not await contains_position(other.store, self._given_archive.read_position(1)):
+        authority = self.given.files.get(AUTHORITY_FILE)  # Separate upgrades give one lab's logs other first entries.
+        is_same_lab = authority and authority == other.files.get(AUTHORITY_FILE)
+        if not (is_same_lab or await contains_position(other.store, self._given_archive.read_position(1))):
             raise UserError(f"{other.name} holds another run")
         self.lab_stores[other.name] = other
         if not await contains_position(other.store, self._given_archive.read_position()):
-            raise UserError(f"{other.name} does not continue the log of {self.given.name}")
+            raise UserError(
+                f"{other.name} does not continue the log of {self.given.name}; to keep its own log, restore it instead"
+            )
         if not is_outdated:
             state = require_state(archive := await self._read_log(other, self._given_archive))
             if reason := await find_missing_step([other.store, self.given.store], archive, state):

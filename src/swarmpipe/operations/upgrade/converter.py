@@ -148,9 +148,11 @@ class LogConverter:
         fields["record_digests"] = list(map(hash_bytes, self._records))
 
     def _finish_import(self) -> Iterator[Entry]:
-        yield from map(entries.EscrowsImported, _split_items(list(map(convert_escrow, self._ledger.balances.values()))))
+        can_replay = bool(self._grant_public_key)  # A backup lacks it, and a replay without it would flag honest work.
+        escrows = [convert_escrow(balance, can_replay) for balance in self._ledger.balances.values()]
+        yield from map(entries.EscrowsImported, _split_items(escrows))
         yield entries.ImportFinished(self._period_ends.items)
-        checks = () if self.state.phase == "finished" else self._ledger.iterate_open_checks()
+        checks = self._ledger.iterate_open_checks() if can_replay and self.state.phase != "finished" else ()
         for stage_index, events in convert_checks(checks).items():
             for part in _split_items(events):
                 yield entries.AuditsRecorded(stage_index, entries.AuditOutcomes(part))

@@ -11,9 +11,12 @@ from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runlog import entries
 
 
-def convert_escrow(balance: stored.Balance) -> entries.ImportedEscrow:
+def convert_escrow(balance: stored.Balance, can_replay: bool) -> entries.ImportedEscrow:
     """The escrow behind a check that this release cannot replay is held until the operator compensates it."""
-    is_held = any(map(_is_unanswerable, balance.open_checks.values()))
+    is_held = any(
+        not can_replay if _read_stored_origin(check) else not _is_excused(check)
+        for check in balance.open_checks.values()
+    )
     pending_lots, unverified_credit = _convert_lots(balance.pending_lots), balance.uncompensated_credit
     doubtful_credit = unverified_credit if balance.needs_review or balance.is_flagged else balance.uncertain_credit
     expired_credit = max(0, balance.void_credits["expired"] - balance.expired_compensation)
@@ -54,9 +57,9 @@ def _read_stored_origin(check: stored.OpenCheck) -> CheckOrigin | None:
     return origin if origin and (origin.incarnation is None or origin.update_id or origin.is_stored) else None
 
 
-def _is_unanswerable(check: stored.OpenCheck) -> bool:
+def _is_excused(check: stored.OpenCheck) -> bool:
     """The subject's restart excused a routine check of evidence in memory, unless the check was late or disputed."""
-    return not _read_stored_origin(check) and (not check.opened.is_routine or bool(check.state))
+    return check.opened.is_routine and not check.state
 
 
 def _convert_lots(lots: Iterable[stored.Lot]) -> list[Lot]:

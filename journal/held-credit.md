@@ -78,7 +78,7 @@ CPU seconds on a made-up log of 4,008 workers, 50,008 nodes and 920 steps, 60 of
 | | 0.5.0 | Transfers |
 |---|---|---|
 | Applying every entry | 9.3 to 10.2 | 9.0 to 10.8 |
-| Encoding 19 snapshots | 1.18 to 1.31 | 1.14 to 1.41 |
+| Encoding 20 snapshots | 1.18 to 1.31 | 1.14 to 1.41 |
 | The finish | 0.85 to 1.00 | 0.61 to 0.73 |
 | `ledger export` | 1.19 to 1.42 | 1.22 to 1.60 |
 | `ledger export --accounts` of a period | 1.13 to 1.37 | 1.15 to 1.58 |

@@ -110,10 +110,6 @@ def append_without_fencing(original, log, writer_index, index, entry):
     return original(log, writer_index, len(log.entries) if b"BatchesLeased" in entry else index, entry)
 
 
-async def store_blobs_locally(original, log, blobs):
-    log.replica.archive.put_blobs(blobs)
-
-
 def pass_unanswered_check(original, state, event):
     return "passed" if event == "unanswered" else original(state, event)
 
@@ -196,7 +192,7 @@ REGRESSION_TESTS = {
     "swallowed_exception": "tests/transport/test_calls.py::test_internal_error_of_a_handler_ends_its_process",
     "learning_rate": "tests/coordinator/test_lifecycle.py::test_implausible_learning_rate_needs_a_confirmation",
     "hop_prices": "tests/ledger/test_accounting.py::test_price_follows_the_arithmetic_of_a_stage",
-    "restore": "tests/ledger/test_export.py::test_restore_changes_no_closed_period_and_never_pays_twice",
+    "restore": "tests/ledger/test_payouts.py::test_restore_keeps_the_logged_payouts",
     "traffic_cap": "tests/cli/test_volunteer_journey.py::test_volunteer_over_a_cap_still_answers_its_open_audits",
 }
 

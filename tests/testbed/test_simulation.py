@@ -96,7 +96,7 @@ FORGER = {"cheaters": [CheaterGroup(strategy="noise_activation", count=1, stage=
 FALSE_HOLDERS = {"cheaters": [CheaterGroup(strategy="false_storage", count=3, stage=0)]}
 PLANTED_BUGS = {
     "storage_proof": (FALSE_HOLDERS, "is on the disks of only"),
-    "record_majority": ({}, "is on only 1 coordinators"),
+    "record_majority": ({}, "is on no machine of the store"),
     "staleness": (FAULTS, "promise 2"),
     "exclusion": (FORGER, "depends on the flagged nodes"),
     "flag_voids_credit": (FORGER, "promise 4"),

@@ -94,6 +94,7 @@ class Oracle:
 
     def _read_records(self, entry: entries.StepSaved) -> list[StageRecord]:
         paths = [self._find_copies(get_record_key(digest)) for digest in entry.record_digests]
+        assert all(paths), f"a record of the committed step {entry.step} is on no machine of the store"
         return [decode_record(copies[0]) for copies in paths]
 
     def _check_previous_entry(self, data: bytes) -> None:

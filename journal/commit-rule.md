@@ -22,7 +22,15 @@ A step commits only if `can_commit` holds. Waiting is the only response to a fau
 
 ## Measurements
 
-The cost of a save is not measured yet.
+The time for which a round waited only for the lab's copy (measured on a busy machine, with 2 stages of 4 replicas):
+
+| Model | Rounds | That waited | Longest wait, s | Median round, s |
+|---|---|---|---|---|
+| `tiny`, three runs | 142 | 45 | 0.06 | 0.55 to 0.62 |
+| `medium`, with wiped referees and workers, a flag and a failover | 36 | 2 | 0.15 | 6.5 |
+
+Those runs of `tiny` saved 22, 25 and 24 steps in 30 s, alternating with 17, 18 and 20 for 0.5.0; goodput was within the noise. That includes this release's other changes.
+A root of a `20b` stage takes 1.6 to 3.7 core-seconds, after 1 to 48 updates, and 1.2 more to verify its snapshot (measured on 100 of 960 tiles). No save at that size was measured.
 
 A joiner of a `20b` stage with 7 other replicas, at 200 Mbps down (`benchmarks/join_download.py`; measured, one run each, on a busy machine):
 

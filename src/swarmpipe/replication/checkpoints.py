@@ -111,10 +111,6 @@ class Checkpoints:
         sizes = [4 * tile.size for tile in self.layout.tiles]
         self._open_segment(step).put(snapshot, durable=self._is_durable, chunk_sizes=sizes)
 
-    def list_segments(self) -> list[range]:
-        """Return the steps that each directory can hold."""
-        return [range(step, step + self._interval) for step in sorted(self._segments.copy())]
-
     def list_held_steps(self, history: Sequence[StepSummary], hashed_files: HashedFiles = "none") -> list[int]:
         """Return the steps of history for which restore would find its files. A file with known damage is missing."""
 

@@ -37,7 +37,7 @@ class AnnouncePresence(Message, frozen=True):
     silent_indices: list[int]  # of the processes whose announcements it does not receive, as in supervisor_indices
     unix_time: float
     redirects: dict[int, int]  # the stage of each worker that it has sent to another process since, by node id
-    referee_links: dict[int, bool] = {}  # by stage index: whether an owner answers; omitted after a recent change
+    referee_links: dict[int, bool] = {}  # by stage index: whether a referee answers; omitted after a recent change
 
 
 class GetDiskSpace(Message, frozen=True):

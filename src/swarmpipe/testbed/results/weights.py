@@ -13,6 +13,7 @@ from swarmpipe.model.evaluation_size import count_evaluated_sequences, select_ev
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.referee.stages import CACHE_DIRECTORY_NAME
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.history import append_history
@@ -28,23 +29,22 @@ class MissingWeightsError(Exception):
 
 
 def restore_weights(
-    node_directory: Path, config: RunConfig, stage_index: int, history: Sequence[StepSummary]
+    directory: Path, config: RunConfig, stage_index: int, history: Sequence[StepSummary]
 ) -> Floats | None:
-    """Return the last step of history if the node's files rebuild its weights root."""
-    directory = get_checkpoint_directory(node_directory, stage_index)
+    """Return the last step of history if the checkpoints in directory rebuild its weights root."""
     return Checkpoints(directory, create_layout(config, stage_index)).restore(history) if directory.is_dir() else None
 
 
 def record_final_loss(directory: Path, config: RunConfig, histories: Histories) -> None:
     """Append to the history the held-out loss of the latest step that this machine's disks rebuild, if any."""
-    node_directories = [*list_referee_directories(directory), *directory.glob("workers/*")]
     dataset = Dataset.open(get_dataset_location(directory, load_manifest(directory).scenario))
     tokens = dataset.read_heldout(config, "report", count_evaluated_sequences(config))
     configure_process(thread_count=1)
 
     def get_weights(stage_index: int) -> Floats:
-        for node_directory in node_directories:
-            weights = restore_weights(node_directory, config, stage_index, histories[stage_index][:step_count])
+        caches = [path / CACHE_DIRECTORY_NAME / f"stage-{stage_index}" for path in list_referee_directories(directory)]
+        for path in (*caches, *(get_checkpoint_directory(item, stage_index) for item in directory.glob("workers/*"))):
+            weights = restore_weights(path, config, stage_index, histories[stage_index][:step_count])
             if weights is not None:
                 return weights
         raise MissingWeightsError
@@ -65,7 +65,8 @@ def record_disks(directory: Path, config: RunConfig, histories: Histories) -> No
     for node_directory in directory.glob("workers/*"):
         roots: dict[int, dict[int, str]] = {}
         for stage_index, history in enumerate(histories):
+            path = get_checkpoint_directory(node_directory, stage_index)
             for index, summary in list(enumerate(history))[-RECENT_STEP_COUNT:]:
-                if restore_weights(node_directory, config, stage_index, history[: index + 1]) is not None:
+                if restore_weights(path, config, stage_index, history[: index + 1]) is not None:
                     roots.setdefault(stage_index, {})[summary.step] = summary.weights_root.hex()
         (node_directory / DISK_FILE_NAME).write_bytes(msgspec.json.encode(roots))

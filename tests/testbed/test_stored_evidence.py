@@ -14,7 +14,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.scenario import CheaterGroup
 from swarmpipe.testbed.simulation.environment import replace_environment
 from swarmpipe.verification.evidence import replay_evidence
-from tests.testbed.copy_cases import start_copy_case
+from tests.testbed.copy_cases import flip_last_bit, start_copy_case
 from tests.testbed.test_stored_steps import wipe_machines
 
 CHEATERS = [CheaterGroup(strategy="random_update", stage=1)]
@@ -71,6 +71,20 @@ def test_stored_verdict_becomes_a_flag_although_its_referee_and_its_subject_are_
             wipe_machines(case, [referee])
         case.wait_for_flag()
         assert case.state.ledger.get_balance(*case.list_cheater_ids()).flag_step == step
+
+
+def test_damaged_verdict_stops_neither_a_starting_referee_nor_the_release(tmp_path, monkeypatch):
+    with start_copy_case(tmp_path, 4, 1, CHEATERS, audit_rate=1.0) as case:
+        with monkeypatch.context() as patch:
+            patch.setattr(ConvictionStore, "commit_flag", lambda *_: asyncio.sleep(1e6))
+            case.wait_until(lambda: case.list_events("convicted"), lambda: "the verdict")
+            case.remove_machines(case.world.referees)
+        (path,) = case.world.coordinators[0].directory.glob("store/objects/verdicts/*")
+        flip_last_bit(path)
+        case.restart_machines(case.world.referees)
+        case.wait_for_flag(60.0)
+        case.wait_for_steps(10)
+        assert not path.exists()
 
 
 def test_saving_waits_while_evidence_is_being_stored(tmp_path, monkeypatch):

@@ -17,7 +17,13 @@ from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.store.base import Store
 from swarmpipe.store.blobs import confirm_file
 from swarmpipe.verification.evidence_format import EvidenceHeader
-from swarmpipe.verification.evidence_keys import fetch_verdicts, get_evidence_name, put_verdict
+from swarmpipe.verification.evidence_keys import (
+    VERDICTS_PREFIX,
+    fetch_verdict,
+    get_evidence_name,
+    is_verdict_open,
+    put_verdict,
+)
 from swarmpipe.verification.materials import TileReader
 from swarmpipe.verification.stored_evidence import compute_evidence_id, put_evidence, put_evidence_weights
 
@@ -39,7 +45,6 @@ class ConvictionStore:
         self._events = events
         self._changes = changes
         self._unstored_flags: list[Flag] = []
-        self._verdicts: dict[str, Flag] = {}  # by key
 
     @contextlib.contextmanager
     def delay_saves(self, flags: list[Flag]) -> Iterator[None]:
@@ -97,19 +102,20 @@ class ConvictionStore:
     async def scan_verdicts(self) -> None:
         while True:
             with contextlib.suppress(UnavailableError):
-                self._verdicts = await fetch_verdicts(self.store, self._verdicts)
-                for flag in self._verdicts.values():
-                    is_open = flag.node_id in self._state.nodes and self._state.accepts_flag(flag)
-                    if (
-                        is_open
-                        and flag.node_id not in self.pending_flags
-                        and await confirm_file(self.store, get_evidence_name(flag.evidence_id))
-                    ):
-                        self.pending_flags.setdefault(flag.node_id, flag)
+                for key in await self.store.list_keys(VERDICTS_PREFIX):
+                    with contextlib.suppress(UnavailableError):  # Its check stays open, and is replayed again.
+                        await self._load_verdict(key)
                 self._send_delays()
                 self.is_loaded = True
                 self._changes.notify()
             await self.scan_requests.wait(SCAN_INTERVAL_S if self.is_loaded else RESEND_INTERVAL_S)
+
+    async def _load_verdict(self, key: str) -> None:
+        if is_verdict_open(self._state, key):
+            flag = await fetch_verdict(self.store, key)
+            is_new = flag.node_id in self._state.nodes and flag.node_id not in self.pending_flags
+            if is_new and await confirm_file(self.store, get_evidence_name(flag.evidence_id)):
+                self.pending_flags.setdefault(flag.node_id, flag)
 
     def _send_delays(self) -> None:
         flags = sorted([*self._unstored_flags, *self.pending_flags.values()], key=lambda flag: flag.entry_count)

@@ -3,7 +3,6 @@
 import asyncio
 import os
 import shutil
-from collections.abc import Mapping
 from pathlib import Path
 
 from swarmpipe.model.layout import create_layout
@@ -12,6 +11,8 @@ from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.stored_steps import load_step
 from swarmpipe.runlog.entries import Flag
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import Store
 from swarmpipe.store.blobs import download_file
@@ -40,18 +41,20 @@ def parse_id(key: str) -> bytes:
 
 
 async def put_verdict(store: Store, flag: Flag) -> None:
-    await store.put(VERDICTS_PREFIX + hash_bytes(data := encode(flag)).hex(), data)
+    data = encode(flag)
+    await store.put(f"{VERDICTS_PREFIX}{flag.node_id}-{flag.entry_count}-{hash_bytes(data).hex()}", data)
 
 
-async def fetch_verdicts(store: Store, known: Mapping[str, Flag]) -> dict[str, Flag]:
-    """Return the stored flags by key. known is an earlier result."""
-    verdicts = {}
-    for key in await store.list_keys(VERDICTS_PREFIX):
-        if key in known:
-            verdicts[key] = known[key]
-        elif data := await store.get(key):
-            verdicts[key] = decode(data, Flag)
-    return verdicts
+def is_verdict_open(state: RunState, key: str) -> bool:
+    """Return whether the log may still take this verdict. It needs no read, so a damaged one is released too."""
+    node_id, entry_count, _ = key.removeprefix(VERDICTS_PREFIX).split("-")
+    return state.accepts_flag(Flag(int(node_id), "", b"", int(entry_count)))
+
+
+async def fetch_verdict(store: Store, key: str) -> Flag:
+    if (data := await store.get(key)) is None:
+        raise UnavailableError(f"{key} was released")
+    return decode(data, Flag)
 
 
 async def fetch_evidence_file(

@@ -17,7 +17,14 @@ from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import Store
 from swarmpipe.store.blobs import confirm_file, get_file_name, is_first_part
-from swarmpipe.verification.evidence_keys import ACCUSATIONS_PREFIX, EVIDENCE_PREFIX, fetch_verdicts, parse_id
+from swarmpipe.verification.evidence_keys import (
+    ACCUSATIONS_PREFIX,
+    EVIDENCE_PREFIX,
+    VERDICTS_PREFIX,
+    fetch_verdict,
+    is_verdict_open,
+    parse_id,
+)
 
 MAX_NAME_COUNT = 2000  # of one entry
 
@@ -28,7 +35,7 @@ class Inventory:
     keys: dict[str, list[str]]  # by the name of each file, complete or not. A verdict's name is its key.
     committed_files: list[StepFile]  # complete, with the roots of the log
     uncommitted_names: list[str]  # of the files up to step that have other roots
-    verdicts: dict[str, Flag]  # by key
+    verdicts: dict[str, Flag]  # that the log could still take, by key
 
 
 async def take_inventory(store: Store, archive: Archive, state: RunState) -> Inventory:
@@ -41,14 +48,16 @@ async def take_inventory(store: Store, archive: Archive, state: RunState) -> Inv
     files = [StepFile.parse_name(name) for name in keys if name.startswith(STEPS_PREFIX)]
     files = [file for file in files if file.step <= step]
     committed = await select_committed_files(archive, files)
-    verdicts = await fetch_verdicts(store, {})
+    verdict_keys = await store.list_keys(VERDICTS_PREFIX)
+    keys.update({key: [key] for key in verdict_keys})
+    verdicts = {key: await fetch_verdict(store, key) for key in verdict_keys if is_verdict_open(state, key)}
     complete_files = [file for file in files if file in committed and is_first_part(keys[file.name][0])]
     for file in complete_files:  # A release may rely on each snapshot that is new since the previous one.
         is_new = all(file.step > first for first, _ in state.stages[file.stage_index].segments)
         if file.kind == "snapshot" and is_new and not await confirm_file(store, file.name):
             raise UnavailableError(f"{file.name} has vanished from the store")
     uncommitted_names = [file.name for file in files if file not in committed]
-    return Inventory(step, {**keys, **{key: [key] for key in verdicts}}, complete_files, uncommitted_names, verdicts)
+    return Inventory(step, dict(keys), complete_files, uncommitted_names, verdicts)
 
 
 def propose_release(
@@ -75,7 +84,7 @@ def propose_release(
         *inventory.uncommitted_names,
         *(name for name in list_closed_accusations(state, inventory) if name in closed_names),
         *(name for name in inventory.keys if name.startswith(EVIDENCE_PREFIX) and parse_id(name) not in evidence_ids),
-        *(key for key in inventory.verdicts if key not in open_verdicts),
+        *(key for key in inventory.keys if key.startswith(VERDICTS_PREFIX) and key not in open_verdicts),
     ][:MAX_NAME_COUNT]
     files = [StepFile.parse_name(name) for name in inventory.keys if name.startswith(STEPS_PREFIX)]
     step_names = [file.name for file in files if is_released(file, segments[file.stage_index])]

@@ -1,17 +1,19 @@
 """`admin restore` of a stopped lab."""
 
 import contextlib
+import math
 import shutil
 
 import pytest
 
 from swarmpipe.operations import restore
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
-from swarmpipe.runlog.replica import apply_entry, iterate_entries
+from swarmpipe.runlog.replica import apply_entry, create_rollback, iterate_entries
 from swarmpipe.runlog.stored_log import FencedError, check_generation
 from swarmpipe.store.directory import ObjectDirectory
-from swarmpipe.transport.certificates import list_fingerprints, read_rank
+from swarmpipe.transport.certificates import Credentials, list_fingerprints, read_rank
 from tests.cli.commands import get_error, run_command
 from tests.cli.stored_lab import StoredLab, read_state, use_store
 from tests.ledger.run_log import close_check, open_check
@@ -217,3 +219,54 @@ def test_step_that_the_fenced_lab_stores_late_is_not_read_as_saved(lab):
     lab.save_step()
     lab.write_stores()
     assert read_state(lab.coordinators[0]).step == 2
+
+
+def describe_controls(state):
+    pause = state.is_paused, state.stop_reason, state.divergence, state.baseline_step
+    return pause, state.rollback, state.base_learning_rate, state.config, state.pending_values, state.penalties
+
+
+@pytest.mark.parametrize("has_store", [False, True])
+@pytest.mark.parametrize("control", ["rollback", "divergence", "pause at total_steps", "infinite value", "penalty"])
+def test_restore_keeps_rollbacks_pauses_settings_and_penalties(create_lab, control, has_store):
+    lab = create_lab()
+    for _ in range(3):
+        lab.save_work()
+    penalty = entries.Penalty(100, "serving_evidence", ("wire",), 1, 50, 200)
+    for entry in {
+        "rollback": [create_rollback(lab.archive, 1)],
+        "divergence": [
+            entries.HeldoutMeasured(1, 2.0),
+            entries.LearningRateChanged(2 * lab.state.base_learning_rate),
+            entries.HeldoutMeasured(3, 9.0, "the held-out loss diverged"),
+        ],
+        "pause at total_steps": [
+            entries.PauseChanged(True),
+            entries.SettingsChanged({"total_steps": 3, "warmup_steps": 1}),
+        ],
+        "infinite value": [entries.SettingsChanged({"total_seconds": math.inf})],
+        "penalty": [entries.AuditsRecorded(0, entries.AuditOutcomes(penalties=[penalty]))],
+    }[control]:
+        lab.append_entry(entry)
+    lab.back_up()
+    if not has_store:
+        shutil.rmtree(lab.lab)
+    run_command(*lab.get_restore_command(*["--yes"] * (not has_store)))
+    assert describe_controls(read_state(lab.root / "new")) == describe_controls(lab.state)
+    assert "step 1" in run_command("export", lab.root / "new", "--step=1", "--output-directory", lab.root / "model")
+
+
+def test_restore_opens_no_initial_weights(tmp_path, dataset):
+    with contextlib.ExitStack() as stack:
+        lab = add_backup_and_later_step(StoredLab(tmp_path, dataset, stack, initial_weights=str(tmp_path / "deleted")))
+        lab.path.write_text(lab.path.read_text() + '\ninitial_weights = "./deleted"')
+        assert "continues from step 2" in run_command(*lab.get_restore_command())
+
+
+def test_no_retirement_in_the_log_applies_to_the_keys_of_a_restored_lab(lab):
+    lab.append_entry(entries.KeysRetired(FIRST_COORDINATOR_ID, 1 << 50))
+    lab.write_stores()
+    for name in ("first", "second"):
+        run_command(*lab.get_restore_command(name=name))
+        generation = Credentials.load(lab.root / name / "coordinator-0").peer.generation
+        assert generation >= read_state(lab.root / name).key_generations.get(FIRST_COORDINATOR_ID, 0)

@@ -183,8 +183,9 @@ def test_aggregator_that_withholds_its_tiles_from_the_replicas_too_still_gets_a_
     assert list_checked_ids(stage) == [SUBJECT_ID]
 
 
-def test_false_accuser_pauses_only_one_node_until_its_dispute_is_decided(stage):
-    pass_referee_replays(stage)
+@pytest.mark.parametrize("member_count", [3, 4, 8])
+def test_false_accuser_pauses_only_one_node_until_its_dispute_is_decided(member_count):
+    pass_referee_replays(stage := ScriptedStage(member_count))
     for member in stage.members.values():
         member.get_replay_outcome = lambda verifier_id: "failed" if verifier_id == 101 else "passed"
     record = stage.save_steps(12)[-1]

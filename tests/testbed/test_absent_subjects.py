@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from swarmpipe.coordinator.audit.check_table import MAX_RETRY_DOUBLINGS, RETRY_DELAY_S
 from swarmpipe.coordinator.audit.logged_checks import read_progress
 from swarmpipe.coordinator.leader.rebalancing import Rebalancer
 from swarmpipe.protocol.audit_messages import Verdict
@@ -23,7 +24,7 @@ def list_accuser_ids(case, node_id):
 
 
 @contextlib.contextmanager
-def assert_accused_forger_flagged(tmp_path, strategy="label_flip", is_absent=True):
+def assert_accused_forger_flagged(tmp_path, strategy="label_flip", is_absent=True, timeout_s=30.0):
     """Yield the case and the accusers' machines while the referee judges nothing and the forger serves no evidence."""
     with contextlib.ExitStack() as stack:
         stack.enter_context(mock.patch.object(VerdictService, "verify_assignment", return_value=Verdict("deferred")))
@@ -42,7 +43,7 @@ def assert_accused_forger_flagged(tmp_path, strategy="label_flip", is_absent=Tru
                 {key: world.machines[case.state.nodes[key].account] for key in list_accuser_ids(case, cheater_id)},
             )
             stack.close()
-            case.wait_for_flag(150.0)
+            case.wait_for_flag(timeout_s)
     assert list(case.state.flags) == [cheater_id]
 
 
@@ -88,7 +89,7 @@ def test_absent_forger_is_flagged_after_a_power_cut_of_its_accusers_and_the_lab(
 
 
 def test_absent_forger_is_flagged_after_a_long_overload_of_the_referee(tmp_path):
-    with assert_accused_forger_flagged(tmp_path) as (case, _):
+    with assert_accused_forger_flagged(tmp_path, timeout_s=RETRY_DELAY_S * 2**MAX_RETRY_DOUBLINGS) as (case, _):
         case.operate_run(PauseChanged(True))
         advance_time(case, 90.0)
 

@@ -9,7 +9,7 @@ import pytest
 from swarmpipe.testbed.simulation import nodes
 from swarmpipe.worker.settings import WorkerSettings
 from tests.testbed.honest_cases import start_honest_case
-from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
+from tests.testbed.test_honest_pay_cases import CHECKED_RUN, OUTAGE_S, wait_for_open_check
 from tests.testbed.trust_cases import remove_peers, suspend_checks
 
 
@@ -74,3 +74,55 @@ def test_referee_without_a_route_to_a_subject_screens_it_through_its_supervisor(
         credit = case.sum_credit([node_id])
         case.wait_for_steps(5)
         assert case.list_events("offense_recorded") == [] and case.sum_credit([node_id]) > credit
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize(("coordinator_count", "is_cut_complete"), [(1, True), (3, True), (3, False)])
+def test_worker_without_a_route_to_its_supervisor_loses_no_credit_and_answers_after_the_cut(
+    tmp_path, coordinator_count, is_cut_complete, has_failover
+):
+    with start_honest_case(tmp_path, CHECKED_RUN, coordinator_count=coordinator_count) as case:
+        world, machine = case.world, wait_for_open_check(case)
+        supervisor = world.coordinators[case.state.supervisor_indices[case.get_node(machine).stage_index]]
+        restore_links = case.faults.cut_links([machine], world.coordinators if is_cut_complete else [supervisor])
+        if has_failover:
+            world.kill_machine(supervisor, is_silent=False)
+        with suspend_checks():  # Until its session ends, verifiers still get its checks.
+            case.advance_time(5.0)
+        world.start_machine(supervisor)
+        case.advance_time(2 * OUTAGE_S)
+        assert case.list_losses() == []
+        restore_links()
+        wait_for_results(case, machine)
+    assert case.list_losses() == []
+
+
+def record_exits(case, machine):
+    """Return a list that receives the message of each error with which the machine's process exits."""
+    messages = []
+
+    def handle_crash(error):
+        messages.append(str(error))
+        case.world.kill_machine(machine, is_silent=False)
+
+    machine.handle_crash = handle_crash
+    return messages
+
+
+def test_older_copy_exits_when_a_pass_that_it_lacks_is_checked(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN | {"screening": False, "max_staleness": 3}) as case:
+        case.wait_for_steps(2)
+        world = case.world
+        errors = record_exits(case, machine := max(world.workers, key=lambda item: case.get_credit(item).pending))
+        machine.worker.replica.submit_update = submit_update = mock.Mock()
+        evidence = machine.worker.replica.evidence
+        copied_ids = evidence.list_evidence_ids()
+        case.wait_until(lambda: submit_update.call_count >= 3, lambda: "three updates that are not submitted")
+        world.kill_machine(machine, is_silent=False)
+        for bundle in evidence._list_bundles():  # The copy lacks only the passes and updates that were not submitted.
+            if bundle.path and bundle.key.stage_index is not None and bundle.key.evidence_id not in copied_ids:
+                bundle.path.unlink()
+        world.start_machine(machine)
+        case.wait_until(lambda: errors or case.list_losses(), lambda: "the check of a pass", 30.0)
+        case.advance_time(1.2 * OUTAGE_S)
+    assert case.list_losses() == [] and ["older copy" in error for error in errors] == [True]

@@ -3,12 +3,17 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from swarmpipe.protocol.audit_messages import Verdict
 from swarmpipe.referee import verdicts
+from swarmpipe.referee.convictions import ConvictionStore
 from swarmpipe.runlog.entries import FinishRequested
 from swarmpipe.testbed.checker.check import check_run
+from swarmpipe.testbed.scenario import CheaterGroup
 from swarmpipe.testbed.simulation.network import Partition
 from swarmpipe.worker.replica import Replica
+from tests.testbed.copy_cases import start_copy_case
 from tests.testbed.trust_cases import start_case, suspend_checks
 
 
@@ -111,3 +116,45 @@ def test_dispute_survives_a_restart_of_the_lab_and_a_long_absence_of_the_referee
         wait_for_entry(case, "RunFinished")
     assert list(case.state.flags) == case.list_cheater_ids() and check_run(tmp_path) == []
     assert case.sum_credit(case.list_cheater_ids()) == 0
+
+
+def test_dispute_waits_for_a_referee_that_is_cut_off_from_all_workers(tmp_path):
+    with start_case(tmp_path, "zero_update", {"probation_audit_rate": 0.0, "audit_rate": 1e-9}, start_s=7.0) as case:
+        world = case.world
+        case.oracle.listeners.remove(case.boundary.check_entry)
+        case.wait_for_steps(1)
+        world.network.partitions += [Partition(world.referees, world.workers), Partition(world.workers, world.referees)]
+        case.wait_for_steps(8)
+        case.operate_run(FinishRequested())
+        wait_for_entry(case, "TrainingEnded")
+        world.scheduler.run_until(world.scheduler.now + 120)
+        world.network.partitions.clear()
+        wait_for_entry(case, "RunFinished")
+    assert list(case.state.flags) == case.list_cheater_ids() and count_unpaid_credit(case) == sum(
+        case.state.ledger.get_credit(node_id).void for node_id in case.state.flags
+    )
+
+
+@pytest.mark.parametrize("referee_count", [1, 2])
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_finish_pays_no_node_whose_stored_verdict_the_log_lacks_at_a_crash_of_the_whole_lab(
+    tmp_path, monkeypatch, coordinator_count, referee_count
+):
+    """The referee of the verdict stays down for 60 s, and every later check of the forger passes."""
+    cheaters, run = [CheaterGroup(strategy="random_update", stage=1, start_s=5.0)], {"screening": False}
+    with start_copy_case(tmp_path, 4, referee_count, cheaters, coordinator_count, audit_rate=1.0, **run) as case:
+        lab, (node_id,) = case.world.coordinators + case.world.referees, case.list_cheater_ids()
+        with mock.patch.object(ConvictionStore, "commit_flag", lambda *_: asyncio.sleep(1e6)):
+            case.wait_until(lambda: case.list_events("convicted"), lambda: "the verdict", 60.0)
+            (referee,) = [machine for machine in case.world.referees if machine.event_counts["convicted"]]
+            case.remove_machines(lab)
+        final_credit = case.state.ledger.get_credit(node_id).final
+        monkeypatch.setattr(
+            verdicts.VerdictService, "verify_assignment", mock.AsyncMock(return_value=Verdict("passed"))
+        )
+        case.restart_machines([machine for machine in lab if machine is not referee])
+        case.faults.start_command(FinishRequested(), False)
+        case.advance_time(60.0)
+        case.restart_machines([referee])
+        case.wait_until(lambda: case.state.phase == "finished", lambda: "the end of the run", 60.0)
+    assert node_id in case.state.flags and case.state.ledger.get_credit(node_id).final == final_credit

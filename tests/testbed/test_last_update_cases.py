@@ -3,6 +3,7 @@
 import pytest
 
 from swarmpipe.runlog.entries import FinishRequested, PauseChanged, RollbackRequested
+from tests.testbed.copy_cases import start_copy_case
 from tests.testbed.honest_cases import start_honest_case
 
 
@@ -40,3 +41,17 @@ def test_latest_update_of_every_worker_is_checked_after_a_pause(tmp_path, event)
         verdicts = [item for item in case.list_events("audit_verdict") if item["task"] == "UpdateTask"]
     assert {item["subject_id"] for item in verdicts if item["outcome"] == "passed"} == set(case.state.nodes)
     assert case.list_losses() == []
+
+
+@pytest.mark.parametrize("audit_rate", [1e-9, 1.0])
+def test_stage_that_reaches_only_other_coordinators_at_the_finish_is_paid_only_after_its_checks(tmp_path, audit_rate):
+    run = {"audit_rate": audit_rate, "probation_audit_rate": audit_rate, "screening": False}
+    with start_copy_case(tmp_path, coordinator_count=3, stage_count=3, **run) as case:
+        case.wait_for_steps(2)
+        case.pause_run()
+        case.faults.cut_links(case.list_workers(2), [case.world.coordinators[case.state.supervisor_indices[2]]])
+        case.finish_run(120.0)
+        verdicts = [item for item in case.list_events("audit_verdict") if item["task"] == "UpdateTask"]
+    credits = {node_id: case.state.ledger.get_credit(node_id) for node_id in case.state.nodes}
+    passed_ids = {item["subject_id"] for item in verdicts if item["outcome"] == "passed"}
+    assert all(not credit.void and (node_id in passed_ids or not credit.final) for node_id, credit in credits.items())

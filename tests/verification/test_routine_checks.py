@@ -3,6 +3,7 @@
 import pytest
 
 from swarmpipe.protocol.audit_messages import (
+    MAX_EXTENSION_COUNT,
     AuditAssignment,
     ReceiptTask,
     RetainEvidence,
@@ -193,7 +194,7 @@ def test_check_that_a_lossy_restore_has_reopened_holds_the_escrow_but_pauses_nob
     end_training(harness)
     harness.report_all("passed")
     harness.record_outcomes()
-    assert harness.audits.is_settled and not harness.count_tasks() and harness.get_credit().held
+    assert harness.audits.is_settled() and not harness.count_tasks() and harness.get_credit().held
 
 
 def test_registration_with_the_last_update_of_a_former_node_id_opens_no_check():
@@ -205,3 +206,17 @@ def test_registration_with_the_last_update_of_a_former_node_id_opens_no_check():
     harness.register_member(SUBJECT_ID, harness.submission.header)
     end_training(harness)
     assert not harness.count_tasks()
+
+
+def test_accuser_cannot_keep_a_check_open_by_an_endless_upload(harness):
+    harness.submit()
+    accuser_id, _ = harness.report("failed")
+    for _ in range(1 + MAX_EXTENSION_COUNT):
+        assignment = harness.pop_task()
+        assert assignment[1].contact.node_id == accuser_id
+        harness.report("unanswered", assignment, has_progress=True)
+        harness.advance(5)
+    assignment = harness.pop_task()
+    assert assignment[1].contact.node_id == SUBJECT_ID
+    harness.report("passed", assignment)
+    assert harness.list_outcomes() == ["passed"] and not harness.audits.excluded_ids

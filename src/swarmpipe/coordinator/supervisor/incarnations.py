@@ -16,7 +16,10 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
 CONFIRMATION_TIMEOUT_S = 3.0
-COPY_ADVICE = "a worker directory must not be copied to a second worker; join with an empty --directory instead"
+COPY_ADVICE = (
+    "two copies of a worker directory cannot run at once. Stop the other one, and join again with the latest copy, "
+    "which has the evidence for the node's pending credit; a second worker needs an empty --directory"
+)
 
 
 class IncarnationRegistry:

@@ -95,7 +95,7 @@ class ReplicatedLog:
             raise DivergedLogError(
                 f"{holder} has archived {position.entry_count} entries, and the log of {self.replica.entry_count} "
                 f"entries lacks some of them, so a step could get two contents; {_OLD_STORE_HINT}. If that archive "
-                "belongs to another run, move it away"
+                "belongs to another run, or to the lab before a restore, move it away instead"
             )
 
     async def catch_up(self) -> None:

@@ -18,7 +18,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runtime.errors import UnavailableError
 from tests.dashboard.synthetic_run import MARKUP_NAME
-from tests.ledger.run_log import START_TIME, complete_check
+from tests.ledger.run_log import START_TIME, complete_check, open_check
 
 BROWSER_FLAGS = ["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
 # The lowest WCAG contrast ratio of any text.
@@ -170,7 +170,7 @@ def test_appealed_flag_says_what_to_do_and_survives_a_refresh(small_run):
     log = small_run.log
     log.record_checks(*complete_check(101, 12))
     log.save_step(log.create_work(102, [5]), unix_time=START_TIME + 7800)
-    log.record_checks(*complete_check(102, 1, "expired"))
+    log.record_checks(open_check(102, 1))
     log.append_entry(entries.NodesFlagged([entries.Flag(101, "mismatch", bytes(32))], START_TIME + 2 * 86400))
     for node_id in (101, 102):
         log.append_entry(entries.AppealFiled(Appeal(node_id, "my `memory` was faulty", START_TIME, 13, "")))
@@ -235,9 +235,7 @@ def test_long_run_shows_its_divergence_rollback_referees_and_end(small_run):
             small_run.is_reachable = False
             for _ in range(2):
                 await page.wait_for_event("response", lambda response: response.status == 503)
-            await expect(page.locator("#alerts")).to_have_text(
-                "The run finished at step 533, and all credit is settled."
-            )
+            await expect(page.locator("#alerts")).to_have_text("The run finished at step 533.")
 
     log = small_run.log
     small_run.save_steps(520)

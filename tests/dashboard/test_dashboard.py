@@ -192,7 +192,7 @@ def test_dataset_without_a_heldout_loss_is_an_alert_only_after_the_next_evaluati
     log = small_run.log
     log.append_entry(entries.HeldoutMeasured(12, 2.0, "", [entries.DatasetLoss(0, 2.0, 0.004)]))
     datasets = [*log.state.data_phases[0].datasets, DatasetRecord("/code", b"1", 3)]
-    log.append_entry(entries.SettingsChanged({}, datasets, keeps_baseline=True))
+    log.append_entry(entries.SettingsChanged({}, datasets))
     small_run.save_steps(1)
     assert not small_run.get_status().alerts
     log.append_entry(entries.HeldoutMeasured(13, 2.0, "", [entries.DatasetLoss(0, 2.0, 0.004)]))

@@ -36,7 +36,7 @@ def create_coordinator(state, catch_up, handlers):
         log_error="",
         log_read_time=time.monotonic(),
         get_pause_reasons=list,
-        log=SimpleNamespace(catch_up=catch_up),
+        log=SimpleNamespace(catch_up=catch_up, find_missing_witness=str),
         replica=SimpleNamespace(listeners=[]),
         lab=SimpleNamespace(description=SimpleNamespace(coordinators=[], relays=[], referees=[])),
         endpoint=SimpleNamespace(call=AsyncMock(), register=lambda kind, handler, _: handlers.update({kind: handler})),

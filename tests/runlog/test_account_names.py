@@ -4,8 +4,6 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
-from swarmpipe.ledger.explanation import select_node_ids
-from swarmpipe.ledger.statements import create_node_rows, sum_by_account
 
 from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection
@@ -15,6 +13,8 @@ from swarmpipe.operations.messages import InviteUsage, Roster
 from swarmpipe.protocol.account_names import canonicalize_account_name
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.session_messages import JoinRequest
+from swarmpipe.reports.explanation import select_node_ids
+from swarmpipe.reports.statements import create_node_rows, sum_by_account
 from swarmpipe.runlog import entries
 from swarmpipe.runtime.errors import UserError
 from tests.ledger.run_log import RunLog

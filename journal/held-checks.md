@@ -27,7 +27,7 @@ A kind supplies only its assignment and the meaning of a result. Held credit pay
 
 ## Wrong guesses
 
-- I first paused a subject only when the referee's screen had timed out too. Five forgers that served nothing then worked for four steps each, which cost 24 stages 0.058 nats (simulated; [suspect-waits](suspect-waits.md)). SILENT
+- I first paused a subject only when the referee's screen had timed out too. Five forgers that served nothing then worked for four steps each, which cost 24 stages 0.058 nats (simulated; [suspect-waits](suspect-waits.md)). The peer's timeout now pauses them, which costs 0.034 nats against the same commit's control (3 seeds). That still exceeds the goal of 0.02.
 - I let a paused node keep auditing. It then earned 42 credits in 20 steps while it refused its own check (simulated). Audits are work too.
 - I dropped the rule that a party to a dispute cannot accuse. One false accuser then paused two aggregators in one round, since tiles are assigned before any result.
 - The finish first waited for every open check of a connected node. A node with 20 stalled checks multiplied that wait. It now stops waiting for a node once one of its checks has failed on both of the referee's routes.
@@ -35,4 +35,19 @@ A kind supplies only its assignment and the meaning of a result. Held credit pay
 
 ## Results
 
-RESULTS
+`audit/` and `coordinator/audit/` have 1,962 lines instead of 2,587. Other jobs loaded the machine during every run below.
+
+| Test | Result |
+|---|---|
+| `simulate.py seeds`, simulated, with crashes, partitions, outages of the lab and finishes. No honest credit may be void, and held credit must be released when its node returns | Seeds 100 to 299 passed before the new commit rule, and 300 to 449 with it |
+| `simulate.py honest`, simulated | 200 of 200 runs passed, the last 60 at ea47c333 |
+| 14 real workers at `audit_rate = 0.3`, with kills, restarts, a partition, a power cut and a finish | No violation and no void credit. The finish took 6 s. Three killed workers had 200 credits held; they returned after the finish, answered and exited in 2.4 s, and all 5,591 credits were final |
+| The same with three coordinators | No violation and no void credit, and a finish in 6.5 s. The return after the finish was not run |
+| The reports K11 (a feigned crash) and K24 (a crash loses a dispute), on real processes, two runs each | The forger was flagged and had no final credit |
+| The referee's share of exact checks in `scenarios/strategies.toml`, simulated | 5%, against 3% in 0.5.0. On a starved machine, with real processes, it was over half |
+
+## What remains
+
+- Neither the seeded search nor these runs include a restore. After a restore that loses steps, only `admin compensate` pays the credit that was held before it.
+- The checks that wait for an absent node's return are in its supervisor's memory. A failover drops them, and until then they are never pruned.
+- Screens, tiles and contributions are unpaid duties.

@@ -10,6 +10,7 @@ from swarmpipe.operations.client import AdminClient
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.files import lock_directory
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
 
@@ -51,13 +52,33 @@ def test_interrupted_import_delivers_its_invites_when_it_is_repeated(run, monkey
         await commit_entry(client, entry)
         raise UserError("the connection was lost")
 
-    commit_entry, rows = AdminClient.commit_uncached_entry, "ada,2\nbob,2\neve,2"
+    commit_entry, rows = AdminClient.commit_entry, "ada,2\nbob,2\neve,2"
     (run.directory / "table.csv").write_text(f"account,max_nodes\n{rows}\n")
     with monkeypatch.context() as patch:
         patch.setattr(invite_import, "ENTRY_INVITE_COUNT", 2)
-        patch.setattr(AdminClient, "commit_uncached_entry", commit_and_fail)
+        patch.setattr(AdminClient, "commit_entry", commit_and_fail)
         assert "was lost" in get_error("invite", "import", run.lab, "table.csv", "--output", "invites.csv")
     assert len(list_invite_ids(run)) == 2 and not (run.directory / "invites.csv").exists()
     monkeypatch.setattr(invite_import, "sync_file", sync_file := Mock(wraps=invite_import.sync_file))
     assert list(import_table(run, rows, "invites.csv").values()) == list_invite_ids(run)
     assert len(list_invite_ids(run)) == 3 and sync_file.call_args.args[0].name == "invites.csv"
+
+
+def test_import_is_refused_if_another_machine_has_just_invited_an_account(run, monkeypatch):
+    async def fetch_no_usages(client):
+        return []
+
+    assert list(import_table(run, "Ada,2", "1.csv")) == ["Ada"]
+    (run.directory / "table.csv").write_text("account,max_nodes\nADA,2\nbob,2\n")
+    with monkeypatch.context() as patch:
+        patch.setattr(invite_import, "fetch_usages", fetch_no_usages)  # the answer before the other import's entry
+        error = get_error("invite", "import", run.lab, "table.csv", "--output", "2.csv")
+    assert "has just invited account='Ada'" in error and len(list_invite_ids(run)) == 1
+    assert import_table(run, "ADA,2\nbob,2", "2.csv") == {"bob": list_invite_ids(run)[1]}
+
+
+def test_import_writes_nothing_during_another_import(run):
+    (run.directory / "table.csv").write_text("account\nada\n")
+    with lock_directory(run.lab / "admin" / invite_import.LOCK_DIRECTORY_NAME):
+        assert "in use by another process" in get_error("invite", "import", run.lab, "table.csv", "--output", "1.csv")
+    assert not list_invite_ids(run) and not list(run.directory.glob("1.csv*"))

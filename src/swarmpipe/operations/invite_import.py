@@ -17,10 +17,11 @@ from swarmpipe.protocol.invite import PREFIX, parse_invite
 from swarmpipe.runlog.entries import InviteRecord, InvitesImported
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.files import sync_file, write_durably
+from swarmpipe.storage.files import lock_directory, sync_file, write_durably
 from swarmpipe.transport.certificates import compute_fingerprint
 
 ENTRY_INVITE_COUNT = 1000  # at most 300 kB in a log entry
+LOCK_DIRECTORY_NAME = "invite-import"
 
 
 class ImportResult(NamedTuple):
@@ -36,6 +37,13 @@ async def import_invites(
 
     Until then they are in FILE.partial, from which a repeated call takes those that the log has.
     """
+    with lock_directory(admin.path / LOCK_DIRECTORY_NAME):  # Two imports could write the same FILE.partial.
+        return await _import_rows(client, admin, table, output_path, includes_revoked)
+
+
+async def _import_rows(
+    client: AdminClient, admin: LabDirectory, table: InviteTable, output_path: Path, includes_revoked: bool
+) -> ImportResult:
     if output_path.exists():
         raise UserError(
             f"{output_path} exists, and may hold invites that cannot be shown again; choose another --output"

@@ -45,13 +45,9 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             is_new = entry.generation > state.key_generations.get(entry.node_id, 0)
             is_accepted = is_new or entry.kept_key == state.kept_keys.get(entry.node_id)
             return "" if is_accepted else f"another command has retired the key that node {entry.node_id} runs with"
-        case (
-            entries.InviteCreated()
-            | entries.InvitesImported()
-            | entries.PayoutWritten()
-            | entries.BackupStarted()
-            | entries.BackupFinished()
-        ):
+        case entries.InvitesImported():
+            return _find_import_rejection(state, entry)
+        case entries.InviteCreated() | entries.PayoutWritten() | entries.BackupStarted() | entries.BackupFinished():
             return ""
     if state.has_training_ended:
         return f"training ended at step {state.step}; start a new run from an export of it with initial_weights"
@@ -61,6 +57,20 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
         return _find_settings_rejection(state, entry, is_confirmed)
     if isinstance(entry, entries.LearningRateChanged):
         return find_rate_rejection(state, entry.learning_rate, is_confirmed)
+    return ""
+
+
+def _find_import_rejection(state: RunState, entry: entries.InvitesImported) -> str:
+    """An import omits an account whose active invite has at least the row's limit, but it reads the invites earlier."""
+    limits = {
+        spelling: invite.max_node_count
+        for invite in entry.invites
+        for spelling in state.accounts.list_spellings(invite.account)
+    }
+    for invite in map(state.invites.read_value, state.invites if limits else ()):
+        is_active = invite.invite_id not in state.revoked_invite_ids
+        if is_active and invite.account in limits and invite.max_node_count >= limits[invite.account]:
+            return f"another command has just invited account={invite.account!r}; repeat this one"
     return ""
 
 

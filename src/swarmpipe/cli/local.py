@@ -119,8 +119,11 @@ def _create_run_directory(directory: Path, arguments: argparse.Namespace) -> Non
 
 
 def _check_scenario(path: Path, directory: Path) -> None:
-    from swarmpipe.testbed.layout import load_manifest
+    from msgspec.structs import replace
+
+    from swarmpipe.testbed.layout import load_manifest, read_dataset_location
     from swarmpipe.testbed.scenario import read_scenario
 
-    if read_scenario(path) != load_manifest(directory).scenario:
+    saved = load_manifest(directory).scenario
+    if read_scenario(path) != replace(saved, dataset=saved.dataset and read_dataset_location(directory, saved)):
         raise UserError(f"{path} differs from the scenario that {directory} was created with")

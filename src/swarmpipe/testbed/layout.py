@@ -5,7 +5,9 @@ from pathlib import Path
 
 import msgspec
 
+from swarmpipe.data.locations import is_url, redact_location
 from swarmpipe.protocol.encoding import FormatHeader, decode_json
+from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import require_format_version, write_durably
 from swarmpipe.testbed.plan import REFEREE_NAME
@@ -53,6 +55,10 @@ def load_manifest(directory: Path) -> Manifest:
 
 
 def save_manifest(directory: Path, manifest: Manifest) -> None:
+    """Bundles include the manifest, so it omits the credentials of a dataset's URL. See read_dataset_location."""
+    if location := manifest.scenario.dataset:
+        scenario = msgspec.structs.replace(manifest.scenario, dataset=redact_location(location))
+        manifest = msgspec.structs.replace(manifest, scenario=scenario)
     write_durably(directory / MANIFEST_FILE_NAME, [msgspec.json.format(msgspec.json.encode(manifest))])
 
 
@@ -72,6 +78,13 @@ def get_log_path(directory: Path, name: str) -> Path:
 
 def get_dataset_location(directory: Path, scenario: Scenario) -> str:
     return scenario.dataset or str(directory / "dataset")
+
+
+def read_dataset_location(directory: Path, scenario: Scenario) -> str:
+    """Like get_dataset_location, for the scenario of a saved manifest. The admin directory has a URL's credentials."""
+    if is_url(location := get_dataset_location(directory, scenario)):
+        return LabDirectory.open(get_node_directory(directory, ADMIN_NAME)).description.dataset
+    return location
 
 
 def create_empty_directory(path: Path) -> None:

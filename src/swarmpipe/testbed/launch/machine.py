@@ -15,7 +15,7 @@ from swarmpipe.store.directory import STORE_DIRECTORY_NAME
 from swarmpipe.testbed.etcd.cluster import EtcdCluster, MemberAddress
 from swarmpipe.testbed.history import append_history
 from swarmpipe.testbed.launch.preparation import get_listen_host, read_invite
-from swarmpipe.testbed.layout import Manifest, get_dataset_location, get_node_directory
+from swarmpipe.testbed.layout import Manifest, get_node_directory, read_dataset_location
 from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL, Conditions, Fault, save_conditions
 from swarmpipe.testbed.node.injection import drop_unsynced_writes, wipe_disk
 from swarmpipe.testbed.node.processes import USER_ERROR_EXIT_CODE, Forkserver, NodeLaunch, NodeProcess, describe_log
@@ -117,7 +117,7 @@ class Machine:
             listen_port=manifest.first_worker_port and manifest.first_worker_port + self._port_offsets.get(name, 0),
             advertised_host=address,
             invite=self._invite,
-            dataset=get_dataset_location(self.directory, manifest.scenario),
+            dataset=read_dataset_location(self.directory, manifest.scenario),
             etcd_endpoints=[member.client_urls[node.index]] if member else [],
             network_namespace=manifest.network_namespaces.get(name),
         )

@@ -17,7 +17,7 @@ from swarmpipe.referee.stages import CACHE_DIRECTORY_NAME
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.history import append_history
-from swarmpipe.testbed.layout import DISK_FILE_NAME, get_dataset_location, list_referee_directories, load_manifest
+from swarmpipe.testbed.layout import DISK_FILE_NAME, list_referee_directories, load_manifest, read_dataset_location
 
 RECENT_STEP_COUNT = 4
 
@@ -37,7 +37,7 @@ def restore_weights(
 
 def record_final_loss(directory: Path, config: RunConfig, histories: Histories) -> None:
     """Append to the history the held-out loss of the latest step that this machine's disks rebuild, if any."""
-    dataset = Dataset.open(get_dataset_location(directory, load_manifest(directory).scenario))
+    dataset = Dataset.open(read_dataset_location(directory, load_manifest(directory).scenario))
     tokens = dataset.read_heldout(config, "report", count_evaluated_sequences(config))
     configure_process(thread_count=1)
 

@@ -204,7 +204,9 @@ def run_export(arguments: argparse.Namespace) -> None:
         from swarmpipe.reports.hops import iterate_hops
 
         hops = iterate_hops(archive, period)
-        rows = locate_hops(hops, statements.state, lambda: location.load_description().dataset, print_notice)
+        rows = locate_hops(
+            hops, statements.state, lambda: (location.load_description().dataset, location.load_keyring()), print_notice
+        )
         write_rows(rows, LocatedHopRow, arguments.format, sys.stdout)
     elif arguments.transfers:
         from swarmpipe.reports.hops import TransferRow, iterate_transfers

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from swarmpipe.data.locations import LocationKeyring
 from swarmpipe.operations.client import LOG_CACHE_FILE_NAME, AdminClient, LiveRun, update_log_cache
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json
@@ -21,6 +22,7 @@ from swarmpipe.runlog.lab_directories import (
     ARCHIVE_FILE_NAME,
     AUTHORITY_DIRECTORY_NAME,
     DESCRIPTION_FILE_NAME,
+    SECRET_FILE_NAME,
     LabDirectory,
     RunDescription,
     check_directory_format,
@@ -59,6 +61,13 @@ class RunLocation:
             return decode_json(path.read_bytes(), RunDescription)
         except msgspec.DecodeError as error:
             raise UserError(f"{path} is damaged: {error}") from error
+
+    def load_keyring(self) -> LocationKeyring:
+        """The credentials that `admin update` gave need the directory of a coordinator or a referee."""
+        for directory in self.node_directories:
+            if (directory / SECRET_FILE_NAME).exists():
+                return LabDirectory.open(directory).create_keyring()
+        return LocationKeyring(None, self.load_description().weights)
 
     @asynccontextmanager
     async def open_store(self) -> AsyncIterator[Store]:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 import msgspec
 
 from swarmpipe.data.dataset import Dataset
+from swarmpipe.data.locations import LocationKeyring
 from swarmpipe.data.mixture import Mixture, get_dataset_index
 from swarmpipe.reports.hops import HopRow
 from swarmpipe.runlog.state import RunState
@@ -14,6 +15,7 @@ from swarmpipe.runtime.errors import UnavailableError, UserError
 CACHED_BATCH_COUNT = 1 << 16  # Every stage saves a batch within a few steps.
 
 BatchLocator = Callable[[int], tuple[int | None, int | None]]
+LocationReader = Callable[[], tuple[str, LocationKeyring]]  # the first dataset's location, and the others' credentials
 
 
 class LocatedHopRow(HopRow, gc=False):
@@ -26,10 +28,10 @@ class LocatedHopRow(HopRow, gc=False):
 
 
 def locate_hops(
-    rows: Iterable[HopRow], state: RunState, read_location: Callable[[], str], report: Callable[[str], None]
+    rows: Iterable[HopRow], state: RunState, read_locations: LocationReader, report: Callable[[str], None]
 ) -> Iterator[LocatedHopRow]:
-    """read_location returns that of the run's first dataset. Only a mix or a changed shape needs the datasets."""
-    locate_in_dataset = _create_locator(state, read_location, report)
+    """Only a mix or a changed shape needs the datasets."""
+    locate_in_dataset = _create_locator(state, read_locations, report)
 
     @functools.lru_cache(CACHED_BATCH_COUNT)
     def locate_batch(batch_id: int) -> tuple[int | None, int | None, int]:
@@ -41,15 +43,16 @@ def locate_hops(
         yield LocatedHopRow(epoch, batch_index, *values, dataset_index=index, batch_id=batch_id)  # type: ignore[misc]
 
 
-def _create_locator(state: RunState, read_location: Callable[[], str], report: Callable[[str], None]) -> BatchLocator:
+def _create_locator(state: RunState, read_locations: LocationReader, report: Callable[[str], None]) -> BatchLocator:
     phases = state.data_phases
     shapes = {(phase.sequence_length, phase.microbatch_size) for phase in phases}
     if len(shapes) == 1 and len(phases[-1].datasets) == 1:
         return lambda batch_id: divmod(batch_id, state.batches_per_epoch)
     try:
-        if (first := Dataset.open(read_location())).digest != state.dataset_digest:
+        first_location, keyring = read_locations()
+        if (first := Dataset.open(first_location)).digest != state.dataset_digest:
             raise UserError(f"dataset {first.location} has changed since the run was created")
-        mixture = Mixture(first, state.config, phases)
+        mixture = Mixture(first, state.config, phases, keyring=keyring)
         for index in range(len(phases[-1].datasets)):
             mixture.open_dataset(index)
     except (UserError, UnavailableError, OSError) as error:

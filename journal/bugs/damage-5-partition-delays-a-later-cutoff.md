@@ -11,3 +11,7 @@
 **Cost.** Such a replica has no part in the median until it has started another microbatch.
 
 **Test.** `tests/testbed/test_cutoff_after_partition.py`. The run on real processes was not repeated.
+
+**The rest.** That rule needs the partition to unwire the replica. One that keeps its successors still measured the outage: after a partition of 30 s, 0.5.0 scheduled a cutoff 22 s late (simulated).
+Ignoring only the microbatches with a failed attempt left 7 s, from those that had waited for any successor. A replica now measures a microbatch only if it was sent, and no attempt failed.
+Eight partitions of 15 to 60 s then gave 1.3 s each.

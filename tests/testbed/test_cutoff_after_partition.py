@@ -8,7 +8,7 @@ from tests.testbed.copy_cases import start_copy_case
 STEP_INTERVAL_S = 2.0
 
 
-@pytest.mark.parametrize("partition_s", [25.0, 50.0])
+@pytest.mark.parametrize("partition_s", [25.0, 30.0, 50.0])
 def test_returning_majority_of_the_first_stage_delays_no_cutoff(tmp_path, partition_s):
     with start_copy_case(tmp_path, [8, 4], step_interval_s=STEP_INTERVAL_S) as case:
         case.advance_time(10.0)

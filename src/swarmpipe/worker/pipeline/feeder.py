@@ -77,7 +77,8 @@ class Feeder:
 
     def handle_closed_hop(self, open_hop: OpenHop, is_lost: bool) -> None:
         state = self._state
-        if open_hop.hop.forward and open_hop.start_time >= self._unwired_time:
+        was_sent = open_hop.successors and not open_hop.failure_count  # Otherwise it measures the outage of a link.
+        if open_hop.hop.forward and open_hop.start_time >= self._unwired_time and was_sent:
             version = open_hop.hop.forward.receipt.version  # a later stage could lower the hop's to delay the cutoffs
             superseded_time = state.replica.commit_times.get(version + 1, state.now)
             delays, step = self._return_delays, state.replica.saved_step

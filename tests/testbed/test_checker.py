@@ -317,6 +317,13 @@ def test_ledger_that_ignores_an_open_audit(run, monkeypatch):
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "has a sampled audit that has not passed")
 
 
+def test_payment_of_a_sampled_update_whose_check_was_never_opened(run):
+    run.train_batch(4, is_sampled=True)
+    run.edit_record(run.step, 0, audits=replace(run.records[run.step, 0].audits, checks=[]))
+    run.log += [entries.TrainingEnded(), entries.RunFinished()]
+    assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "has a sampled audit that has not passed")
+
+
 def test_ledger_that_ignores_a_flag(run, monkeypatch):
     run.train_batch(4, [run.cheater_id, run.path[1]])
     run.flag_node(run.cheater_id)

@@ -1,6 +1,7 @@
 """The checker allows a verdict to follow a step only where promise 4 does."""
 
 import pytest
+from msgspec.structs import replace
 
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker.findings import Findings
@@ -37,7 +38,7 @@ def create_step(*late_flags):
 def test_order_of_flags_and_steps(log, expected_text):
     rules = FlagRules(findings := Findings())
     for entry in log:
-        rules.check_entry(entry, [])
+        rules.check_entry(entry)
     assert [expected_text in message for message in findings.list_violations()] == [True] * bool(expected_text)
 
 
@@ -59,12 +60,10 @@ def test_late_flag_is_reported_and_excludes_its_node_from_the_next_step(tmp_path
     assert f"step 2 had repeated its rounds when nodes [{run.cheater_id}] were convicted" in check_lab(run, capsys)[1]
 
 
-@pytest.mark.parametrize(("holder_count", "violation_count"), [(3, 1), (4, 0)])
-def test_convicted_node_does_not_count_as_a_holder(holder_count, violation_count):
-    rules = FlagRules(findings := Findings())
-    holders = [entries.Holder(SECOND.node_id + index, f"host-{index}") for index in range(holder_count)]
-    record = entries.StageRecord(0, 5, b"", b"", b"", holders, [], b"", [], entries.AuditOutcomes())
-    for entry in (FLAGGED, REPEATED, CONVICTED):
-        rules.check_entry(entry, [])
-    rules.check_entry(create_step(SECOND), [record])
-    assert len(findings.list_violations()) == violation_count
+def test_convicted_node_does_not_count_as_a_holder(tmp_path):
+    run = create_run(tmp_path)
+    flag = entries.Flag(next(key for key in run.holder_ids[0] if key not in run.path), "forward", b"evidence")
+    run.log += [entries.NodesFlagged([]), entries.RoundsRepeated(2), entries.NodesConvicted([flag])]
+    run.train_batch(1)
+    run.log[-1] = replace(run.log[-1], late_flags=[flag])
+    assert any("step 2 of stage 0 has the unflagged holders" in item for item in examine(run).list_violations())

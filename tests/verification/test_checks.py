@@ -454,6 +454,28 @@ def test_referee_changes_its_route_after_each_silence(small_harness):
     assert list(map(bool, proxy_ids)) == [False, True, False]
 
 
+def test_concurrent_silences_on_one_route_change_it_once(small_harness):
+    for _ in range(2):
+        small_harness.submit()
+    for assignment in [small_harness.pop_task() for _ in range(2)]:
+        small_harness.report("unanswered", assignment)
+    small_harness.advance(10)
+    assert small_harness.pop_task()[1].proxy_id
+
+
+@pytest.mark.parametrize("cause", ["absence", "unanswered"])
+def test_held_check_adds_few_events_to_the_log(harness, cause):
+    harness.submit()
+    hold_check(harness, cause)
+    event_count = 0
+    for _ in range(999):
+        harness.advance(1)
+        harness.report_all("unanswered")
+        event_count += len(harness.audits.get_outcomes().checks)
+        harness.record_outcomes()
+    assert event_count <= 30 and harness.get_credit().open_audit_count == 1
+
+
 @pytest.mark.parametrize("outcome", ["deferred", None])
 def test_finish_waits_for_the_referee_but_not_for_an_absent_node(small_harness, outcome):
     harness, state = small_harness, small_harness.stage.state

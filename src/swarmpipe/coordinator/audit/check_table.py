@@ -50,6 +50,7 @@ class Check(abc.ABC):
         self.peer_id = 0  # of the latest attempt by a peer, until it reports
         self.verifier_id = 0  # of the running attempt
         self.source_id = task.node_id  # It serves the evidence in that attempt.
+        self.is_proxied = False  # That attempt reaches its source through a supervisor.
         self.start_s = 0.0  # of that attempt
         self.due_s = 0.0  # of its report, or else of the next attempt
         self.connected_s = 0.0  # The subject had a session at this time.
@@ -214,6 +215,7 @@ class CheckTable:
             stage.send(verifier_id, message)
         self._task_counts[verifier_id, check.kind] += 1
         check.verifier_id, check.source_id = verifier_id, source.node_id if source else check.node_id
+        check.is_proxied = bool(assignment.proxy_id)
         check.start_s, check.due_s = stage.now, stage.now + assignment.timeout_s + REPORT_DELAY_S
         return None
 
@@ -261,7 +263,7 @@ class CheckTable:
             self.end_attempt(check)
         if verifier_id == REFEREE_ID:
             if verdict.outcome == "unanswered" and not verdict.has_progress:  # The other route may work.
-                self._proxied_ids ^= {check.source_id}
+                (self._proxied_ids.discard if check.is_proxied else self._proxied_ids.add)(check.source_id)
             check.due_s = check.start_s + RETRY_DELAY_S * (1 << min(check.failure_count, MAX_RETRY_DOUBLINGS))
             check.failure_count += 1
         self.apply_event(check, event, verifier_id, verdict)

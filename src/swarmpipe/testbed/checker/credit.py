@@ -328,6 +328,8 @@ class CreditRules:
             for update in work.updates:
                 if update.sequence in node.updates or update.sequence <= node.max_folded_sequence:
                     self._report(f"step {record.step} saves sequence={update.sequence} of node {work.node_id} again")
+                if update.is_sampled and update.sequence not in node.passed_sequences:  # even if no check was opened
+                    node.sampled_sequences.add(update.sequence)
                 paid_ids = update.batch_ids if work.node_id in paid else []
                 if undelivered_count := len(update.batch_ids) - len(paid_ids):  # saved, but without a ledger row
                     self._findings.coverage["undelivered hops"] += undelivered_count

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 
-from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import Flag, StageRecord
 from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
@@ -24,12 +23,12 @@ class FlagRules:
     def check_entries(self, items: Iterable[LogItem]) -> Iterator[LogItem]:
         """Yield items, and after a step its late flags, so that other rules treat them like any flag."""
         for entry, records in items:
-            self.check_entry(entry, records)
+            self.check_entry(entry)
             yield entry, records
             if isinstance(entry, entries.StepSaved) and entry.late_flags:
                 yield LateFlags(entry.late_flags, entry.unix_time), []
 
-    def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
+    def check_entry(self, entry: entries.Entry) -> None:
         match entry:
             case entries.NodesFlagged():
                 if self._is_repeated and not (self._is_rolling_back or self._has_training_ended):
@@ -54,11 +53,11 @@ class FlagRules:
             case entries.RunFinished() if self._convictions:
                 self._report(f"the run finished without the flags of the convicted nodes {sorted(self._convictions)}")
             case entries.StepSaved():
-                self._check_step(entry, records)
+                self._check_step(entry)
                 self._has_flag = self._is_repeated = self._is_rolling_back = False
                 self._convictions = {}
 
-    def _check_step(self, entry: entries.StepSaved, records: Sequence[StageRecord]) -> None:
+    def _check_step(self, entry: entries.StepSaved) -> None:
         late_ids = sorted(flag.node_id for flag in entry.late_flags)
         if entry.late_flags != list(self._convictions.values()):
             self._report(f"step {entry.step} flags {late_ids}, but nodes {sorted(self._convictions)} were convicted")
@@ -68,9 +67,6 @@ class FlagRules:
                 f"step {entry.step} had repeated its rounds when nodes {late_ids} were convicted, so it can contain "
                 "their work; their flags follow it, and they earn nothing for it"
             )
-        for record in records if late_ids else ():
-            if len({item.host_id for item in record.holders if item.node_id not in late_ids}) < MIN_HOLDER_COUNT:
-                self._report(f"step {entry.step} of stage {record.stage_index} needs a convicted node as its holder")
 
     def _report(self, message: str) -> None:
         self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)

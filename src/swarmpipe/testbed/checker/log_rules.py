@@ -76,7 +76,7 @@ class LogRules(LogPosition):
         batch_shape = self.config.pipeline.microbatch_size, self.config.model.sequence_length
         self.follow_entry(entry)
         if isinstance(entry, entries.StepSaved):
-            self._check_step(entry.step, records)
+            self._check_step(entry.step, records, {flag.node_id for flag in entry.late_flags})
         changes_shape = batch_shape != (self.config.pipeline.microbatch_size, self.config.model.sequence_length)
         self._mapping.check_entry(entry, changes_shape)
         if changes_shape:
@@ -120,7 +120,7 @@ class LogRules(LogPosition):
                 )
         return None
 
-    def _check_step(self, step: int, records: Sequence[StageRecord]) -> None:
+    def _check_step(self, step: int, records: Sequence[StageRecord], convicted_ids: set[int]) -> None:
         self._findings.coverage["saved steps"] += 1
         actual_keys = [(record.stage_index, record.step) for record in records]
         if actual_keys != [(stage_index, step) for stage_index in range(self.config.model.stage_count)]:
@@ -128,7 +128,7 @@ class LogRules(LogPosition):
                 Promise.DURABILITY, f"step {step} has the records of (stage, step)={actual_keys}"
             )
         for record in records:
-            self._check_holders(record)
+            self._check_holders(record, convicted_ids)
             self._check_work(record)
             self._optimizer.check_record(record, self.flagged_ids)
         if step % LEASE_RETENTION_STEPS == 0:
@@ -145,8 +145,9 @@ class LogRules(LogPosition):
         page_index, bit_index = divmod(batch_id, BITMAP_PAGE_SIZE)
         return bool(self._old_batches.get(page_index, 0) >> bit_index & 1)
 
-    def _check_holders(self, record: StageRecord) -> None:
+    def _check_holders(self, record: StageRecord, convicted_ids: set[int]) -> None:
         holder_ids = [holder.node_id for holder in record.holders if holder.node_id not in self.flagged_ids]
+        holder_ids = [node_id for node_id in holder_ids if node_id not in convicted_ids]
         host_ids = {self._host_ids[node_id] for node_id in holder_ids if node_id in self._host_ids}
         if len(host_ids) < REQUIRED_HOST_COUNT:
             self._findings.add_violation(

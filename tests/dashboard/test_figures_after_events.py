@@ -97,7 +97,7 @@ def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch, is_
     status = asyncio.run(fetch_final_status())
     assert (status.step, status.credit) == (13, run.get_status().credit) and status.is_final
     assert status.credit["final" if is_finished else "pending"]
-    assert (status.has_ended, "repeat the command" in status.notice) == (is_finished, not is_finished)
+    assert (status.has_ended, "local --resume" in status.notice) == (is_finished, not is_finished)
 
 
 def test_unreadable_dataset_is_named(small_run):

@@ -62,6 +62,7 @@ def test_files_with_a_common_header_and_repeated_documents_are_read_completely(c
     ("name", "content"),
     [
         ("partial.txt", b"".join(TEXT.splitlines(keepends=True)[:50])),
+        ("head.txt", b"".join(TEXT.splitlines(keepends=True)[:10])),
         ("truncated.txt", TEXT[:-5]),
         ("all.txt", TEXT + b"another part\n"),
         ("a.txt.gz", gzip.compress(TEXT.replace(b"number 70", b"edited"))),
@@ -107,6 +108,7 @@ def test_hub_cache_gives_one_revision(argument, has_links):
         ("b.txt", b"XSym\n0005\n0a1b\na.txt\n", "symbolic link"),
         ("b.txt", b'<?xml version="1.0"?>\n<Error><Code>AccessDenied</Code></Error>', "error message"),
         ("b.txt", b"Entry not found", "error message"),
+        ("b.txt", b'{"error":"Repository not found"}', "error message"),
         ("b.txt.crdownload", b"first part", "unfinished download"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",

@@ -12,7 +12,7 @@ from swarmpipe.data.documents import InputOptions, read_documents
 from swarmpipe.data.input_files import InputFile
 from swarmpipe.runtime.errors import UserError
 
-HEAD_DOCUMENT_COUNT = 16  # Only files that agree in this many first documents are read completely.
+HEAD_DOCUMENT_COUNT = 16  # Only files that agree in their first documents are read completely.
 HEAD_SEGMENT_LENGTH = 1 << 13
 
 
@@ -21,14 +21,25 @@ def remove_copies(files: Sequence[InputFile], options: InputOptions) -> tuple[li
 
     Raise UserError for files that are two versions of one, since neither is known to be the intended one.
     """
-    groups: dict[bytes, list[InputFile]] = {}
-    for file in files:
-        if head := list(islice(_iterate_documents(file, options, HEAD_SEGMENT_LENGTH), HEAD_DOCUMENT_COUNT)):
-            groups.setdefault(_extend_digest(*head[-1]), []).append(file)
-    copies = {file.path for group in groups.values() if group[1:] for file in _find_copies(group, options)}
+    groups = _group_by_head(files, options)
+    copies = {file.path for group in groups if group[1:] for file in _find_copies(group, options)}
     originals = [file for file in files if file.path not in copies]
     _check_revisions(originals)
     return originals, [file.path for file in files if file.path in copies]
+
+
+def _group_by_head(files: Sequence[InputFile], options: InputOptions) -> list[list[InputFile]]:
+    """Group the files that share HEAD_DOCUMENT_COUNT first documents, or all of a shorter file that has several."""
+    heads: list[tuple[InputFile, list[bytes]]] = []  # with the digest of each prefix of the file's documents
+    for file in files:
+        head = islice(_iterate_documents(file, options, HEAD_SEGMENT_LENGTH), HEAD_DOCUMENT_COUNT)
+        if digests := [_extend_digest(*item) for item in head]:
+            heads.append((file, digests))
+    keys = {digests[-1] for _, digests in heads}
+    groups: dict[bytes, list[InputFile]] = {}
+    for file, digests in heads:
+        groups.setdefault(next(filter(keys.__contains__, digests[1:]), digests[0]), []).append(file)
+    return list(groups.values())
 
 
 def _find_copies(files: Sequence[InputFile], options: InputOptions) -> list[InputFile]:

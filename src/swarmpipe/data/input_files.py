@@ -30,8 +30,8 @@ PLACEHOLDER_PATTERNS = {
     "a pointer of a Git extension; fetch its content": rb"# xet version \d|#\$# git-(fat|bigfile) ",
     "a symbolic link that was stored as a file; copy its target": rb"!<symlink>|IntxLNK\x01|XSym\n\d{4}\n",
     "the error message of a server; download it again": (
-        rb"(<\?xml[^>]*>\s*)?<Error>\s*<Code>|(40\d: Not Found|(Entry|Repository) not found"
-        rb"|Invalid username or password\.|Access to (dataset|model) \S+ is restricted.*)\s*\Z"
+        rb"(<\?xml[^>]*>\s*)?<Error>\s*<Code>|(\{\"error\":\s*\")?(40\d: Not Found|(Entry|Repository) not found"
+        rb"|Invalid username or password\.|Access to (dataset|model) \S+ is restricted.*)(\"\})?\s*\Z"
     ),
 }
 WEB_PAGE_PATTERN = re.compile(rb"\s*<(!doctype html|html[\s>])", re.IGNORECASE)

@@ -46,7 +46,7 @@ class RemoteStatusSource:
     async def fetch_status(self) -> RunStatus:
         self._request_time = time.monotonic()
         if state := self._final_state:
-            stop_notice = f"the swarm has stopped at step {state.step}; repeat the command to continue it"
+            stop_notice = f"the swarm has stopped at step {state.step}; `swarmpipe local --resume` continues it"
             notice = "the run ended" if state.phase == "finished" else stop_notice
             status = create_status(state, Observations(unix_time=time.time()))
             return replace(status, is_final=True, notice=notice, goodput_tokens_per_s=0.0)

@@ -1,9 +1,11 @@
 import argparse
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
+from swarmpipe.cli.arguments import parse_path
 from swarmpipe.cli.main import create_parser
 from tests.cli.commands import get_error, run_command
 from tests.ledger.run_log import RunLog
@@ -83,6 +85,19 @@ def test_url_is_never_taken_for_a_local_path(tmp_path, monkeypatch, url):
         error = get_error(*command, "--output-directory", url)
         assert "expected a local path" in error and "secret" not in error
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("destination", ["ada@nas:/backup", "nas.example.org:backup", "s3:/bucket/run", "b2:bucket"])
+def test_remote_destination_is_never_taken_for_a_local_path(tmp_path, monkeypatch, destination):
+    monkeypatch.chdir(tmp_path)
+    for command in (("export", "lab"), ("admin", "backup", "lab")):
+        assert "expected a local path" in get_error(*command, "--output-directory", destination)
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("text", ["C:/runs", "backup-2027-01-10T01:00", "./nas:backup", "runs/a:b", "/a@b:c"])
+def test_local_path_may_contain_a_colon(text):
+    assert parse_path(text) == Path(text)
 
 
 def test_closed_standard_output_is_an_error():

@@ -51,9 +51,19 @@ def parse_path(text: str) -> Path:
     """Path would turn s3://bucket into the local directory s3:/bucket, and an empty string into "."."""
     if match := re.match(r"[a-zA-Z][a-zA-Z0-9+.-]+://", text):
         raise argparse.ArgumentTypeError(f"expected a local path, but got a URL that starts with {match[0]}")
+    if re.match(r"([^/@]+@)?[\w.-]{2,}:(?!\d)", text):  # not a Windows drive, or a time of day in a name
+        raise argparse.ArgumentTypeError(
+            "expected a local path, but got HOST:PATH, as for scp or rclone; write ./ before a local name with a colon"
+        )
     if not text:
         raise argparse.ArgumentTypeError("expected a path, but got an empty string")
     return Path(text)
+
+
+def parse_path_or_url(text: str) -> str:
+    if "://" not in text:
+        parse_path(text)
+    return text
 
 
 def parse_positive_number(text: str) -> float:

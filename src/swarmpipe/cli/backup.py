@@ -4,7 +4,14 @@ import argparse
 import functools
 from pathlib import Path
 
-from swarmpipe.cli.arguments import Subparsers, add_command, add_run_arguments, get_run_location, parse_positive_number
+from swarmpipe.cli.arguments import (
+    Subparsers,
+    add_command,
+    add_run_arguments,
+    get_run_location,
+    parse_path_or_url,
+    parse_positive_number,
+)
 
 print_progress = functools.partial(print, flush=True)
 
@@ -12,7 +19,8 @@ print_progress = functools.partial(print, flush=True)
 def add_admin_commands(commands: Subparsers) -> None:
     parser = add_command(commands, "backup", "copy the run's store; a repeated backup copies only what is new")
     add_run_arguments(parser)
-    parser.add_argument("--output-directory", metavar="DIR", required=True, help="a directory or s3://BUCKET/PREFIX")
+    help_text = "a directory or s3://BUCKET/PREFIX"
+    parser.add_argument("--output-directory", metavar="DIR", type=parse_path_or_url, required=True, help=help_text)
     help_text = "keep running, and repeat the backup at this interval; `status` alerts once two are missing"
     parser.add_argument("--interval-hours", metavar="HOURS", type=parse_positive_number, help=help_text)
     parser.set_defaults(run=run_backup)

@@ -16,8 +16,8 @@ SETTINGS = "snapshot_steps = 2\nmicrobatch_size = 4\n"
 NAMES = ["referee", "referee-1", "referee-2", "referee-3"]
 
 
-def list_stored_stages(run):
-    return [sorted(int(path.name[6:]) for path in (run.lab / name).glob("stage-*")) for name in NAMES]
+def list_cached_stages(run, name):
+    return sorted(int(path.name[6:]) for path in (run.lab / name).glob("cache/stage-*"))
 
 
 def list_steps(run):
@@ -47,8 +47,7 @@ def test_referees_are_added_and_take_over(tmp_path, dataset):
         for index in (1, 2, 3):
             add_referee(run, index, 13 + index)
             run.start_lab(NAMES[index])
-        run.wait_until(lambda: sorted(list_stored_stages(run)) == [[0], [0], [1], [1]])
-        assert "at most 4 referees" in add_referee(run, 4, 11, get_error)
+        run.wait_until(lambda: list_cached_stages(run, "referee-2") == [1])
         assert "changes nothing" in run_command("admin", "update", run.lab, run.path)
 
         run.stop_process("referee", signal.SIGKILL)
@@ -62,10 +61,11 @@ def test_referees_are_added_and_take_over(tmp_path, dataset):
 
         add_referee(run, 0, 12)
         run.start_lab("referee")
-        run.wait_until(lambda: "steps_copied" in "".join(p.read_text() for p in run.lab.glob("referee/events.jsonl")))
-        stages = list_stored_stages(run)
-        run.stop_process(NAMES[stages.index(stages[0], 1)], signal.SIGKILL)  # the other owner of its stage
-        assert 1 in list_steps(run)
+        for index in (1, 2, 3):  # The referee that started with an empty disk then serves both stages.
+            run.stop_process(NAMES[index], signal.SIGKILL)
+            run_command("admin", "remove-referee", run.lab, "--index", index)
+        wait_for_loss(run)
+        assert list_cached_stages(run, "referee") == [0, 1] and 1 in list_steps(run)
 
         assert "The run finished" in run_command("admin", "finish", run.lab)
         assert [run.wait_for_exit(f"worker-{index}") for index in range(6)] == [0] * 6

@@ -71,7 +71,7 @@ def test_flagged_volunteer_reads_the_ledger_and_appeals(tmp_path, dataset):
         run.stop_process("coordinator-0", signal.SIGKILL)
         assert "no coordinator answered" in get_error("volunteer", "ledger", *directory)
         run.start_lab("coordinator-0", "referee")
-        run.wait_for_status(bool)
+        run.wait_for_status(lambda status: status["is_current"])
         assert "flag     wrong output\n  message  New RAM.\\x1b[2J" in run_command("admin", "appeals", run.lab)
 
         run_command("admin", "answer", run.lab, NODE_ID, "Run a memory test.")

@@ -162,7 +162,7 @@ def test_volunteer_over_a_cap_still_answers_its_open_audits(tmp_path, dataset, c
             assert run.wait_for_exit("ada") == 1 and f"raise {cap}" in run.read_log("ada")
         else:
             run.wait_for_progress("ada", "suspended")
-            assert "no unverified credit" in get_error("admin", "compensate", run.lab, "--all", "--reason=outage")
+            assert "no credit to compensate" in get_error("admin", "compensate", run.lab, "--all", "--reason=outage")
 
 
 def test_suspended_volunteer_exits_at_the_end_of_the_run(tmp_path, dataset):

@@ -193,10 +193,13 @@ def test_restore_of_an_upgraded_backup_names_and_fences_its_upgraded_lab(run, tm
 @pytest.mark.parametrize("run", LOCAL_RUNS, indirect=True)
 def test_local_run_resumes_with_its_weights_and_credit(run):
     earlier = read_state(run.directory)
-    local_runs.run_command("local", "--resume", "--output-directory", run.directory)
-    report, state = local_runs.read_report(run.directory), read_state(run.directory)
+    for _ in range(4):  # One resumption lasts under 20 s, in which a busy machine may save only two steps.
+        local_runs.run_command("local", "--resume", "--output-directory", run.directory)
+        report, state = local_runs.read_report(run.directory), read_state(run.directory)
+        assert (report["crashes"], report["honest_flagged_count"]) == ([], 0)
+        if state.step >= run.step + 4:
+            break
     assert state.step > run.step and set(state.flags) >= run.flagged_ids
-    assert (report["crashes"], report["honest_flagged_count"]) == ([], 0)
     losses = {item["step"]: item["loss"] for item in report["heldout_loss"]}
     assert losses[max(losses)] < losses[run.step]
     assert_same_weights(run.directory, run.model, "--step", run.step)

@@ -49,7 +49,7 @@ def test_run_pauses_without_holders_and_resumes_when_one_returns(tmp_path):
     start_time, end_time = swarm.find_fault_period(0)
     pause = swarm.find_records("paused", start_time, end_time, stage_index=1)[-1]
     saved_step = swarm.find_records("step_saved", before=end_time)[-1]["step"]
-    assert pause["reason"].startswith(f"no holder of step {saved_step} is online")
+    assert pause["reason"].startswith(f"no connected replica has step {saved_step}")
     assert swarm.find_records("step_proposed", pause["time"], end_time) == []
     assert {swarm.find_records("synced", end_time, source=name)[0]["step"] for name in swarm.list_targets(0)} == {
         saved_step

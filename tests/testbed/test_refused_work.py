@@ -22,10 +22,11 @@ from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.encoding import encode, merge_ids, pack_ids
 from swarmpipe.protocol.invite import Invite
 from swarmpipe.protocol.work import Grant
+from swarmpipe.referee.process import Referee, RefereeSettings
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory, create_lab_directories
-from swarmpipe.runlog.messages import CountEntries, FlagNode, Operate, OperateReply
+from swarmpipe.runlog.messages import FlagNode, Operate, OperateReply
 from swarmpipe.runlog.replica import iterate_entries
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.disks import hash_weights
@@ -132,13 +133,12 @@ class Swarm:
         coordinator = Coordinator(
             CoordinatorSettings(directory=self.directory / "coordinator-0", listen_host="127.0.0.1")
         )
-        referee = Endpoint(LabDirectory.open(self.directory / "referee").credentials)  # only for the run's creation
-        referee.register(CountEntries, lambda *_: 0, ["coordinator"])
-        await referee.listen(*referee_address)
-        tasks = [asyncio.create_task(coordinator.run())]
+        referee = Referee(
+            RefereeSettings(directory=self.directory / "referee", listen_host="127.0.0.1", writes_tensorboard=False)
+        )
+        tasks = [asyncio.create_task(coordinator.run()), asyncio.create_task(referee.run())]
         record = entries.InviteRecord(hash_bytes(TOKEN), "", 1, is_trusted=True)
         await self.call_leader("admin", Operate(entries.InviteCreated(record), 0), OperateReply)
-        await referee.close()
         coordinator.replica.listeners.append(self.count_refusals)
         lab = coordinator.lab
         invite = Invite(lab.description.coordinators, lab.load_authority().fingerprint, TOKEN)

@@ -35,6 +35,7 @@ class SqliteLog:
     def __init__(self, path: Path) -> None:
         self._database = Database(path, _SCHEMA)
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite-log")
+        self._is_closed = False
         self._liveness = LivenessTracker()
 
     async def append(self, index: int, entry: bytes, digest: bytes = b"") -> bool:
@@ -55,10 +56,13 @@ class SqliteLog:
         return self._liveness.observe_heartbeats(heartbeats, time.monotonic())
 
     async def close(self) -> None:
+        self._is_closed = True
         await asyncio.to_thread(self._executor.shutdown)
         self._database.close()
 
     async def _run_transaction(self, transaction: Callable[[], Result]) -> Result:
+        if self._is_closed:  # A task can outlive the log at the shutdown of its process.
+            raise UnavailableError("The SQLite log is closed")
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, transaction)
         except OSError as error:

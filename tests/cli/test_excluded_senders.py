@@ -84,6 +84,8 @@ def test_excluded_senders_reach_only_the_handlers_that_audits_and_appeals_need(t
 
         referee, host_port = LabDirectory.open(run.lab / "referee"), run.port + 4
         lab, options = referee.description, ("--index=0", f"--address=127.0.0.1:{host_port}")
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        run.wait_for_status(bool)
         run_command(
             "admin",
             "add-supervisor",
@@ -94,7 +96,7 @@ def test_excluded_senders_reach_only_the_handlers_that_audits_and_appeals_need(t
         )
         contacts = {"coordinator": lab.coordinators[0], "referee": lab.referees[0], "relay": lab.relays[0]}
         contacts["supervisor"] = Contact(get_supervisor_host_id(0), "127.0.0.1", host_port)
-        run.start_lab("coordinator-0", "supervisor-0", "referee", "relay-0")
+        run.start_lab("supervisor-0")
         ordinary, revoked, flagged = map(admit_node, ("ordinary", "revoked", "flagged"))
         start_worker("early-worker", run.port + 5)
 

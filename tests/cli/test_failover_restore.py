@@ -11,7 +11,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import apply_entry, iterate_entries
 from swarmpipe.testbed.launch.preparation import find_free_ports
 from swarmpipe.testbed.s3_server import BUCKET, PORT_COUNT, S3Server
-from tests.cli.commands import get_error, run_command
+from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.deployment import Deployment
 from tests.cli.stored_lab import read_state
 from tests.cli.test_restore import describe_credit
@@ -63,7 +63,14 @@ def test_restore_under_load_keeps_the_credit_and_the_old_lab_saves_nothing(tmp_p
             run.processes[name].send_signal(signal.SIGSTOP)
         for name in ("coordinator-0", "referee", "relay-0"):
             run.stop_process(name, signal.SIGKILL)
-        output = run_command(*restore)
+        exit_status, output, errors = capture_command(*restore)
+        if exit_status:  # Both were frozen inside a transaction, so they lock their directories of the store.
+            assert "database is locked" in errors and "kill its processes" in errors and not run.lab.exists()
+            for name in COORDINATORS[1:]:
+                run.stop_process(name, signal.SIGKILL)
+            output = run_command(*restore)
+            for name in COORDINATORS[1:]:
+                run.start_command(name, "coordinator", old_lab / name)
         assert "The old lab is fenced" in output and "rejoin by themselves" in output
         restored = read_state(run.lab)
         old_log = read_log((bucket and f"{bucket}/run") or old_lab)[: restored.entry_count - 1]

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import shutil
+import sqlite3
 
 import pytest
 
@@ -270,3 +271,10 @@ def test_no_retirement_in_the_log_applies_to_the_keys_of_a_restored_lab(lab):
         run_command(*lab.get_restore_command(name=name))
         generation = Credentials.load(lab.root / name / "coordinator-0").peer.generation
         assert generation >= read_state(lab.root / name).key_generations.get(FIRST_COORDINATOR_ID, 0)
+
+
+def test_directory_that_a_frozen_process_locks_loses_nothing_once_it_is_free(lab):
+    with contextlib.closing(sqlite3.connect(lab.coordinators[0] / "store/index.sqlite")) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        assert "kill its processes" in get_error(*lab.get_restore_command())
+    assert "continues from step 2" in run_command(*lab.get_restore_command())

@@ -182,6 +182,9 @@ class _Restore:
                 self._fence_errors.append(f"{old.name}: {error}")
                 if old is self._source and not self._loss_reason:
                     self._loss_reason = f"the old lab cannot be fenced, and may go on ({error})"
+                    self._doubts.append(
+                        "To lose nothing, make its disks writable, kill its processes, and repeat this."
+                    )
         return generation
 
     def _write_lab(

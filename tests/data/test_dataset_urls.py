@@ -16,6 +16,7 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.locations import LocationKeyring, redact_location
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runtime.errors import UserError
+from tests.cli.commands import get_error, run_command
 from tests.data.test_mix_rules import CONFIG, prepare_update, write_documents
 
 QUERY = "signature=hunter2%2F&expires=1"
@@ -116,3 +117,14 @@ def test_log_has_the_location_only_for_holders_of_the_key(server, tmp_path):
     assert LocationKeyring(b"1" * 32, [server.url]).get_location(record) == server.url
     with pytest.raises(UserError, match="lacks the credentials"):
         Dataset.open(LocationKeyring(b"1" * 32).get_location(record))
+
+
+def test_run_file_with_credentials_is_private(server, tmp_path):
+    run_command("init", path := tmp_path / "run.toml", "--dataset", server.url, "--model", "tiny")
+    assert "hunter2" in path.read_text() and path.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("prefix", ["", "http:/", "https:"])
+def test_url_with_a_mistyped_scheme_shows_no_secret(tmp_path, prefix):
+    error = get_error("init", tmp_path / "run.toml", "--dataset", f"{prefix}ada:hunter2@127.0.0.1:1/data")
+    assert "must start with http://" in error and "hunter2" not in error

@@ -59,6 +59,7 @@ def write_template(arguments: argparse.Namespace) -> None:
     import tomllib
 
     from swarmpipe.data.dataset import Dataset
+    from swarmpipe.data.locations import redact_location
     from swarmpipe.operations.run_file import check_dataset, parse_run_file, resolve_dataset
     from swarmpipe.operations.run_template import render_run_file
     from swarmpipe.storage.files import create_directory, write_durably
@@ -76,4 +77,4 @@ def write_template(arguments: argparse.Namespace) -> None:
     text = render_run_file(run_values, dataset, coordinators, referees, arguments.relay or [])
     check_dataset(parse_run_file(tomllib.loads(text), arguments.path))
     create_directory(arguments.path.parent)
-    write_durably(arguments.path, [text.encode()])
+    write_durably(arguments.path, [text.encode()], private=redact_location(dataset) != dataset)

@@ -1,6 +1,7 @@
 """The operator's TOML file: the dataset, the run configuration and the addresses of the lab."""
 
 import math
+import re
 import tomllib
 from collections import Counter
 from collections.abc import Mapping
@@ -138,6 +139,8 @@ def parse_run_file(
 
 
 def resolve_dataset(location: str, base_directory: Path) -> str:
+    if "://" not in location and re.match(r"https?:|[^/\\]+:[^/\\]+@", location):  # A path is shown unredacted.
+        raise UserError("a dataset's URL must start with http:// or https://; write ./ before a directory with a colon")
     return location if "://" in location else str((base_directory / Path(location).expanduser()).resolve())
 
 

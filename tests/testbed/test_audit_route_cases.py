@@ -126,3 +126,28 @@ def test_older_copy_exits_when_a_pass_that_it_lacks_is_checked(tmp_path):
         case.wait_until(lambda: errors or case.list_losses(), lambda: "the check of a pass", 30.0)
         case.advance_time(1.2 * OUTAGE_S)
     assert case.list_losses() == [] and ["older copy" in error for error in errors] == [True]
+
+
+def test_older_copy_that_starts_first_after_a_failover_costs_the_original_no_credit(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        world, original = case.world, wait_for_open_check(case)
+        spare = next(machine for machine in world.workers if machine is not original)
+        restore_links = case.faults.cut_links(
+            [original], [item for item in world.machines.values() if item != original]
+        )
+        for machine in (spare, *world.coordinators):
+            world.kill_machine(machine, is_silent=False)
+        spare.node, spare.directory = original.node, tmp_path / "copy"
+        shutil.copytree(original.directory, spare.directory, ignore=shutil.ignore_patterns("evidence"))
+        copy_errors, original_errors = record_exits(case, spare), record_exits(case, original)
+        with mock.patch.dict(world.machines, {original.name: spare}):  # The oracle reads the disk of each holder.
+            for machine in (*world.coordinators, spare):
+                world.start_machine(machine)
+            case.advance_time(20.0)
+        assert case.list_losses() == [] and ["older copy" in error for error in copy_errors] == [True]
+        restore_links()
+        case.wait_until(lambda: original_errors, lambda: "the exit of the superseded process")
+        assert "join again with the latest copy" in original_errors[0] and case.get_credit(original).held
+        world.start_machine(original)
+        wait_for_results(case, original)
+    assert case.list_losses() == []

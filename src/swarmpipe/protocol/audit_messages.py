@@ -180,3 +180,4 @@ class RetainEvidence(Message, frozen=True):
     unserved_ids: dict[bytes, bytes] = {}  # By check id, the evidence that the receiver's reply to the referee lacked.
     checked_round_ids: dict[bytes, bytes] = {}  # This has the round id for each key of checked_tiles.
     abandoned_round_ids: list[bytes] = []  # No further check of a tile or a contribution of these rounds can open.
+    required_ids: list[bytes] = []  # Of checked_ids, the updates. The latest copy of the receiver's directory has them.

@@ -329,18 +329,18 @@ class Worker:
             raise UnavailableError(f"coordinator {peer.node_id} is not this node's supervisor")
         if isinstance(message, StageView):
             self._receipts.store_receipt(message.save_receipt)
-        if isinstance(message, RetainEvidence) and message.unserved_ids:
-            self._handle_unserved_checks(message.unserved_ids)
+        if isinstance(message, RetainEvidence) and (message.unserved_ids or message.required_ids):
+            self._handle_unserved_checks(message)
         if peer.role == "worker" and type(message) in REPLY_PRIORITIES:
             return self.replica.serve_peer(connection, message)
         return self.replica.handlers[type(message)][0](connection, message)
 
-    def _handle_unserved_checks(self, evidence_ids: dict[bytes, bytes]) -> None:
-        """This node gets no work until these checks are answered. Only its owner may decide to forfeit them."""
+    def _handle_unserved_checks(self, message: RetainEvidence) -> None:
+        """Only the owner may decide to forfeit a check. An older copy must not work, or no copy has all evidence."""
         if self.settings.forfeits_audits:
-            for check_id in evidence_ids:
+            for check_id in message.unserved_ids:
                 self.session.send(CheckForfeited(self._signer.sign(Forfeit(check_id))))
-        elif set(evidence_ids.values()).difference(self._evidence.list_evidence_ids()):
+        elif {*message.unserved_ids.values(), *message.required_ids}.difference(self._evidence.list_evidence_ids()):
             self._exit_error = UserError(
                 f"{self.settings.directory} lacks the evidence of an open audit of node {self.node_id}, so it is an "
                 "older copy or damaged, and the node's pending credit is held; join with the latest copy, or add "

@@ -380,6 +380,11 @@ class AuditScheduler:
             {check.task_id: check.evidence_id for check in self._log.list_checks(node_id) if check.is_unserved},
             checked_round_ids={terms_id: statement.round_id for terms_id, statement in contributions.items()},
             abandoned_round_ids=list(self._abandoned_round_ids),
+            required_ids=[
+                check.evidence_id
+                for check in self._log.list_checks(node_id)
+                if check.is_answerable and (check.origin.update_id or isinstance(check.task, UpdateTask))
+            ],
         )
         if node_id in self._stage.members:
             self._stage.send(node_id, message)

@@ -31,3 +31,11 @@ The forgers also cost 4% of the tokens, and each flag discards a stage's momentu
 
 Here the waits do keep out two thirds of the forged hops, but lose more by the honest work that becomes stale. **None meets 0.02 nats** when all of the 5% attack within 50 steps, near the run's end.
 Each key can do so once, and a long run was not simulated.
+
+## On real processes
+
+The simulation had fewer forged hops without the waits, but the demo has more. In six alternated runs of `scenarios/demo_faults.toml` on an idle machine, 0.5.0 saved none, and 8c0f9c7c saved
+0 to 319, while its loss was 0.11 to 0.25 nats lower and 1.1 to 3.3% of the honest hops were unpaid, against 3.2 to 5.2% (measured). Those runs compare all changes together, so the waits' own share is unknown.
+The same scenario on a starved machine left up to 7.3% unpaid.
+
+For reference, 0.5.0 had saved 27 to 38% fewer steps than 0.4.0 in these scenarios: 35 against 48 in the demo, with saves of 0.80 s against 0.45 s.

@@ -107,4 +107,4 @@ def test_payout_of_a_stopped_local_run_is_logged(tmp_path, coordinator_count):
     expected = Counter({name: row["final"] for name, row in export_accounts(directory).items()})
     assert sum_paid_credit(tmp_path) == expected and expected.total()
     assert "is not a live run" in get_error(*get_payout_command(directory / "lab/coordinator-0", tmp_path / "copy.csv"))
-    run_command("check", directory)
+    assert " 2 payouts" in run_command("check", directory)

@@ -9,6 +9,8 @@ from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog.entries import OperatorEntry
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
+from swarmpipe.runlog.replica import update_archive
 from swarmpipe.runlog.stored_log import append_entries
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.archive import Archive
@@ -40,6 +42,9 @@ def open_log_writer(location: RunLocation) -> Iterator[LogWriter]:
             async with open_store(location.store_location, writable=True) as store:
                 encoded_entries = list(map(encode, entries))
                 await append_entries(store, generation, position, encoded_entries)
+                for archive_path in path.glob(f"lab/coordinator*/{ARCHIVE_FILE_NAME}"):  # `check` reads these.
+                    with contextlib.closing(Archive(archive_path)) as cache:
+                        await update_archive(cache, store)
             for data in encoded_entries:
                 position = position.add_entry(data)
 

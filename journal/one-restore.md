@@ -42,3 +42,16 @@ at the same step. The check would be held, since the evidence is gone. No test t
 
 ## Measurements
 
+All measured, once each, on three cores of a busy machine.
+
+The store of a real run (three coordinators, six workers, 101 entries, up to 109 open checks) was restored after each of its entries, from a directory and from SeaweedFS. Every balance and open check was equal.
+
+| A stopped lab, directory to directory, s | First backup | Repeated backup | Restore |
+|---|---|---|---|
+| Two steps of `tiny` | 0.8 | 0.6 | 0.8 |
+| With 1 GB of objects | 2.6 | 0.8 | 2.9 |
+| With 10,000 log entries | 15.6 | 3.2 | 35.7 |
+
+The time follows the number of objects, not their size. A million entries would take about an hour to restore (projected), and the log is copied after the fence. A restore within one bucket copies nothing, but still reads the log.
+
+A frozen coordinator can hold the lock of its directory's index. If that leaves no majority to fence, the restore refuses until the process is killed.

@@ -55,10 +55,12 @@ def test_worker_keeps_the_step_of_each_pass_that_can_be_checked(
         machine, pass_steps = case.world.workers[0], set()
         replica = machine.worker.replica
         replica.submit_update = lambda update: None
+        stage, summaries = case.state.stages[case.get_node(machine).stage_index], {}
         for _ in range(case.state.config.revertible_step_count):
             case.wait_for_steps(1)
             pass_steps |= {hop.backward.receipt.weights_step for hop in replica.trainer.hops} - {0}
-        held_steps = {step for segment in replica.saver.checkpoints.list_segments() for step in segment}
+            summaries |= {summary.step: summary for summary in stage.history}
+        held_steps = set(replica.saver.checkpoints.list_held_steps(list(summaries.values())))
     assert pass_steps and pass_steps <= held_steps
 
 

@@ -105,6 +105,10 @@ def test_hub_cache_gives_one_revision(argument, has_links):
         ("b.txt", b"../.git/annex/objects/Zk/9q/MD5E-s12--0a.txt/MD5E-s12--0a.txt", "git-annex"),
         ("b.txt", b"# xet version 0\nfilesize = 12\n", "Git extension"),
         ("b.txt", b"a.txt", "symbolic link"),
+        ("b.txt", b"absent.txt", "symbolic link"),
+        ("b.txt", b"raw/absent.txt.gz", "symbolic link"),
+        ("b.txt", b"../../other data/blobs/0a1b", "symbolic link"),
+        ("b.txt", b"/mnt/corpus/0a1b", "symbolic link"),
         ("b.txt", b"XSym\n0005\n0a1b\na.txt\n", "symbolic link"),
         ("b.txt", b'<?xml version="1.0"?>\n<Error><Code>AccessDenied</Code></Error>', "error message"),
         ("b.txt", b"Entry not found", "error message"),
@@ -132,6 +136,12 @@ def test_text_about_a_pointer_is_a_document(corpus):
     line = LFS_POINTER.decode().splitlines()[0]
     write_file(corpus / "b.jsonl", json.dumps({"text": line}).encode())
     assert prepare_documents(corpus)[0] == sorted([*DOCUMENTS, line])
+
+
+@pytest.mark.parametrize("text", ["N/A", "example.org", "/", "...", "/* empty */", "See a.txt"])
+def test_short_text_without_a_newline_is_a_document(corpus, text):
+    write_file(corpus / "b.txt", text.encode())
+    assert prepare_documents(corpus)[0] == sorted([*DOCUMENTS, text])
 
 
 def test_files_beside_a_corpus_are_skipped(corpus):

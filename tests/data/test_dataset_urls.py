@@ -5,6 +5,7 @@ import contextlib
 import email.utils
 import functools
 import http.server
+import socketserver
 import threading
 import time
 from urllib.parse import urlsplit
@@ -89,6 +90,30 @@ def test_error_shows_no_secret(server, template):
         Dataset.open(location := template.format(f"127.0.0.1:{server.server_port}"))
     assert "hunter2" not in str(error.value) and redact_location(location) in str(error.value)
     assert redact_location(redact_location(location)) == redact_location(location)
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        b"%s\r\n",
+        b"HTTP/%s 200 OK\r\n\r\n",
+        b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%s\r\n",
+        b"HTTP/1.0 200 OK\r\n\r\n%s",
+        b'HTTP/1.0 200 OK\r\n\r\n{"format_version": "%s"}',
+        b"HTTP/1.0 302 Found\r\nLocation: other://host%s\r\n\r\n",
+    ],
+)
+def test_echoed_request_path_shows_no_secret(template):
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            request_lines = list(iter(self.rfile.readline, b"\r\n"))
+            self.wfile.write(template % request_lines[0].split()[1])
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        with pytest.raises(UserError) as error:
+            Dataset.open(f"http://127.0.0.1:{server.server_address[1]}/data?{QUERY}")
+    assert "hunter2" not in str(error.value)
 
 
 @pytest.mark.parametrize("status", [429, 503])

@@ -37,6 +37,8 @@ def open_url(request: urllib.request.Request) -> http.client.HTTPResponse:
                 raise OSError(f"HTTP Error {error.code}: {http.client.responses.get(error.code, '')}") from None
         except (ValueError, http.client.InvalidURL):  # Like a server's own reason phrase, these can quote the URL.
             raise OSError("the URL or its redirection is invalid") from None
+        except http.client.HTTPException as error:  # Its message quotes the response, which can echo the request.
+            raise OSError(f"the server sent no valid HTTP response ({type(error).__name__})") from None
 
 
 def _parse_retry_after(headers: email.message.Message) -> float | None:

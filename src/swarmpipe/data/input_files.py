@@ -123,11 +123,22 @@ def _check_content(path: Path, file_format: str | None) -> None:
             raise UserError(f"{path} is not a part of the corpus, but {description}, or delete it")
     if file_format is None and WEB_PAGE_PATTERN.match(head):
         raise UserError(f"{path} is a web page, as after a failed download; replace it, or specify --format to read it")
-    # Where Git cannot create a symbolic link, it writes the target's path without a newline.
-    if re.fullmatch(rb"[\w./-]{1,200}", head) and (target := path.parent / head.decode()).is_file() and target != path:
+    if _is_link_target(path, target := head.decode(errors="replace")):
         raise UserError(
             f"{path} only names {target}, as a symbolic link that Git stored as a file; replace or delete it"
         )
+
+
+def _is_link_target(path: Path, content: str) -> bool:
+    """Where Git cannot create a symbolic link, it writes the target's path without a newline. It may be absent."""
+    if re.fullmatch(r"\.\.?/[\w .,()+@=/-]{1,500}(?<![ .,])", content):
+        return True
+    if not re.fullmatch(r"[\w./+@=-]{1,200}", content):
+        return False
+    is_corpus_path = remove_compression_suffix(Path(content)).suffix.lower() in FORMATS_BY_SUFFIX
+    has_link_suffix = bool(path.suffix) and content.endswith(path.suffix)
+    is_absolute = content.startswith("/") and content.count("/") > 1
+    return is_corpus_path or has_link_suffix or is_absolute or (path.parent / content).is_file()
 
 
 def _select_format(path: Path) -> str:

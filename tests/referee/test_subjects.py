@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from swarmpipe.protocol.audit_messages import Verdict
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.peer_messages import Chunks
 from swarmpipe.protocol.work import get_checked_steps, get_step_span
 from swarmpipe.referee.subjects import SubjectClient
 from swarmpipe.referee.verdicts import TaskReplayer
@@ -15,7 +16,7 @@ from swarmpipe.replication.download import select_chunks
 from swarmpipe.verification import verifier
 from swarmpipe.verification.materials import UnansweredError, UnsavedStepError
 from tests.store.memory import MemoryStore
-from tests.verification.audit_harness import Harness
+from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 
 def create_assignment():
@@ -61,3 +62,25 @@ def test_accusers_copy_that_one_referee_could_not_judge_is_served_to_another_fro
         asyncio.run(fetch_evidence(replace(assignment, contact=None)))
     for contact in (assignment.contact, None):
         assert asyncio.run(fetch_evidence(replace(assignment, contact=contact))) == blob.chunks
+
+
+def test_subject_cannot_keep_the_referee_on_a_download_that_began_before_the_accusers_copy_was_stored(tmp_path):
+    harness, blob = Harness(audit_rate=1.0), Blob([b"first", b"second"])
+    harness.submit()
+    harness.report("failed")
+    from_accuser = harness.pop_task()[1]
+    from_subject = replace(from_accuser, contact=harness.stage.members[SUBJECT_ID].contact)
+
+    async def call_worker(contact, request, *_):
+        is_withheld = contact == from_subject.contact and request.start
+        return Chunks([]) if is_withheld else select_chunks(blob, request)
+
+    async def fetch_evidence():
+        subjects = SubjectClient(mock.Mock(call=call_worker), MemoryStore(), tmp_path)
+        for assignment, indices in ((from_subject, range(1)), (from_accuser, range(2)), (from_subject, range(1, 2))):
+            fetcher = await subjects.take_fetcher(assignment, harness.stage.config)
+            chunks = await fetcher.fetch_range(blob.root, 2, indices)
+            await subjects.observe_attempt(assignment, fetcher, asyncio.sleep(0, Verdict("unanswered")))
+        return list(map(bytes, chunks))
+
+    assert asyncio.run(fetch_evidence()) == [b"second"]

@@ -10,6 +10,7 @@ from swarmpipe.coordinator.audit.logged_checks import MAX_BACKLOG_COUNT
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.protocol.audit_messages import (
+    ACCUSATION_STEPS,
     AuditReport,
     CheckForfeited,
     ContributionTask,
@@ -547,3 +548,21 @@ def test_paused_node_gets_no_audits():
     harness.report_all("unanswered")
     harness.submit()
     assert harness.report_all("passed") == [REFEREE_ID]
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_forfeit_closes_an_accused_check_only_after_the_accusers_copy_has_expired(harness, has_failover):
+    update = harness.submit()
+    forfeit = CheckForfeited(harness.signers[SUBJECT_ID].sign(Forfeit(update.update_id)))
+    harness.report("failed")
+    harness.report("deferred")  # This was the referee's attempt with the accuser's copy.
+    for step_count, expected_outcomes in ((ACCUSATION_STEPS, []), (1, ["forfeited"])):
+        harness.record_outcomes()
+        if has_failover and not expected_outcomes:
+            harness.start_scheduler()
+        harness.save_step(step_count)
+        for _ in range(2):
+            harness.advance(70)
+            harness.report_all("withheld")
+        harness.audits.handle(SUBJECT_ID, forfeit)
+        assert harness.list_outcomes() == expected_outcomes

@@ -81,6 +81,8 @@ class SubjectClient:
         if is_copy and fetcher.ranges and verdict.outcome not in ("passed", "failed"):
             with contextlib.suppress(UnavailableError):  # The accuser keeps its copy for the next attempt.
                 await put_accusation(self._store, assignment.task_id, fetcher)
+                for key in [key for key in self._fetchers if key[0] == assignment.task_id]:
+                    self._fetchers.pop(key).cancel_downloads()  # It does not read the stored copy.
         if verdict.outcome in ("unanswered", "deferred") and fetcher.byte_count:
             self._fetchers[assignment.task_id, assignment.contact, assignment.proxy_id] = fetcher
             if len(self._fetchers) > MAX_FETCHER_COUNT:

@@ -12,6 +12,7 @@ from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import (
+    ACCUSATION_STEPS,
     MAX_EXTENSION_COUNT,
     MAX_OPEN_TASKS,
     AccusationRepeated,
@@ -52,7 +53,6 @@ T = TypeVar("T")
 
 STEP_WAIT_S = 2.0
 FLUSH_INTERVAL_S = 2.0
-ACCUSATION_STEPS = 32  # No step is saved without a referee, so one has this long to fetch an accuser's copy.
 MAX_REPLAYED_VALUES = 1 << 28  # in the contributions to the tiles that one assignment replays at a time
 MAX_REPLAYED_TILE_COUNT = 16
 

@@ -13,6 +13,7 @@ from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.coordinator.audit.check_table import NO_REPORT, Check, CheckTable, verify_attestation
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.protocol.audit_messages import (
+    ACCUSATION_STEPS,
     Attestation,
     AuditAssignment,
     AuditReport,
@@ -68,6 +69,7 @@ class LoggedCheck(Check):
         self.screener_id = 0  # This node raised an alarm on the statement.
         self.is_restored = False  # An earlier supervisor has opened it.
         self.is_unserved = False  # The subject's latest reply to the referee lacked the evidence.
+        self.accused_step = log.stage.state.step  # This is the saved step of its latest failed replay, or a later one.
         # What a replay earns. Tiles and contributions are duties of the round, like their aggregation.
         self.hop_count = int(isinstance(self.task, ReceiptTask))
         if isinstance(self.task, UpdateTask):
@@ -143,8 +145,12 @@ class LoggedCheck(Check):
         stage = self._log.stage
         if verifier_id in stage.members:
             stage.offenses.record_outcome("auditing", verifier_id, has_failed=verdict is NO_REPORT)
+        if event == "failed":
+            self.accused_step = stage.state.step
         if event == "unanswered" and verifier_id:
-            self.is_unserved = verdict.outcome != "unanswered" and self.is_answerable
+            # A forfeit would prevent the flag that an accuser's copy can still cause.
+            has_copy = self.list_accusers() and stage.state.step <= self.accused_step + ACCUSATION_STEPS
+            self.is_unserved = verdict.outcome != "unanswered" and self.is_answerable and not has_copy
             self.is_lost = verdict.outcome != "unanswered" and not self.is_answerable
             self._log.changed_ids.add(self.node_id)
         if is_closed:

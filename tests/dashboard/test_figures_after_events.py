@@ -10,6 +10,7 @@ from swarmpipe.dashboard.text import render_status
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.reports.explanation import list_balance_reasons
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.progress import LossPoint
 from swarmpipe.testbed.launch import dashboard_source
 from tests.dashboard.synthetic_run import SyntheticRun
 
@@ -21,6 +22,16 @@ def test_goodput_after_a_pause_excludes_the_pause(small_run):
         small_run.save_steps(1, interval_s)
         status = small_run.get_status()
         assert (status.goodput_tokens_per_s, status.alerts) == (pytest.approx(expected), [])
+
+
+def test_step_numbers_that_a_restore_skipped_raise_no_alert(small_run):
+    log, expected = small_run.log, small_run.get_status().goodput_tokens_per_s
+    log.append_entry(entries.StepsSkipped(1000))
+    for interval_s in (10**5, 600, 600):
+        work = [log.create_work(100 + index, [95]) for index in range(2)]
+        log.save_step(*work, unix_time=log.state.last_saved.unix_time + interval_s)
+        status = small_run.get_status()
+        assert status.step >= 1000 and (status.goodput_tokens_per_s, status.alerts) == (pytest.approx(expected), [])
 
 
 def test_end_time_is_unknown_while_no_step_is_saved(small_run):
@@ -81,6 +92,7 @@ def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch, is_
     run = SyntheticRun(directory, stage_count=2, replica_count=8)
     monkeypatch.setattr(dashboard_source, "AdminClient", lambda *_: Mock(query=lambda *_: run.fetch_status()))
     monkeypatch.setattr(dashboard_source, "PAGE_POLL_S", 0.01)
+    monkeypatch.setattr(dashboard_source, "record_final_loss", lambda *_: LossPoint(14, 1.5))
     monkeypatch.setattr(dashboard_source, "time", Mock(monotonic=lambda: 0.0, time=lambda: 2e9))
 
     async def fetch_final_status():
@@ -88,6 +100,7 @@ def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch, is_
         source.scenario_times = 2e9 - 10, 2e9 + 30
         assert (await source.fetch_status()).progress == 0.25
         run.save_steps(1)
+        run.log.save_step()  # No referee evaluates it.
         for entry in (entries.TrainingEnded(), entries.RunFinished()) if is_finished else ():
             run.log.append_entry(entry)
         await source.announce_end()
@@ -95,7 +108,8 @@ def test_ended_local_run_shows_the_figures_of_its_log(tmp_path, monkeypatch, is_
         return await source.fetch_status()
 
     status = asyncio.run(fetch_final_status())
-    assert (status.step, status.credit) == (13, run.get_status().credit) and status.is_final
+    assert (status.step, status.credit) == (14, run.get_status().credit) and status.is_final
+    assert status.heldout_losses[-1] == (14, 1.5)
     assert status.credit["final" if is_finished else "pending"]
     assert (status.has_ended, "local --resume" in status.notice) == (is_finished, not is_finished)
 

@@ -154,7 +154,8 @@ def _iterate_goodput_alerts(state: RunState, stages: Sequence[StageRow], goodput
 
 
 def _iterate_heldout_alerts(state: RunState) -> Iterator[Alert]:
-    if (age_s := (state.step - max(0, state.evaluated_step) - 1) * state.step_interval_s) > MAX_HELDOUT_AGE_S:
+    step_count = state.step - max(state.restored_step, state.evaluated_step) - 1  # Skipped numbers are no steps.
+    if (age_s := step_count * state.step_interval_s) > MAX_HELDOUT_AGE_S:
         summary = f"The latest held-out loss is about {format_duration(age_s)} old"
         yield Alert("heldout", summary, "Give the referees more cores, or lower `heldout_token_count`.")
     measured_indices = {item.dataset_index for item in state.progress.dataset_losses}

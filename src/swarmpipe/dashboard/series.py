@@ -40,14 +40,14 @@ def list_stalls(state: RunState) -> list[tuple[float, float]]:
 def list_goodputs(state: RunState) -> list[tuple[int, float]]:
     """Return the goodput at each point, over at least GOODPUT_WINDOW_STEPS where the run has that many.
 
-    The window omits a pause or a single stall, together with the max_staleness steps that save its backlog. A stall
+    The window omits a pause, a restore or a single stall, with the max_staleness steps that save its backlog. A stall
     within a window of the previous one is the run's pace, and counts.
     """
     goodputs, window = [], deque[tuple[StepPoint, StepPoint]]()
     stall_step = omitted_step = -math.inf
     for previous, point in itertools.pairwise(state.progress.steps):
         is_adjacent = point.step == previous.step + 1
-        if point.follows_pause and is_adjacent:
+        if (point.follows_pause and is_adjacent) or previous.step < state.restored_step <= point.step:
             omitted_step = point.step + state.config.pipeline.max_staleness
         elif _is_stall(state, previous, point):
             is_single = point.step > stall_step + GOODPUT_WINDOW_STEPS

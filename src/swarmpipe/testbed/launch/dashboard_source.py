@@ -19,6 +19,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.testbed.results.weights import record_final_loss
 from swarmpipe.transport.endpoint import Endpoint
 
 PAGE_POLL_S = 2.5  # dashboard.js polls every 2 s
@@ -37,7 +38,16 @@ class RemoteStatusSource:
         if time.monotonic() < self._request_time + 2 * PAGE_POLL_S:
             with contextlib.suppress(UserError):  # another machine has the log
                 self._final_state = await asyncio.to_thread(self._read_final_state)
+                if not (task := asyncio.current_task()) or not task.cancelling():  # An interrupted run has no report.
+                    await self._add_final_loss(self._final_state)
             await asyncio.sleep(PAGE_POLL_S)
+
+    async def _add_final_loss(self, state: RunState) -> None:
+        """The referees stop before they evaluate the last step, so the page gets the loss that the report has."""
+        histories = [stage.history for stage in state.stages]
+        point = await asyncio.to_thread(record_final_loss, self._directory, state.config, histories)
+        if point and point.step > state.evaluated_step:
+            state.progress.add_loss(point, state.baseline_step)
 
     def _read_final_state(self) -> RunState:
         with contextlib.closing(locate_run(str(self._directory)).open_stored_archive()) as archive:

@@ -15,8 +15,9 @@ from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.referee.stages import CACHE_DIRECTORY_NAME
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.runlog.progress import LossPoint
 from swarmpipe.runtime.arrays import Floats
-from swarmpipe.testbed.history import append_history
+from swarmpipe.testbed.history import append_history, read_history
 from swarmpipe.testbed.layout import DISK_FILE_NAME, list_referee_directories, load_manifest, read_dataset_location
 
 RECENT_STEP_COUNT = 4
@@ -35,8 +36,11 @@ def restore_weights(
     return Checkpoints(directory, create_layout(config, stage_index)).restore(history) if directory.is_dir() else None
 
 
-def record_final_loss(directory: Path, config: RunConfig, histories: Histories) -> None:
+def record_final_loss(directory: Path, config: RunConfig, histories: Histories) -> LossPoint | None:
     """Append to the history the held-out loss of the latest step that this machine's disks rebuild, if any."""
+    for record in read_history(directory):
+        if record["event"] == "heldout_loss" and histories[0] and record["step"] == histories[0][-1].step:
+            return LossPoint(record["step"], record["loss"])
     dataset = Dataset.open(read_dataset_location(directory, load_manifest(directory).scenario))
     tokens = dataset.read_heldout(config, "report", count_evaluated_sequences(config))
     configure_process(thread_count=1)
@@ -57,7 +61,8 @@ def record_final_loss(directory: Path, config: RunConfig, histories: Histories) 
         except MissingWeightsError:
             continue
         append_history(directory, "heldout_loss", step=histories[0][step_count - 1].step, loss=loss)
-        return
+        return LossPoint(histories[0][step_count - 1].step, loss)
+    return None
 
 
 def record_disks(directory: Path, config: RunConfig, histories: Histories) -> None:

@@ -4,7 +4,7 @@ import pytest
 
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import Replay
-from tests.cli.commands import get_error, run_command
+from tests.cli.commands import capture_command, get_error, run_command
 from tests.ledger.paying_lab import PayingLab
 from tests.ledger.run_log import check_credit_rules, close_check, complete_check, create_restore, open_check
 
@@ -61,6 +61,19 @@ def test_compensation_consumes_held_credit_so_that_no_later_result_pays_or_voids
     assert get_columns(lab, 100) == {"final": 2, "compensation": 2} and not lab.compensate("--node=100")
     assert [row["state"] for row in lab.export_rows("--hops") if row["node_id"] == 100][2:] == ["compensated"] * 2
     assert lab.pay_budget()["a"][0] == 4 and not check_credit_rules(lab)
+
+
+@pytest.mark.parametrize("remaining_credit", [0, 2])
+def test_compensation_that_another_command_overtakes_is_refused(lab, remaining_credit):
+    def compensate_concurrently(entry):
+        lab.append_entry(entries.CreditCompensated([100], False, "other command", 2e9, 2))
+
+    for node_id in (100, 101) if remaining_credit else (100,):
+        lab.hold_credit(node_id)
+    lab.before_commit = compensate_concurrently
+    exit_status, output, errors = capture_command("admin", "compensate", "lab:1", "--all", "--reason=outage")
+    assert (exit_status, output) == (1, "") and f"from {2 + remaining_credit} to {remaining_credit}" in errors
+    assert [row["compensation"] for row in lab.export_rows()] == [2, 0, 0, 0]
 
 
 def test_compensation_of_all_nodes_omits_routine_checks_and_forfeits(lab):

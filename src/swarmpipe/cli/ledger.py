@@ -305,6 +305,10 @@ def run_compensate(arguments: argparse.Namespace) -> None:
             node_ids = list(amounts)
             for start in range(0, len(node_ids), COMPENSATION_NODE_COUNT):
                 part = node_ids[start : start + COMPENSATION_NODE_COUNT]
-                writer.commit_entries([CreditCompensated(part, includes_forfeited, arguments.reason, time.time())])
-    amount, node_count = sum(sum(item.values()) for item in credits.values()), sum(map(len, credits.values()))
-    print(f"Recorded {amount:,} credits for {node_count} nodes. The ledger shows them in its column `compensation`.")
+                credit = sum(amounts[node_id] for node_id in part)
+                entry = CreditCompensated(part, includes_forfeited, arguments.reason, time.time(), credit)
+                writer.commit_entries([entry])
+                print(
+                    f"Recorded {credit:,} credits for {len(part)} nodes. "
+                    "The ledger shows them in its column `compensation`."
+                )

@@ -280,6 +280,7 @@ class CreditCompensated(BaseEntry, frozen=True):
     includes_forfeited: bool
     reason: str
     unix_time: float
+    credit: int = 0  # The leader refuses the entry unless it pays exactly this much. 0 in imported history.
 
 
 class PayoutLogged(BaseEntry, frozen=True):

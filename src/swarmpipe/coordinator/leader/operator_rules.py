@@ -19,7 +19,7 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
         case entries.FlagOverturned():
             return "" if entry.node_id in state.flags else f"node {entry.node_id} is not flagged"
         case entries.CreditCompensated():
-            return "" if all(map(state.nodes.__contains__, entry.node_ids)) else "the entry names an unknown node"
+            return _find_compensation_rejection(state, entry)
         case entries.PayoutLogged():
             return state.ledger.payouts.find_rejection(entry.payout, entry.part_index)
         case entries.PeriodClosed():
@@ -58,6 +58,20 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
     if isinstance(entry, entries.LearningRateChanged):
         return find_rate_rejection(state, entry.learning_rate, is_confirmed)
     return ""
+
+
+def _find_compensation_rejection(state: RunState, entry: entries.CreditCompensated) -> str:
+    """The command reads the balances earlier, so another command or an answer may have consumed their credit."""
+    if not all(map(state.nodes.__contains__, entry.node_ids)):
+        return "the entry names an unknown node"
+    balances = map(state.ledger.read_balance, entry.node_ids)
+    credit = sum(balance.sum_compensable_credit(entry.includes_forfeited) for balance in balances)
+    if credit == entry.credit:
+        return ""
+    return (
+        f"the compensable credit has changed from {entry.credit:,} to {credit:,} since this command read the ledger, "
+        "so it is not recorded; see `swarmpipe ledger unverified`"
+    )
 
 
 def _find_import_rejection(state: RunState, entry: entries.InvitesImported) -> str:

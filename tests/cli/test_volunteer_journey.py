@@ -139,7 +139,7 @@ def test_volunteer_joins_pauses_restarts_drains_and_is_paid(tmp_path, dataset):
 
 
 @pytest.mark.parametrize("cap", ["--monthly-traffic-gb", "--max-disk-gb", "--max-memory-gb"])
-def test_volunteer_over_a_cap_still_answers_its_open_audits(tmp_path, dataset, cap):
+def test_volunteer_over_a_cap_loses_no_credit_of_its_open_audits(tmp_path, dataset, cap):
     with Deployment(tmp_path, dataset, settings=f"{SETTINGS}audit_rate = 1.0\n") as run:
         run.start_lab("coordinator-0", "referee", "relay-0")
         run.start_worker("ada", invite := run.create_invite("ada"))
@@ -156,6 +156,12 @@ def test_volunteer_over_a_cap_still_answers_its_open_audits(tmp_path, dataset, c
         run.wait_until(freeze_during_audit)
         run.stop_process("ada", signal.SIGKILL)
         run.start_worker("ada", invite, f"{cap}=0.000001")
+        if cap == "--monthly-traffic-gb":
+            run.wait_for_progress("ada", "open audits wait until then")
+            assert get_ledger_row(run, "ada")["void"] == 0
+            run.stop_process("ada", signal.SIGKILL)
+            os.utime(run.path, (0, datetime(2099, 1, 30, 12).timestamp()))  # The next period is outside the hours.
+            run.start_worker("ada", invite, f"{cap}=1", "--hours=22-7", prepare=partial(install_clock, run.path))
         row = run.wait_until(lambda: (row := get_ledger_row(run, "ada"))["pending"] == 0 and row)
         assert row["final"] > 0 and row["void"] == 0
         if cap != "--monthly-traffic-gb":

@@ -57,3 +57,42 @@ def test_session_without_a_hop_ends_at_the_allowance(tmp_path, monkeypatch, cond
 
 def test_download_that_never_completes_spends_two_downloads_of_a_small_cap(tmp_path, monkeypatch):
     assert measure_session_traffic(tmp_path, monkeypatch, "downloading", download_count=20) < 1.1 * 2 / 20 * 31
+
+
+@pytest.mark.parametrize("is_draining", [False, True])
+def test_open_audits_do_not_exceed_the_monthly_cap(tmp_path, monkeypatch, is_draining):
+    counters = []
+
+    def create_worker(settings):
+        worker, has_left = mock.Mock(node_id=100, is_run_finished=False, final_credit=None), asyncio.Event()
+        counters.append(counter := WireCounter())
+
+        def get_progress():
+            counter.byte_count += POLL_BYTES
+            if is_draining and settings.is_audit_only:
+                volunteer.request_drain()
+            assert sum(item.byte_count for item in counters) <= CAP_BYTES
+            return WorkerProgress(condition="working", step=3, open_audit_count=1, may_have_audits=True)
+
+        def leave(drain):
+            if not (drain and settings.is_audit_only):  # The audit is never answered.
+                has_left.set()
+
+        worker.endpoint.wire_counter, worker.get_credit = counter, mock.AsyncMock(return_value=None)
+        worker.run, worker.leave, worker.get_progress = has_left.wait, leave, get_progress
+        return worker
+
+    def show_lines(lines):
+        if "open audits wait until then" in lines[0]:
+            volunteer.request_drain()
+
+    monkeypatch.setattr(runner, "Worker", create_worker)
+    monkeypatch.setattr(runner, "POLL_INTERVAL_S", 0)
+    monkeypatch.setattr(runner.Credentials, "is_stored", lambda _: True)
+    limits = Limits(is_dedicated=True, monthly_traffic_bytes=CAP_BYTES)
+    settings = WorkerSettings(directory=tmp_path, invite=None)
+    volunteer = runner.VolunteerRunner(settings, limits, lambda: datetime(2027, 1, 31))
+    volunteer._display.show_lines = show_lines
+    volunteer.files.create_directory()
+    asyncio.run(asyncio.wait_for(volunteer.run(), 60))
+    assert len(counters) == 2 and sum(counter.byte_count for counter in counters) > 0.97 * CAP_BYTES

@@ -38,10 +38,11 @@ def test_invalid_hours_are_refused(text):
         DailyHours.parse(text)
 
 
-def test_worker_drains_before_its_allowance_ends_and_stops_at_it():
+def test_worker_drains_before_its_allowance_ends_and_stops_before_its_cap():
     limits = Limits(monthly_traffic_bytes=1000)
     assert limits.find_suspension(NOON, 949) is None
-    assert [limits.find_suspension(NOON, count).departure for count in (950, 999, 1000)] == ["drain", "drain", "stop"]
+    suspensions = [limits.find_suspension(NOON, count) for count in (950, 979, 980)]
+    assert [(item.departure, item.serves_audits) for item in suspensions] == [*2 * [("drain", True)], ("stop", False)]
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import format_bytes
 
 _MINUTES_PER_DAY = 24 * 60
+STOP_TRAFFIC_FRACTION = 0.98  # of the monthly cap; the rest covers the bytes that are in flight when the worker stops
 
 
 @dataclass(frozen=True)
@@ -67,6 +68,11 @@ class Limits:
     hours: DailyHours | None = None
     is_dedicated: bool = False  # The worker does not yield to other programs, or to a battery.
 
+    def is_traffic_spent(self, month_traffic_bytes: int) -> bool:
+        """Return whether the worker may not even answer audits. They stay open, and hold its credit."""
+        cap = self.monthly_traffic_bytes
+        return cap is not None and month_traffic_bytes >= STOP_TRAFFIC_FRACTION * cap
+
     def find_suspension(
         self, local_time: datetime, month_traffic_bytes: int, join_traffic_fraction: float = 0.0
     ) -> Suspension | None:
@@ -84,10 +90,12 @@ class Limits:
             if resume_date == end or (
                 resume_date > local_time.date() and join_traffic_fraction <= MAX_JOIN_TRAFFIC_FRACTION
             ):
+                is_spent = self.is_traffic_spent(month_traffic_bytes)
                 return Suspension(
-                    "stop" if month_traffic_bytes >= cap else "drain",
+                    "stop" if is_spent else "drain",
                     f"{format_bytes(month_traffic_bytes)} of the monthly {format_bytes(cap)} is used; "
                     f"work resumes on {resume_date}",
+                    serves_audits=not is_spent,
                 )
         if self.hours is not None and not self.hours.contains(local_time):
             return Suspension("drain", f"the local time is outside --hours {self.hours}")

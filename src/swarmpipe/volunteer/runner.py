@@ -91,7 +91,8 @@ class VolunteerRunner:
                         with keep.running(on_fail="pass"):  # A server has no idle sleep to prevent.
                             await self._run_worker()
                         release_worker_memory()
-                if self._has_unanswered_audits() and not (self._is_drained or self._is_run_finished):
+                is_complete = self._is_drained or self._is_run_finished
+                if self._has_unanswered_audits() and not (is_complete or self._is_traffic_spent()):
                     await self._run_worker(is_audit_only=True)
             except UserError as error:  # A worker that starts at login has no terminal.
                 failure = f": {escape_text(str(error))}"
@@ -193,7 +194,7 @@ class VolunteerRunner:
                     if worker.replica and worker.replica.context.view.phase == "training":
                         self._is_offer_withdrawn = False
                     self._may_have_audits |= self._is_offer_withdrawn
-                    if self._is_drain_requested():
+                    if self._is_drain_requested() and not self._is_traffic_spent():
                         departure = "drain"
                         worker.leave(drain=True)
                     elif not (self._may_have_audits and self._is_audit_only()):
@@ -236,6 +237,9 @@ class VolunteerRunner:
 
     def _find_suspension(self) -> Suspension | None:
         return max(self._list_suspensions(), key=lambda suspension: suspension.departure == "stop", default=None)
+
+    def _is_traffic_spent(self) -> bool:
+        return self.limits.is_traffic_spent(self._traffic.get_byte_count(self._get_local_time()))
 
     def _is_audit_only(self) -> bool:
         return {suspension.serves_audits for suspension in self._list_suspensions()} == {True}

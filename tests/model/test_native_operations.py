@@ -1,3 +1,4 @@
+import ml_dtypes
 import numpy as np
 import pytest
 
@@ -35,6 +36,21 @@ def test_bfloat16_products_of_any_magnitude_have_the_portable_bits(instruction_s
         NativeOperations("bf16", name).multiply(left, right.T) for name in (instruction_set, "portable")
     )
     assert actual.tobytes() == expected.tobytes()
+
+
+def test_rounding_to_bfloat16_keeps_every_nan(instruction_set):
+    operations = NativeOperations("bf16", instruction_set)
+    low_bits = np.array([0, 1, 0x7FFF, 0x8000, 0x8001, 0xFFFF], np.uint32)
+    bits = np.arange(1 << 16, dtype=np.uint32) << 16 | low_bits[:, None]
+    values = bits.view(np.float32)
+    with np.errstate(invalid="ignore"):
+        expected = values.astype(ml_dtypes.bfloat16).view(np.uint16)
+    expected[expected & 0x7FFF < (127 - 50) << 7] = 0
+    expected = np.where(np.isnan(values), bits >> 16 | 0x40, expected)
+    operations.assign_array(actual := operations.create_weights(*values.shape), values)
+    np.testing.assert_array_equal(actual, expected)
+    nans = values[np.isnan(values)][:, None]
+    assert np.isnan(operations.multiply(nans, np.ones((1, 1), np.float32))).all()
 
 
 def test_kernels_reject_inconsistent_arguments(instruction_set):

@@ -63,9 +63,12 @@ INLINE Vector load_words(const char *source, Format format, Size count) {
             memcpy(&halves, source, 2 * count);
         return (Vector)(__builtin_convertvector(halves, Bits) << 16);
     }
-    Bits bits = (Bits)load_prefix((const float *)source, count);
-    if (format == FLOAT32) return (Vector)bits;
-    Integers rounded = (Integers)((bits + 0x7fff + (bits >> 16 & 1)) & 0xffff0000);
+    Vector values = load_prefix((const float *)source, count);
+    if (format == FLOAT32) return values;
+    /* As in vcvtne2ps2bf16, a NaN is made quiet and truncated. A carry would turn it into zero or infinity. */
+    Bits bits = (Bits)values, incremented = bits + 0x7fff + (bits >> 16 & 1);
+    Integers rounded = (Integers)select_lanes(values != values, (Vector)(bits | 0x400000), (Vector)incremented);
+    rounded &= -0x10000;
     return (Vector)(rounded & ((rounded & 0x7fffffff) > (MIN_BFLOAT16_BITS << 16) - 1));
 }
 

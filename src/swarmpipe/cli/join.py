@@ -157,6 +157,8 @@ def run_join(arguments: argparse.Namespace) -> None:
 
         lower_priority()
 
+    from importlib.metadata import version
+
     from swarmpipe.runtime.signals import run_until_signal
     from swarmpipe.storage.files import write_atomically
     from swarmpipe.volunteer.runner import VolunteerRunner
@@ -180,6 +182,7 @@ def run_join(arguments: argparse.Namespace) -> None:
         account=arguments.account,
         host_id=arguments.host_id,
         stage_index=arguments.stage,
+        release=version("swarmpipe"),
     )
     runner = VolunteerRunner(settings, limits)
     runner.files.create_directory()

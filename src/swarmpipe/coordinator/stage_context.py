@@ -65,6 +65,7 @@ class Member:
     pipeline: PipelineReport = field(default_factory=PipelineReport)
     saved_hops: MovingAverage = field(default_factory=lambda: MovingAverage(0.0))  # Each saved step adds a count.
     submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence
+    release: str = ""
     max_connection_count: int = 0  # 0 is no limit
     state_roots: set[bytes] = field(default_factory=set)  # the optimizer states that it says it holds
     state_sizes: dict[bytes, int] = field(default_factory=dict)  # in bytes, by root

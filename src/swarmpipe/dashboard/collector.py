@@ -63,6 +63,7 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
     leaders = {name: state.accounts.table.read_value(name) for name in state.accounts.leaders}
     scores = {node_id: score for node_id, score in observations.path_scores.items() if node_id in state.nodes}
     worst_nodes = [state.nodes[node_id] for node_id in heapq.nlargest(MAX_TABLE_ROWS, scores, scores.__getitem__)]
+    releases = Counter(item.release for status in statuses.values() for item in status.replicas if item.release)
     return RunStatus(
         model=state.config.model.preset,
         is_current=observations.is_live
@@ -98,6 +99,7 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         complete_batch_count=state.batches.complete_count,
         partial_batch_count=state.batches.partial_count,
         admitted_node_count=len(state.nodes),
+        release_counts=dict(releases.most_common(MAX_TABLE_ROWS)),
         credit=msgspec.structs.asdict(state.accounts.credit),
         coordinators=[
             CoordinatorRow(

@@ -36,6 +36,8 @@ def render_metrics(status: RunStatus) -> str:
     lines = [line for name, summary, value in scalars for line in _render_family(name, summary, {"": value})]
     credit = {f'{{state="{state}"}}': amount for state, amount in status.credit.items()}
     lines += _render_family("credit", "Credit of all nodes, in hops.", credit)
+    releases = {f'{{release="{release}"}}': count for release, count in status.release_counts.items()}
+    lines += _render_family("release_workers", "Connected workers, by the release that they report.", releases)
     leaders = {f'{{coordinator="{row.index}"}}': int(row.is_leader) for row in status.coordinators}
     lines += _render_family("leader", "1 for the coordinator that the log names as leader.", leaders)
     for field, summary in [("free_bytes", "Free space of a lab process's disk."), ("total_bytes", "Its size.")]:

@@ -185,6 +185,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     complete_batch_count: int
     partial_batch_count: int
     admitted_node_count: int
+    release_counts: dict[str, int] = {}  # connected workers by their reported release; the most common ones
     credit: dict[str, int]  # by state
     coordinators: list[CoordinatorRow]
     supervisor_hosts: list[CoordinatorRow] = []  # the live ones

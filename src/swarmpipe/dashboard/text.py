@@ -23,6 +23,7 @@ def render_status(status: RunStatus) -> str:
     hosts = [f"{row.address} ({row.stage_count} stages)" for row in status.supervisor_hosts]
     oldest = "" if status.oldest_audit_step is None else f", the oldest from step {status.oldest_audit_step:,}"
     bottleneck_index = None if status.is_balanced else status.bottleneck_stage_index
+    releases = [f"{count:,} on {release}" for release, count in status.release_counts.items()]
     summary = [
         ("run", f"{status.model}, {len(status.stages)} stages, id {status.run_id}"),
         ("step", progress),
@@ -34,6 +35,7 @@ def render_status(status: RunStatus) -> str:
         *(("", _describe_dataset(row)) for row in status.datasets if row.standard_error or len(status.datasets) > 1),
         ("goodput", f"{goodput}; {status.token_count:,.0f} tokens saved"),
         ("workers", f"{status.worker_count:,} connected, {status.admitted_node_count:,} admitted"),
+        *([("releases", ", ".join(releases))] if releases else []),
         ("credit", ", ".join(f"{amount:,} {state}" for state, amount in status.credit.items())),
         ("audits", f"{status.open_audit_count:,} open{oldest}; {status.referee_task_count:,} tasks at the referees"),
         *(

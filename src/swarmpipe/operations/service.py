@@ -140,7 +140,7 @@ class OperatorService:
         ):
             invite = state.invites.read_value(invite_id)
             invite = replace(invite, account=state.accounts.resolve_name(invite.account))
-            node_count = state.accounts.get_account(invite.account).unflagged_count
+            node_count = len(state.list_active_ids(invite.account))
             invites.append(InviteUsage(invite, node_count, invite_id in state.revoked_invite_ids))
         node_id, retirement = request.node_id, None
         if generation := state.key_generations.get(node_id):
@@ -162,7 +162,7 @@ class OperatorService:
         return RunOffer(
             config=redact_accounts(state.config, invite.account),
             account=state.accounts.resolve_name(invite.account),
-            free_node_count=max(0, invite.max_node_count - state.accounts.get_account(invite.account).unflagged_count),
+            free_node_count=max(0, invite.max_node_count - len(state.list_active_ids(invite.account))),
             relays=self._coordinator.lab.description.relays,
             is_port_open=request.probe_port > 0
             and await probe_port(connection.remote_host, request.probe_port, DIAL_BACK_TIMEOUT_S),

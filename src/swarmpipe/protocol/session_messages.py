@@ -56,6 +56,7 @@ class Register(Message, frozen=True):
     last_update: Signed | None = None  # the header of the latest update, which is checked if training ends
     save_receipt: SaveReceipt | None = None  # the latest that this directory has received
     process_id: Annotated[bytes, msgspec.Meta(max_length=8)] = b""  # random; two supervisors can grant one incarnation
+    release: Annotated[str, msgspec.Meta(pattern=r"\A[0-9A-Za-z.+]{0,32}\Z")] = ""  # only for `status`
 
 
 class StepSummary(Message, frozen=True):

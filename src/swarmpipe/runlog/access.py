@@ -21,6 +21,7 @@ AccessEntry = (
     | entries.NodesConvicted
     | entries.FlagOverturned
     | entries.InviteRevoked
+    | entries.NodeRemoved
     | entries.KeysRetired
     | entries.RunRestored
 )
@@ -38,7 +39,7 @@ class AccessListBuilder:
             self._revoked_invite_ids = set(state.revoked_invite_ids)
             nodes = map(state.nodes.read_value, state.nodes)
             self._revoked_ids = {node.node_id for node in nodes if node.invite_id in state.revoked_invite_ids}
-        excluded_ids = pack_ids(self._revoked_ids.union(state.flags, state.convictions))
+        excluded_ids = pack_ids(self._revoked_ids.union(state.flags, state.convictions, state.removed_node_ids))
         return AccessList(state.entry_count, excluded_ids, dict(state.key_generations), dict(state.kept_keys))
 
 

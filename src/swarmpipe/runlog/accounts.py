@@ -32,11 +32,7 @@ class Account(msgspec.Struct, array_like=True, gc=False):
     node_ids: list[int] = []
     flag_steps: dict[int, int] = {}  # The step of each flag that is not overturned, by node id, oldest first.
     credit: CreditSum = msgspec.field(default_factory=CreditSum)
-
-    @property
-    def unflagged_count(self) -> int:
-        """The nodes that count against an invite's max_node_count."""
-        return len(self.node_ids) - len(self.flag_steps)
+    max_node_count: int = 0  # The highest limit of its invites.
 
     def compute_suspension_end(self, first_step_count: int) -> int:
         """Return the saved step that ends the latest suspension, or -1. Each incident doubles first_step_count.
@@ -75,7 +71,8 @@ class Accounts(msgspec.Struct):
             return parts[0]
         flag_steps = sorted((item for part in parts for item in part.flag_steps.items()), key=lambda item: item[1])
         credit = CreditSum(*map(sum, zip(*(msgspec.structs.astuple(part.credit) for part in parts), strict=True)))
-        return Account(sorted(node_id for part in parts for node_id in part.node_ids), dict(flag_steps), credit)
+        node_ids = sorted(node_id for part in parts for node_id in part.node_ids)
+        return Account(node_ids, dict(flag_steps), credit, max((part.max_node_count for part in parts), default=0))
 
     def open_account(self, name: str) -> Account:
         """Return the part of the account that has exactly this spelling."""

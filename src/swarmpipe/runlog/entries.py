@@ -166,7 +166,7 @@ class NodeRecord(Record, frozen=True):
 class InviteRecord(Record, frozen=True):
     invite_id: bytes  # hash_bytes of the token
     account: str
-    max_node_count: int  # admitted nodes of this account
+    max_node_count: int  # of the account's nodes that RunState.list_active_ids returns
     is_trusted: bool = False  # its holder names each node's account, host and stage: for lab machines and the testbed
 
 
@@ -373,6 +373,12 @@ class InviteChanged(BaseEntry, frozen=True):
     invite_id: bytes
 
 
+class NodeRemoved(BaseEntry, frozen=True):
+    """Its owner has retired this node, which never works again. Its credit, checks and penalties stand."""
+
+    node_id: int
+
+
 class InviteRevoked(BaseEntry, frozen=True):
     """The invite admits no more nodes, and its nodes are disconnected. Their credit stands."""
 
@@ -505,6 +511,7 @@ class RunFinished(BaseEntry, frozen=True):
     """The connected nodes are checked. All credit without an open check becomes final, and workers exit."""
 
 
+MembershipEntry = NodesFlagged | NodesConvicted | NodesMoved | InviteRevoked | NodeRemoved
 CreditEntry = CreditCompensated | PayoutLogged | PayoutWritten | CreditImported | EscrowsImported | ImportFinished
 OperatorEntry = (
     FlagOverturned
@@ -534,6 +541,7 @@ Entry = (
     | RunStarted
     | NodesAdmitted
     | InviteChanged
+    | NodeRemoved
     | NodesDraining
     | NodesMoved
     | BatchesLeased

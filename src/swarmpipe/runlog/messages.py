@@ -61,6 +61,7 @@ class ReplicaStatus(Message, frozen=True):
     is_confirmed: bool = True  # False until it shows that the supervisor's replies reach it
     is_drained: bool = False
     is_paused: bool = False  # It accepted no work when it last held the latest step, whatever its condition is.
+    release: str = ""  # as the worker reports it
 
 
 class StageTraffic(Message, frozen=True):

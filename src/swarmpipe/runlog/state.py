@@ -30,7 +30,15 @@ from swarmpipe.runlog.period_ends import PeriodEnds
 from swarmpipe.runlog.progress import LossPoint, Progress, StepPoint, append_point
 from swarmpipe.runlog.tables import Table
 
+INACTIVITY_S = 24 * 3600  # A node without work in the steps of this duration does not count against a limit.
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
+
+
+def describe_node_limit(account: str, max_node_count: int) -> str:
+    return (
+        f"account {account!r} has reached its limit of {max_node_count} active machines; "
+        "`swarmpipe volunteer machines` lists them, and `swarmpipe volunteer remove-machine` removes one"
+    )
 
 
 class StageState(msgspec.Struct):
@@ -72,6 +80,8 @@ class RunState(msgspec.Struct):
     open_appeal_ids: set[int] = set()
     invites: Table[bytes, InviteRecord] = msgspec.field(default_factory=Table)
     revoked_invite_ids: set[bytes] = set()
+    removed_node_ids: set[int] = set()
+    admission_steps: Table[int, int] = msgspec.field(default_factory=Table)  # by node id
     batches: BatchTable = msgspec.field(default_factory=BatchTable)
     penalties: PenaltyTable = msgspec.field(default_factory=PenaltyTable)
     phase: RunPhase = "training"
@@ -254,7 +264,38 @@ class RunState(msgspec.Struct):
             )
         if self.is_revoked(node_id):
             return f"the invite of node {node_id} was revoked, and a new invite needs an empty --directory"
-        return ""
+        if node_id in self.removed_node_ids:
+            return f"node {node_id} was removed from its account; join with an empty --directory"
+        return self._get_surplus_rejection(node_id)
+
+    def _get_surplus_rejection(self, node_id: int) -> str:
+        """An inactive node needs room in its account. If too many return at once, the oldest ones stay."""
+        account = self.accounts.get_account(name := self.nodes[node_id].account)
+        if not 0 < account.max_node_count < len(account.node_ids) or self.is_trusted(node_id):
+            return ""
+        node_ids = [item for item in self.list_active_ids(name) if not self.is_retired(item)]
+        index = node_ids.index(node_id) if node_id in node_ids else len(node_ids)
+        return describe_node_limit(name, account.max_node_count) if index >= account.max_node_count else ""
+
+    def is_retired(self, node_id: int) -> bool:
+        return node_id in self.removed_node_ids or self.is_revoked(node_id)
+
+    def list_active_ids(self, account: str) -> list[int]:
+        """Return the nodes that count against a limit. An open check always counts, so no new key can evade it."""
+        min_step, node_ids = self.step - INACTIVITY_S / self.config.optimizer.step_interval_s, []
+        for node_id in self.accounts.get_account(account).node_ids:
+            balance = self.ledger.read_balance(node_id)
+            is_recent = max(balance.last_work_step, self.admission_steps.read_value(node_id)) >= min_step
+            if node_id not in self.flags and (balance.open_checks or (is_recent and not self.is_retired(node_id))):
+                node_ids.append(node_id)
+        return node_ids
+
+    def get_limit_rejection(self, account: str, max_node_count: int, pending_count: int = 0) -> str:
+        """Return why the account has no room for another node after pending_count admissions, or ""."""
+        free_count = max_node_count - pending_count
+        has_room = len(self.accounts.get_account(account).node_ids) < free_count  # This avoids a scan.
+        has_room = has_room or len(self.list_active_ids(account)) < free_count
+        return "" if has_room else describe_node_limit(account, max_node_count)
 
     def get_suspension_end(self, account: str) -> int:
         return self.accounts.get_account(account).compute_suspension_end(self.config.verification.holding_steps)
@@ -345,6 +386,9 @@ class RunState(msgspec.Struct):
                 for node in entry.nodes:
                     self.nodes[node.node_id], self.node_ids[node.public_key] = node, node.node_id
                     self.accounts.open_account(node.account).node_ids.append(node.node_id)
+                    self.admission_steps[node.node_id] = self.step
+            case entries.NodeRemoved():
+                self.removed_node_ids.add(entry.node_id)
             case entries.NodesDraining():
                 continued = {n: step for n, step in self.drain_end_steps.items() if n in entry.node_ids}
                 self.drain_end_steps = continued | {n: continued.get(n, entry.until_step) for n in entry.node_ids}
@@ -473,7 +517,8 @@ class RunState(msgspec.Struct):
     def _add_invites(self, invites: Sequence[InviteRecord]) -> None:
         for invite in invites:
             self.invites[invite.invite_id] = invite
-            self.accounts.open_account(invite.account)
+            account = self.accounts.open_account(invite.account)
+            account.max_node_count = max(account.max_node_count, invite.max_node_count)
 
     def _apply_flags(self, flags: Sequence[Flag], unix_time: float, is_late: bool) -> None:
         for flag in flags:

@@ -185,7 +185,7 @@ class Worker:
         )
         self.endpoint.register(AccessList, lambda _, message: self.endpoint.set_access_list(message), ["coordinator"])
         self.endpoint.register(ConfirmRunning, lambda *_: None, ["coordinator"])
-        self.session = Session(self.endpoint, identity.coordinators, identity.incarnation)
+        self.session = Session(self.endpoint, identity.coordinators, identity.incarnation, settings.release)
         self._receipts = ReceiptFile(settings.directory)
         self.session.get_receipt = lambda: self._receipts.receipt
         self.node_id = self.events.node_id = credentials.peer.node_id

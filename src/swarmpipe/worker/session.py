@@ -40,7 +40,10 @@ MAX_BACKOFF_S = 4.0
 
 
 class Session:
-    def __init__(self, endpoint: Endpoint, coordinators: Sequence[Contact], incarnation: int) -> None:
+    def __init__(
+        self, endpoint: Endpoint, coordinators: Sequence[Contact], incarnation: int, release: str = ""
+    ) -> None:
+        self._release = release
         self.endpoint = endpoint
         self.coordinators = list(coordinators)
         self.incarnation = incarnation
@@ -256,9 +259,8 @@ class Session:
                 task.cancel()
 
     def _create_registration(self, contact: Contact) -> Register:
-        return Register(
-            contact, self.incarnation, self._entry_count, self.get_last_update(), self.get_receipt(), self._process_id
-        )
+        history = self._entry_count, self.get_last_update(), self.get_receipt()
+        return Register(contact, self.incarnation, *history, self._process_id, self._release)
 
     def _read_reply(self, task: asyncio.Task[RegisterReply]) -> RegisterReply:
         try:

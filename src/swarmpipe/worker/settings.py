@@ -24,6 +24,7 @@ class WorkerSettings:
     precision: Precision | None = None  # None: the run's arithmetic on a CPU, and the fastest on a GPU
     forfeits_audits: bool = False  # It signs a Forfeit for each held check that the directory cannot answer.
     is_audit_only: bool = False  # it only serves the evidence of its open audits, and downloads nothing
+    release: str = ""  # the version that the lab counts this worker under
     is_verbose: bool = False
 
     # Only a trusted invite may choose these.

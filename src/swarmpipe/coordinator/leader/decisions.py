@@ -112,9 +112,8 @@ class Leader:
         if request.account and (rejection := find_account_name_rejection(request.account)):
             return rejection
         account = self.state.accounts.resolve_name(request.account or invite.account)
-        if self.state.accounts.get_account(account).unflagged_count + pending_count >= invite.max_node_count:
-            return f"account {account!r} has reached its limit of {invite.max_node_count} machines"
-        return self.state.get_account_rejection(account)
+        rejection = self.state.get_limit_rejection(account, invite.max_node_count, pending_count)
+        return rejection or self.state.get_account_rejection(account)
 
     def propose_admissions(self, requests: Sequence[JoinRequest], now: float) -> entries.NodesAdmitted | None:
         loads = self._rebalancer.measure_stages(now)

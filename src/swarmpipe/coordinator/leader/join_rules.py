@@ -53,7 +53,5 @@ def find_directory_rejection(state: RunState, invite: InviteRecord, request: Joi
     verify_join_request(request)
     if node := state.nodes.get(state.node_ids.get(request.public_key, -1)):
         return find_rejoin_rejection(state, node, request) or state.get_rejection(node.node_id)
-    is_full = state.accounts.get_account(invite.account).unflagged_count >= invite.max_node_count
-    if is_full and not invite.is_trusted:  # A trusted invite may name another account.
-        return f"account {invite.account!r} has reached its limit of {invite.max_node_count} machines"
-    return ""
+    # A trusted invite may name another account.
+    return "" if invite.is_trusted else state.get_limit_rejection(invite.account, invite.max_node_count)

@@ -293,6 +293,7 @@ class SupervisorService:
                 raise UnavailableError(f"{exclusion}; keep it running until it has answered its open audits")
             return messages.RegisterReply(rejection=exclusion)
         view = supervisor.register(contact, host_id, message.incarnation, message.last_update)
+        supervisor.stage.members[node.node_id].release = message.release
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
         config, access_list = redact_accounts(state.config, node.account), self._endpoint.access.access_list
         return messages.RegisterReply(

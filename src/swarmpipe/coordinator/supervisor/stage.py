@@ -214,12 +214,11 @@ class Supervisor:
             self.claims.handle_step_saved()
             stage.offenses.handle_step_saved()
         self._is_roster_changed |= isinstance(entry, entries.NodesDraining)
-        if isinstance(
-            entry, entries.NodesFlagged | entries.NodesConvicted | entries.NodesMoved | entries.InviteRevoked
-        ):
+        if isinstance(entry, entries.MembershipEntry | entries.StepSaved):  # A step can make a node active again.
             for node_id in list(stage.members):
                 if state.get_rejection(node_id) or state.nodes[node_id].stage_index != stage.stage_index:
                     self.remove_member(node_id, "dismissed")
+        if isinstance(entry, entries.MembershipEntry):
             self.audits.follow_log()
         if entries.list_flags(entry):
             self._handle_flags()

@@ -56,6 +56,7 @@ def describe_replicas(
             member.is_confirmed,
             member.is_drained,
             member.is_paused,
+            release=member.release,
         )
         for member in members
     ]

@@ -18,7 +18,7 @@ The waits for one node have a budget of one interval in 64 steps, and those for 
 
 **Failed attempt.** Suspending a node whose screens are often unserved remains, but was too slow by itself. The figures "before" include it.
 
-**Open.** In runs of 100 s, the margin is small. Seed 9500031, the only failure among 52 new seeds, ends 0.027 nats above its control.
+**Open.** In runs of 100 s, the margin is small. Seed 9500031, the only failure among 52 new seeds, ended 0.027 nats above its control. With the check table of 0.6.0 it ends 0.006 above, and is a regular test; I did not bisect the change. The forger of seed 20350, which withholds its evidence, still enters 11 steps (`tests/known_bugs/test_bounded_damage.py`).
 With rounds that start during timely screens, which was not kept, 9300351 and 9400767 ended at 0.024 and 0.022, although each saved at most one step less than its control.
 
 **What cannot be fixed.** An update is stale if its suspect is not cleared by its last cutoff. Until the verdict, the supervisor cannot tell a slow honest suspect from a forger that delays its evidence.
@@ -27,4 +27,4 @@ Saving the update would save a disputed value, keeping it would break promise 2,
 **Cost.** An honest node that has used up its budget loses an update whose screen is still late at its last cutoff, and its consumers lose theirs if it is a suspect then.
 With 15% of the uplinks of `strategies.toml` at 8 Mbps, 8.1% of the honest hops were unpaid, against 16.2% before (simulated, one run each, between which other fixes landed too).
 
-**Test.** `tests/verification/test_suspect_delay.py`, and the three seeds in `tests/testbed/test_suspect_damage.py`.
+**Test.** `tests/verification/test_suspect_delay.py`, and the four seeds in `tests/testbed/test_suspect_damage.py`.

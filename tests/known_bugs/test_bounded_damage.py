@@ -7,10 +7,10 @@ from swarmpipe.testbed.simulation.settings import sample_settings
 
 
 @pytest.mark.known_bug
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="damage-2: a short run can exceed the loss bound")
-def test_cheater_that_restarts_at_its_checks_stays_within_the_loss_bound():
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a forger that withholds its evidence enters 11 steps")
+def test_forger_that_avoids_its_checks_enters_few_steps():
     with create_pool(1) as pool:
-        outcome = pool.apply(try_simulation, [sample_settings(9500031)])
-    if isinstance(outcome, str) and "the loss at equal tokens" not in outcome:
+        outcome = pool.apply(try_simulation, [sample_settings(20350)])
+    if isinstance(outcome, str) and "saved a forged" not in outcome:
         pytest.fail(outcome)
     assert not isinstance(outcome, str)

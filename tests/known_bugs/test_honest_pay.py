@@ -31,7 +31,7 @@ def mark_open(reason, strict=True):
 
 def simulate_run(directory, scenario):
     with create_pool(1) as pool:
-        pool.apply(simulate_quietly, (scenario, directory))
+        pool.apply(simulate_quietly, (scenario, directory, False))
     report_run(directory)
     return summarize_run(directory)
 

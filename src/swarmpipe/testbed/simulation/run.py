@@ -16,6 +16,7 @@ from swarmpipe.testbed import history
 from swarmpipe.testbed.checker.check import examine_run
 from swarmpipe.testbed.checker.findings import Findings
 from swarmpipe.testbed.simulation.boundary import BoundaryOracle
+from swarmpipe.testbed.simulation.cpu_limit import enforce_cpu_limit
 from swarmpipe.testbed.simulation.environment import replace_environment
 from swarmpipe.testbed.simulation.faults import FaultInjector
 from swarmpipe.testbed.simulation.nodes import create_invites, prepare_directory, run_node
@@ -81,7 +82,8 @@ class Simulation:
         scheduler = self.world.scheduler
         with replace_environment(self.world):
             try:
-                yield
+                with enforce_cpu_limit():
+                    yield
             except Exception as error:
                 description = " ".join([repr(error), *getattr(error, "__notes__", ())])
                 seed = self.settings.scenario.seed

@@ -16,6 +16,21 @@ def rotate_heads(config, heads):
     return torch.cat([rotated.real, rotated.imag], -1)
 
 
+def apply_experts(model, rows, router, gate_up, down):
+    """Compute every expert, and mask the inactive ones. Hooks add the load-balancing gradient."""
+    logits = rows @ router.T
+    ranks = logits.detach().argsort(dim=-1, descending=True, stable=True).argsort(-1)
+    is_active = ranks < model.active_expert_count
+    scales = logits.masked_fill(~is_active & model.is_routing_normalized, -torch.inf).softmax(-1) * is_active
+    loads = is_active.double().mean((0, 1)) * model.expert_count / model.active_expert_count
+    leaf, weights = logits.detach().requires_grad_(), []
+    (balance_gradient,) = torch.autograd.grad((leaf.softmax(-1) * loads).sum(), leaf)
+    scales.register_hook(lambda gradient: weights.append((gradient * scales.detach()).abs().sum(-1, keepdim=True)))
+    logits.register_hook(lambda gradient: gradient + model.balance_weight * weights[0] * balance_gradient)
+    gate, up = (rows @ gate_up.T).unflatten(-1, (model.expert_count, 2, -1)).unbind(-2)
+    return (functional.silu(gate) * up * scales[..., None] * model.routing_scale).flatten(-2) @ down
+
+
 def apply_block(config, rows, matrices, index):
     def get_matrix(name):
         return matrices.get(f"model.layers.{index}.{name}.weight", 0)
@@ -35,6 +50,9 @@ def apply_block(config, rows, matrices, index):
     attended = (scores.masked_fill(is_future, -torch.inf).softmax(-1) @ values).transpose(1, 2).flatten(2)
     rows = rows + attended @ get_matrix("self_attn.o_proj").T
     normalized = normalize_rows(config, rows, get_matrix("post_attention_layernorm"))
+    if config.model.expert_count:
+        names = "mlp.gate", "mlp.experts.gate_up_proj", "mlp.experts.down_proj"
+        return rows + apply_experts(config.model, normalized, *map(get_matrix, names))
     gate, up, down = (get_matrix(f"mlp.{name}_proj") for name in ("gate", "up", "down"))
     return rows + (functional.silu(normalized @ gate.T) * (normalized @ up.T)) @ down.T
 

@@ -21,6 +21,7 @@ NEW_BLOCK = {
     "initial_residual_scale": 1,
     "initial_head_scale": 1,
 }
+EXPERTS = {"expert_count": 8, "active_expert_count": 3}  # of width 22 in `tiny`
 
 
 def list_builds(precision):

@@ -15,7 +15,7 @@ from swarmpipe.model.evaluation import compute_heldout_loss
 from swarmpipe.model.export import export_model
 from swarmpipe.model.layout import create_layout
 from swarmpipe.runtime.errors import UserError
-from tests.model.stages import NEW_BLOCK, create_weights
+from tests.model.stages import EXPERTS, NEW_BLOCK, create_weights
 
 TEXT = "def größe(x) :\n\treturn x  + 1 , '<0x41> 語' . \x00\n"
 
@@ -41,12 +41,15 @@ def export_random_model(output_directory, tokenizer=None, **overrides):
         NEW_BLOCK | {"query_key_norm": False},
         {"head_count": 3},
         {"head_count": 3, "query_key_norm": True},
+        EXPERTS,
+        NEW_BLOCK | {"expert_count": 11, "active_expert_count": 1},
     ],
 )
 def test_transformers_loads_the_export_with_the_same_loss(tmp_path, overrides):
     config, get_weights = export_random_model(tmp_path, **overrides)
     model, loading = AutoModelForCausalLM.from_pretrained(tmp_path, output_loading_info=True)
     assert not any(loading.values())
+    assert (type(model).__name__ == "Qwen3MoeForCausalLM") == ("expert_count" in overrides)
     tokens = np.random.default_rng(0).integers(config.model.vocabulary_size, size=(3, 129))
     with torch.no_grad():
         actual = model(torch.from_numpy(tokens), labels=torch.from_numpy(tokens)).loss.item()

@@ -52,6 +52,8 @@ def resolve_config(base_directory, **values):
         {"max_shard_size": "100KB", "dtype": torch.float16},
         {"architecture": "Qwen3"},
         {"architecture": "Qwen3", "head_dim": 32},
+        {"architecture": "Qwen3Moe", "num_experts": 6, "num_experts_per_tok": 2, "moe_intermediate_size": 24},
+        {"architecture": "Qwen3Moe", "num_experts": 20, "norm_topk_prob": True, "moe_intermediate_size": 16},
         {"head_dim": 8},
         {"architecture": "Mistral", "sliding_window": None, "num_attention_heads": 6},
     ],

@@ -56,6 +56,8 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
             matches = difflib.get_close_matches(key, RUN_KEYS, n=1)
             raise UserError(f"[run] has unknown key {key!r}" + (f"; did you mean {matches[0]!r}?" if matches else ""))
     preset = {"gradient_dither": GRADIENT_DITHER, **PRESETS[model]}
+    if "expert_count" in values:
+        preset |= {"query_key_norm": True} if values["expert_count"] else {"active_expert_count": 0}
     try:
         base_values = {**PLACEHOLDER_VALUES, **preset}
         config = RunConfig({**base_values, **values})

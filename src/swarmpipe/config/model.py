@@ -21,6 +21,11 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     initial_head_scale: Positive = 1.0
     width: Count
     feed_forward_width: Count
+    expert_count: Annotated[int, Meta(ge=0, le=1024)] = 0  # They divide feed_forward_width equally; 0 is a dense model.
+    active_expert_count: Index = 0  # of each token
+    normalize_routing: bool | None = None  # None: true, except for one active expert, whose router would not learn
+    expert_output_scale: Positive | None = None  # None: such that a uniform router gives each active expert the scale 1
+    balance_weight: Annotated[float, Meta(ge=0, le=10)] = 0.05  # native/experts.h defines it
     head_width: Count
     head_count: Count | None = None  # of the queries; None: width / head_width
     key_value_head_count: Count | None = None  # None: one for each query head
@@ -50,6 +55,41 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
             raise ValueError(f"head_width={self.head_width} must divide by 16 with query_key_norm=true")
         if self.block_count is not None and self.block_count < self.stage_count:
             raise ValueError(f"block_count={self.block_count} must be at least stage_count={self.stage_count}")
+        if self.expert_count or self.active_expert_count:
+            self._validate_experts()
+
+    def _validate_experts(self) -> None:
+        if not 1 <= self.active_expert_count <= self.expert_count:
+            raise ValueError(
+                f"active_expert_count={self.active_expert_count} must be from 1 to expert_count={self.expert_count}"
+            )
+        if self.feed_forward_width % self.expert_count:
+            raise ValueError(
+                f"expert_count={self.expert_count} must divide feed_forward_width={self.feed_forward_width}"
+            )
+        if not self.query_key_norm:
+            raise ValueError(f"expert_count={self.expert_count} needs query_key_norm=true, to export as Qwen3Moe")
+
+    @property
+    def expert_width(self) -> int:
+        return self.feed_forward_width // max(1, self.expert_count)
+
+    @property
+    def active_width(self) -> int:
+        """The part of feed_forward_width that one token uses."""
+        return self.expert_width * max(1, self.active_expert_count)
+
+    @property
+    def is_routing_normalized(self) -> bool:
+        """Whether the router's softmax covers only a token's active experts."""
+        return self.active_expert_count > 1 if self.normalize_routing is None else self.normalize_routing
+
+    @property
+    def routing_scale(self) -> float:
+        """Multiplies the router's softmax. An export multiplies the down projections instead."""
+        return self.expert_output_scale or (
+            self.active_expert_count if self.is_routing_normalized else self.expert_count
+        )
 
     @property
     def query_width(self) -> int:

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-STAGE_COUNTS = {"20b": 24}  # of the presets that are named after their total size
+STAGE_COUNTS = {"20b": 24, "20b-moe": 24}  # of the presets that are named after their total size
 PRESETS: dict[str, dict[str, Any]] = {
     "tiny": {
         "width": 64,
@@ -66,4 +66,11 @@ PRESETS: dict[str, dict[str, Any]] = {
         "published_vocabulary_bits": 2,
         "snapshot_steps": 48,  # journal/disk-wear.md
     },
+}
+PRESETS["20b-moe"] = PRESETS["20b"] | {  # journal/experts.md compares other shapes.
+    "width": 3072,
+    "feed_forward_width": 40960,
+    "expert_count": 40,
+    "active_expert_count": 6,
+    "key_value_head_count": 8,
 }

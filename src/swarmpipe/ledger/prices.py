@@ -14,11 +14,12 @@ def compute_hop_price(config: RunConfig, initial_config: RunConfig, stage_index:
     One credit is a hop through blocks_per_stage blocks, with the microbatch that the run was created with.
     Recomputation is not paid, since it depends on the worker's memory and nobody can verify it.
     """
-    from swarmpipe.model.layout import create_layout, get_block_indices  # The ledger's commands start without numpy.
+    # The ledger's commands start without numpy.
+    from swarmpipe.model.layout import count_active_parameters, create_layout, get_block_indices
 
     layout, block_count = create_layout(config, stage_index), len(get_block_indices(config, stage_index))
     head_products = config.model.vocabulary_size * config.model.width  # For each token; the embedding is a lookup.
-    block_parameters = (layout.parameter_count - head_products * (layout.is_first or layout.is_last)) / block_count
+    block_parameters = (count_active_parameters(layout) - head_products * layout.is_last) / block_count
 
     def count_block_products(config: RunConfig) -> float:
         attention_products = config.model.sequence_length * config.model.width  # Attention is causal.

@@ -14,6 +14,7 @@ from safetensors.numpy import save_file
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.manifest import TOKENIZER_NAME, StoredTokenizer
 from swarmpipe.data.tokenizer_export import export_tokenizer
+from swarmpipe.model.checkpoint_tensors import list_checkpoint_tensors
 from swarmpipe.model.layout import StageLayout, create_layout, get_block_indices
 from swarmpipe.model.source_metadata import SourceMetadata
 from swarmpipe.runtime.arrays import Floats
@@ -28,6 +29,7 @@ from swarmpipe.storage.files import (
     write_durably,
 )
 
+EXPERT_ALIGNMENT = 8  # `transformers` fails on experts of another width, so they get hidden units of zeros
 STAGING_DIRECTORY_NAME = ".unfinished-export"
 MOVED_NAMES_FILE_NAME = ".moved-names"
 # Files that an export writes, and those that `transformers` may prefer to them.
@@ -165,9 +167,10 @@ def _write_shard(layout: StageLayout, weights: Floats, path: Path) -> dict[str, 
     tensors = {
         name: np.ones(config.model.width, np.float32) for name in norm_names + layout.is_last * ["model.norm.weight"]
     }
-    for matrix in layout.matrices:
-        values = weights[matrix.start : matrix.stop]
-        tensors[matrix.name] = 1 + values if matrix.kind == "gain" else values.reshape(matrix.row_count, -1)
+    for name, values, offset, factor in list_checkpoint_tensors(layout, weights):
+        if ".experts." in name and (padding := (0, -config.model.expert_width % EXPERT_ALIGNMENT))[1]:
+            values = np.pad(values, ((0, 0), padding) if "down_proj" in name else (padding, (0, 0)))
+        tensors[name] = np.ascontiguousarray(offset + factor * values if offset or factor != 1 else values)
     save_file(tensors, path, metadata={"format": "pt"})
     return {name: tensor.nbytes for name, tensor in tensors.items()}
 
@@ -185,9 +188,18 @@ def _create_model_config(config: RunConfig, end_token_id: int | None, source_con
     # Qwen3 is Llama with that norm. Mistral without a window is Llama, but its heads need not divide the width.
     architecture = "Qwen3" if config.model.query_key_norm else "Mistral" if config.model.width % head_count else "Llama"
     architecture = source_config.get("model_type", architecture).capitalize()
+    experts = {
+        "architectures": ["Qwen3MoeForCausalLM"],
+        "model_type": "qwen3_moe",
+        "num_experts": config.model.expert_count,
+        "num_experts_per_tok": config.model.active_expert_count,
+        "moe_intermediate_size": config.model.expert_width + -config.model.expert_width % EXPERT_ALIGNMENT,
+        "norm_topk_prob": config.model.is_routing_normalized,
+    }
     return {
         "architectures": [f"{architecture}ForCausalLM"],
         "model_type": architecture.lower(),
+        **(experts if config.model.expert_count else {}),
         "vocab_size": config.model.vocabulary_size,
         "hidden_size": config.model.width,
         "intermediate_size": config.model.feed_forward_width,

@@ -137,10 +137,13 @@ class IntegerLinear:
     def create_terms(self, matrices: Sequence[Matrix], row_count: int) -> GradientTerms:
         return _IntegerTerms(self._operations, {matrix: self._row_ranges[matrix] for matrix in matrices}, row_count)
 
-    def _multiply(self, values: Floats, direction: Direction) -> Floats:
+    def get_weights(self, direction: Direction) -> IntegerOperand:
         if self._unloaded_starts:
             raise ValueError(f"first_row={min(self._unloaded_starts)} from {self.matrices[0].name} on is not loaded")
-        left, weights = self._operations.create_operand(*values.shape), self._weights[direction]
+        return self._weights[direction]
+
+    def _multiply(self, values: Floats, direction: Direction) -> Floats:
+        left, weights = self._operations.create_operand(*values.shape), self.get_weights(direction)
         left.store_values(values)
         product = POOL.allocate_floats(len(values), weights.index_count)
         left.multiply_into(product, weights, accumulate=False)

@@ -26,6 +26,21 @@ def join_columns(parts: Sequence[A]) -> A:
     return parts[0] if len(parts) == 1 else cast(A, np.hstack(parts))
 
 
+def view_chunk(rows: Array, chunk: Chunk) -> Array:
+    """Return [sequences, the chunk's tokens, columns] of the rows of whole sequences."""
+    return rows.reshape(chunk.sequence_count, chunk.token_count, -1)[:, chunk.start : chunk.stop]
+
+
+def assign_chunk(operations: Operations, target: Array, chunk: Chunk, rows: Array) -> None:
+    """Set the chunk's part of the rows of whole sequences."""
+    if chunk.is_whole:
+        operations.assign_array(target, rows)
+        return
+    sequences = rows.reshape(chunk.sequence_count, chunk.stop - chunk.start, -1)
+    for part, values in zip(view_chunk(target, chunk), sequences, strict=True):
+        operations.assign_array(part, values)
+
+
 @functools.cache
 def _get_zero_indices(count: int) -> Indices:
     return np.zeros(count, np.int64)

@@ -18,7 +18,10 @@ PACKED_TRACE_BITS = 7  # of a value in native/traces.h, with its share of the ce
 
 @dataclass(frozen=True, slots=True)
 class Matrix:
-    """A row-major [output, input] matrix at parameters[start:stop]. name is its key in a Hugging Face Llama."""
+    """A row-major [output, input] matrix at parameters[start:stop]. name is its key in a Hugging Face Llama.
+
+    A matrix of experts has one band of rows for each, with a row for each hidden unit: gate | up, or down transposed.
+    """
 
     name: str
     start: int
@@ -29,6 +32,10 @@ class Matrix:
 
     def __hash__(self) -> int:
         return self.start
+
+    @property
+    def has_experts(self) -> bool:
+        return ".experts." in self.name
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,7 +60,7 @@ class Tile:
 
 @dataclass(frozen=True, slots=True)
 class StageLayout:
-    """In order: the embedding; q, k, v, o, gate, up, down and the gains of each block; the head's gain; the head."""
+    """In order: the embedding; each block's attention, feed-forward matrices and gains; the head's gain; the head."""
 
     config: RunConfig
     stage_index: int
@@ -140,9 +147,12 @@ def get_attention_state_size(layout: StageLayout) -> int:
 def get_trace_size(layout: StageLayout) -> int:
     """Return the bytes of the intermediate values of one microbatch that its backward pass needs."""
     model = layout.config.model
-    column_count = _count_head_columns(layout.config) + model.query_width + 2 * (model.width + model.feed_forward_width)
+    column_count = _count_head_columns(layout.config) + model.query_width + 2 * (model.width + model.active_width)
     packed_bytes = column_count * PACKED_TRACE_BITS // 8 + 5 * 4  # Each of the five arrays has a scale for each row.
-    return _count_rows(layout) * (packed_bytes if model.arithmetic == "int8" else 4 * column_count)
+    if model.active_width % 8:  # Such a width is not packed.
+        packed_bytes += 2 * model.active_width * (32 - PACKED_TRACE_BITS) // 8
+    routing_bytes = 4 * model.expert_count + 12 * model.active_expert_count
+    return _count_rows(layout) * ((packed_bytes if model.arithmetic == "int8" else 4 * column_count) + routing_bytes)
 
 
 def get_logits_size(layout: StageLayout) -> int:
@@ -153,16 +163,29 @@ def get_logits_size(layout: StageLayout) -> int:
 
 def get_deferred_size(layout: StageLayout) -> int:
     """Return the bytes that one microbatch holds from its backward pass until its weight gradient is added."""
-    config = layout.config
+    config, model = layout.config, layout.config.model
+    # With experts, the router keeps these columns, and the experts' own operands are floats until they are grouped.
+    feed_forward_columns = model.width + (model.expert_count or model.width + 3 * model.feed_forward_width)
     count = _count_rows(layout) * (
-        _count_head_columns(config)
-        + config.model.query_width
-        + 4 * config.model.width
-        + 3 * config.model.feed_forward_width
+        _count_head_columns(config) + model.query_width + 2 * model.width + feed_forward_columns
     )
-    count += layout.is_last * config.microbatch_tokens * (config.model.width + config.model.vocabulary_size)
-    embedding_bytes = layout.is_first * 4 * config.microbatch_tokens * config.model.width
-    return count * (1 if config.model.arithmetic == "int8" else 4) + embedding_bytes
+    count += layout.is_last * config.microbatch_tokens * (model.width + model.vocabulary_size)
+    operand_count = bool(model.expert_count) * _count_rows(layout) * (2 * model.width + 3 * model.active_width)
+    expert_bytes = operand_count * (2 if model.arithmetic in ("bf16", "int8") else 4)
+    embedding_bytes = layout.is_first * 4 * config.microbatch_tokens * model.width
+    return count * (1 if model.arithmetic == "int8" else 4) + expert_bytes + embedding_bytes
+
+
+def count_active_parameters(layout: StageLayout) -> int:
+    """Return the parameters that multiply each token. The embedding is only a lookup."""
+    model = layout.config.model
+    return sum(
+        matrix.column_count * matrix.row_count * model.active_width // model.feed_forward_width
+        if matrix.has_experts
+        else matrix.column_count * matrix.row_count
+        for matrix in layout.matrices
+        if matrix.kind != "embedding"
+    )
 
 
 def count_parameters(config: RunConfig) -> int:
@@ -181,7 +204,7 @@ def create_initial_weights(layout: StageLayout) -> Floats:
         integers = np.frombuffer(stream.digest(2 * tile.size, seek=2 * (tile.start - matrix.start)), "<i2")
         values = weights[tile.start : tile.stop]
         np.add(integers, np.float32(0.5), out=values)
-        values *= np.float32(_get_initial_rms(layout.config, tile) * math.sqrt(3) / 2**15)
+        values *= np.float32(_get_initial_rms(layout.config, tile, matrix) * math.sqrt(3) / 2**15)
     return weights
 
 
@@ -194,7 +217,7 @@ def _count_head_columns(config: RunConfig) -> int:
     return config.model.query_width + 2 * config.model.key_value_width
 
 
-def _get_initial_rms(config: RunConfig, tile: Tile) -> float:
+def _get_initial_rms(config: RunConfig, tile: Tile, matrix: Matrix) -> float:
     if tile.kind == "embedding":
         return config.model.initial_embedding_rms
     block_scale = config.model.initial_residual_scale if tile.is_residual_output else config.model.initial_input_scale
@@ -203,7 +226,8 @@ def _get_initial_rms(config: RunConfig, tile: Tile) -> float:
         "head": config.model.initial_head_scale,
         "gain": 0.0,
     }
-    return scales[tile.kind] / math.sqrt(3 * tile.column_count)
+    input_count = config.model.active_width if matrix.has_experts and tile.is_residual_output else tile.column_count
+    return scales[tile.kind] / math.sqrt(3 * input_count)
 
 
 def _list_shapes(config: RunConfig, stage_index: int) -> list[tuple[str, int, int, MatrixKind]]:
@@ -217,9 +241,13 @@ def _list_shapes(config: RunConfig, stage_index: int) -> list[tuple[str, int, in
             row_count = config.model.key_value_width if projection in "kv" else config.model.query_width
             shapes.append((f"{prefix}.self_attn.{projection}_proj.weight", row_count, width, "block"))
         shapes.append((f"{prefix}.self_attn.o_proj.weight", width, config.model.query_width, "block"))
-        shapes.append((f"{prefix}.mlp.gate_proj.weight", hidden_width, width, "block"))
-        shapes.append((f"{prefix}.mlp.up_proj.weight", hidden_width, width, "block"))
-        shapes.append((f"{prefix}.mlp.down_proj.weight", width, hidden_width, "block"))
+        if config.model.expert_count:
+            shapes.append((f"{prefix}.mlp.gate.weight", config.model.expert_count, width, "block"))  # the router
+            shapes.append((f"{prefix}.mlp.experts.gate_up_proj.weight", 2 * hidden_width, width, "block"))
+            shapes.append((f"{prefix}.mlp.experts.down_proj.weight", hidden_width, width, "block"))
+        else:
+            shapes += [(f"{prefix}.mlp.{name}_proj.weight", hidden_width, width, "block") for name in ("gate", "up")]
+            shapes.append((f"{prefix}.mlp.down_proj.weight", width, hidden_width, "block"))
         if config.model.norm_gains:
             shapes += [(f"{prefix}.{name}_layernorm.weight", 1, width, "gain") for name in ("input", "post_attention")]
         if config.model.query_key_norm:

@@ -53,7 +53,7 @@ class NativeOperations:
 
     def __init__(self, precision: Precision, instruction_set: str, thread_count: int = 1) -> None:
         self.arithmetic: Arithmetic = precision
-        self._thread_count = thread_count
+        self.thread_count = thread_count
         self.kernels = load_kernels(instruction_set)
         self._is_bfloat16 = precision != "fp32"
         self.is_recordable = precision != "int8" and thread_count == 1  # int8 passes also compute with numpy.
@@ -147,7 +147,7 @@ class NativeOperations:
         self._multiply_into(accumulator, left, right, accumulate=True)
 
     def create_operand(self, index_count: int, depth: int, role: Role = "left") -> IntegerOperand:
-        return IntegerOperand(self.kernels, self._thread_count, index_count, depth, role)
+        return IntegerOperand(self.kernels, self.thread_count, index_count, depth, role)
 
     def normalize(self, inputs: Floats, gains: Floats, epsilon: float, outputs: Floats | None = None) -> Floats:
         outputs = POOL.allocate_floats(*inputs.shape) if outputs is None else outputs
@@ -194,13 +194,25 @@ class NativeOperations:
         self._map_rows(self.kernels.differentiate_gate, projections, gradient)
         return gradient, projections
 
+    def apply_expert_gate(self, projections: Floats, scales: Floats) -> Floats:
+        hidden = POOL.allocate_floats(len(projections), projections.shape[1] // 2)
+        self._map_rows(self.kernels.apply_expert_gate, projections, scales, hidden)
+        return hidden
+
+    def differentiate_expert_gate(
+        self, projections: Floats, gradient: Floats, scales: Floats
+    ) -> tuple[Floats, Floats, Floats]:
+        scale_terms = np.empty_like(scales)
+        self._map_rows(self.kernels.differentiate_expert_gate, projections, scales, gradient, scale_terms)
+        return gradient, projections, scale_terms
+
     def compute_cross_entropy(self, logits: Floats, targets: Indices, scale: float) -> tuple[Floats, Floats]:
         losses = np.empty(len(logits), np.float32)
         self._map_rows(self.kernels.compute_cross_entropy, logits, targets, losses, numbers=(scale,))
         return losses, logits
 
     def _map_ranges(self, kernel: Callable[..., None], get_arguments: GetArguments, rows: NDArray[Any]) -> None:
-        run_ranges(kernel, get_arguments, len(rows), VALUE_WORK * rows.size, self._thread_count, GAIN_SUM_ROWS)
+        run_ranges(kernel, get_arguments, len(rows), VALUE_WORK * rows.size, self.thread_count, GAIN_SUM_ROWS)
 
     def _map_rows(self, kernel: Callable[..., None], *arrays: NDArray[Any], numbers: tuple[float, ...] = ()) -> None:
         self._map_ranges(kernel, lambda start, stop: (*[array[start:stop] for array in arrays], *numbers), arrays[0])
@@ -209,7 +221,7 @@ class NativeOperations:
         def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
             return values[start * TRACE_ROWS : stop * TRACE_ROWS], trace.data[start:stop]
 
-        run_ranges(kernel, get_arguments, len(trace.data), VALUE_WORK * values.size, self._thread_count)
+        run_ranges(kernel, get_arguments, len(trace.data), VALUE_WORK * values.size, self.thread_count)
 
     @count_time("attention")
     def _map_head_groups(self, kernel: Callable[..., None], chunk: Chunk, head_width: int, *arrays: Floats) -> None:
@@ -219,7 +231,7 @@ class NativeOperations:
         def get_arguments(start: int, stop: int) -> tuple[Any, ...]:
             return *arrays, chunk.sequence_count, chunk.start, head_width, self._is_bfloat16, start, stop
 
-        run_ranges(kernel, get_arguments, group_count, 2 * rows.size * chunk.stop, self._thread_count)
+        run_ranges(kernel, get_arguments, group_count, 2 * rows.size * chunk.stop, self.thread_count)
 
     @count_time("products")
     def _multiply_into(self, target: Floats, left: Floats, right: Weights, *, accumulate: bool) -> None:
@@ -231,4 +243,4 @@ class NativeOperations:
             return *operands, accumulate, self._is_bfloat16
 
         work = len(left) * right.size
-        run_ranges(self.kernels.multiply, get_arguments, max(target.shape), work, self._thread_count, MIN_BAND_SIZE)
+        run_ranges(self.kernels.multiply, get_arguments, max(target.shape), work, self.thread_count, MIN_BAND_SIZE)

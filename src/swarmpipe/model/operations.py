@@ -99,5 +99,13 @@ class Operations(Protocol):
     def differentiate_gate(self, projections: Array, gradient: Array) -> tuple[Array, Array]:
         """Return apply_gate(projections) and the gradient of projections. May overwrite both arguments."""
 
+    def apply_expert_gate(self, projections: Array, scales: Floats) -> Array:
+        """Return apply_gate(projections), of any width, with each row times its scale."""
+
+    def differentiate_expert_gate(
+        self, projections: Array, gradient: Array, scales: Floats
+    ) -> tuple[Array, Array, Floats]:
+        """Like differentiate_gate, and also return the gradient of log(scales)."""
+
     def compute_cross_entropy(self, logits: Array, targets: Indices, scale: float) -> tuple[Floats, Array]:
         """Return each row's loss and the gradient of scale * sum(losses). May overwrite logits."""

@@ -1,4 +1,4 @@
-"""The shape, weights and vocabulary of a Hugging Face Llama or Qwen3 model, from which a run can start."""
+"""The shape, weights and vocabulary of a Hugging Face Llama, Qwen3 or Qwen3Moe model, from which a run can start."""
 
 import contextlib
 import json
@@ -18,6 +18,7 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.manifest import BYTE_VOCABULARY_SIZE, TOKENIZER_NAME
 from swarmpipe.data.model_tokenizer import ResolvedTokenizer, read_tokenizer_file, resolve_tokenizer
 from swarmpipe.data.tokenizer_artifact import compute_tokenizer_digest
+from swarmpipe.model.checkpoint_tensors import list_checkpoint_tensors
 from swarmpipe.model.layout import StageLayout, count_parameters, create_layout
 from swarmpipe.model.source_metadata import FILE_PATTERNS, SourceMetadata
 from swarmpipe.runtime.arrays import Floats
@@ -65,7 +66,7 @@ class _Rope(msgspec.Struct, forbid_unknown_fields=True):
 class _ModelFile(msgspec.Struct):
     """config.json. Each Literal is the only value that the block implements."""
 
-    model_type: Literal["llama", "mistral", "qwen3"]
+    model_type: Literal["llama", "mistral", "qwen3", "qwen3_moe"]
     vocab_size: Count
     hidden_size: Count
     intermediate_size: Count
@@ -92,6 +93,14 @@ class _ModelFile(msgspec.Struct):
     quantization_config: None = None
     transformers_weights: None = None  # another file of weights
     configuration_files: None = None  # other files in place of this one
+    # Only qwen3_moe has these.
+    num_experts: Count = 128
+    num_local_experts: Count | None = None  # its name since transformers 5
+    num_experts_per_tok: Count = 8
+    moe_intermediate_size: Count = 768
+    norm_topk_prob: bool = False
+    decoder_sparse_step: Literal[1] = 1
+    mlp_only_layers: Annotated[list[int], msgspec.Meta(max_length=0)] | None = None
 
     def __post_init__(self) -> None:
         if self.attention_bias or self.mlp_bias or self.use_sliding_window:
@@ -101,7 +110,7 @@ class _ModelFile(msgspec.Struct):
         # Qwen3 ignores the key without use_sliding_window, and Mistral has a window by default.
         has_window = self.model_type == "mistral" if self.sliding_window is msgspec.UNSET else self.sliding_window
         covers_context = (self.sliding_window or 0) >= (self.max_position_embeddings or math.inf)
-        if has_window and not covers_context and self.model_type != "qwen3":
+        if has_window and not covers_context and not self.model_type.startswith("qwen3"):
             raise ValueError("sliding_window must be null, or at least max_position_embeddings")
         if self.model_type == "qwen3":
             self.head_dim = self.head_dim or QWEN3_DEFAULT_HEAD_WIDTH
@@ -131,13 +140,22 @@ class PretrainedModel:
     def get_shape(self) -> dict[str, Any]:
         """Return the run keys that the model determines."""
         file = self._file
+        expert_count = file.num_local_experts or file.num_experts
+        experts = {
+            "feed_forward_width": expert_count * file.moe_intermediate_size,
+            "expert_count": expert_count,
+            "active_expert_count": file.num_experts_per_tok,
+            "normalize_routing": file.norm_topk_prob,
+            "expert_output_scale": 1.0,
+        }
+        dense = {"feed_forward_width": file.intermediate_size, "expert_count": 0, "active_expert_count": 0}
         return {
             "width": file.hidden_size,
-            "feed_forward_width": file.intermediate_size,
+            **(experts if file.model_type == "qwen3_moe" else dense),
             "head_width": file.head_dim or file.hidden_size // file.num_attention_heads,
             "head_count": file.num_attention_heads,
             "key_value_head_count": file.num_key_value_heads or file.num_attention_heads,
-            "query_key_norm": file.model_type == "qwen3",
+            "query_key_norm": file.model_type.startswith("qwen3"),
             "norm_gains": True,
             "norm_epsilon": file.rms_norm_eps,
             "block_count": file.num_hidden_layers,
@@ -147,7 +165,8 @@ class PretrainedModel:
     def get_defaults(self) -> dict[str, Any]:
         """Return defaults of run keys. Updates have unit RMS, so the rates follow the RMS of the weights."""
         file = self._file
-        weights = self._read_tensor(f"model.layers.{file.num_hidden_layers // 2}.mlp.up_proj.weight")
+        module = "mlp.experts.0" if file.model_type == "qwen3_moe" else "mlp"
+        weights = self._read_tensor(f"model.layers.{file.num_hidden_layers // 2}.{module}.up_proj.weight")
         rate = float(f"{RATE_PER_WEIGHT_RMS * math.sqrt(np.square(weights).mean(dtype=np.float64)):.2g}")
         # As in `transformers`, the older key replaces the newer one unless it is empty.
         rope = file.rope_parameters if file.rope_scaling in (None, _Rope()) else file.rope_scaling
@@ -159,13 +178,12 @@ class PretrainedModel:
         """Return a stage's flat parameters. A tied head starts as a copy of the embedding, and then trains alone."""
         weights = np.empty(layout.parameter_count, np.float32)
         is_tied = self._file.tie_word_embeddings and HEAD_NAME not in self._tensor_paths
-        for matrix in layout.matrices:
-            values = self._read_tensor(EMBEDDING_NAME if is_tied and matrix.kind == "head" else matrix.name)
-            shape = (matrix.column_count,) if matrix.kind == "gain" else (matrix.row_count, matrix.column_count)
+        for name, target, offset, factor in list_checkpoint_tensors(layout, weights):
+            values, shape = self._read_tensor(EMBEDDING_NAME if is_tied and name == HEAD_NAME else name), target.shape
             with self._report_errors():
                 if values.shape != shape or not np.isfinite(values).all():
-                    raise ValueError(f"{matrix.name} has shape={values.shape}; expected finite values of shape={shape}")
-            weights[matrix.start : matrix.stop] = values - 1 if matrix.kind == "gain" else values.reshape(-1)
+                    raise ValueError(f"{name} has shape={values.shape}; expected finite values of shape={shape}")
+            np.divide(values - offset, factor, out=target)
         return weights
 
     def read_metadata(self) -> SourceMetadata:
@@ -175,8 +193,10 @@ class PretrainedModel:
 
     def check_tensor_names(self, config: RunConfig) -> None:
         """Refuse a tensor that the run would drop. The rotary frequencies of old checkpoints follow from rope_theta."""
-        layouts = (create_layout(config, index) for index in range(config.model.stage_count))
-        unused_names = self._tensor_paths.keys() - {matrix.name for layout in layouts for matrix in layout.matrices}
+        unused_names = set(self._tensor_paths)
+        for layout in (create_layout(config, index) for index in range(config.model.stage_count)):
+            placeholder = np.broadcast_to(np.float32(0), layout.parameter_count)
+            unused_names -= {tensor.name for tensor in list_checkpoint_tensors(layout, placeholder)}
         if names := sorted(name for name in unused_names if not name.endswith("rotary_emb.inv_freq")):
             raise UserError(
                 f"cannot use initial_weights={self.location}: the architecture in its config.json has no tensor "

@@ -95,6 +95,8 @@ def record_pass(model: StageModel) -> Callable[[bool], StagePass] | None:
     operations = model.operations
     if not (isinstance(operations, NativeOperations) and operations.is_recordable):
         return None
+    if model.layout.config.model.expert_count:  # Their calls depend on the routing.
+        return None
     (phases, slots), (other_phases, _) = (_record_phases(model, operations) for _ in range(2))
     # The buffers that two passes share are the weights and other constants.
     slots += [(Base.ABSOLUTE, array) for phase in other_phases for call in phase for array in call.arrays]

@@ -7,6 +7,7 @@ from typing import Literal
 from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import Block
+from swarmpipe.model.expert_matrix import ExpertMatrix
 from swarmpipe.model.hardware import configure_process, create_operations, select_precision
 from swarmpipe.model.integer_linear import DIRECTIONS, Direction, IntegerLinear, create_linear
 from swarmpipe.model.integer_operands import BLOCK_DEPTH
@@ -68,7 +69,7 @@ class StageExecutor:
     def load_tiles(self, read_tile: Callable[[Tile], Floats], directions: Sequence[Direction] = DIRECTIONS) -> None:
         """read_tile must be thread-safe. Until the next load, passes may run only in these directions."""
         for matrix, layer in self._layers.items():
-            if isinstance(layer, IntegerLinear):
+            if isinstance(layer, IntegerLinear | ExpertMatrix):
                 is_loss_head = matrix.kind == "head" and "forward" in directions  # forward_loss differentiates it
                 layer.start_load(DIRECTIONS if is_loss_head else directions)
         visit_tiles(lambda tile: self.load_tile(tile, read_tile(tile)), self.layout.tiles)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from swarmpipe.model.accumulator import Accumulator
-from swarmpipe.model.block import AttentionState, Block, Trace
+from swarmpipe.model.block import Block, BlockState, Trace
 from swarmpipe.model.integer_linear import Linear
 from swarmpipe.model.integer_operands import BLOCK_DEPTH
 from swarmpipe.model.layers import Embedding, Norm, join_columns
@@ -58,7 +58,7 @@ class StagePass:
         self._token_count = token_count
         self._keeps_traces = keeps_traces
         self._gradients = WeightGradients(accumulator)
-        self._states = [AttentionState() for _ in model.blocks]
+        self._states = [BlockState() for _ in model.blocks]
         self._latest_chunk: Chunk | None = None
         self._open_chunks: list[_OpenChunk] = []
         self._losses: list[Floats] = []
@@ -127,7 +127,7 @@ class StagePass:
         if self._open_chunks[-1].chunk is self._latest_chunk:
             for item in self._open_chunks:
                 for block, trace, state in zip(model.blocks, item.traces, self._states, strict=True):
-                    block.restore_heads(trace, item.chunk, state)
+                    block.restore_state(trace, item.chunk, state)
         open_chunk = self._open_chunks.pop()
         chunk, gradient = open_chunk.chunk, open_chunk.gradient
         if output_gradient is not None:

@@ -142,6 +142,16 @@ class TorchOperations:
         torch.mul(gradient, silu, out=up)
         return hidden, projections
 
+    def apply_expert_gate(self, projections: Tensor, scales: Floats) -> Tensor:
+        return self.apply_gate(projections) * self.import_array(scales[:, None])
+
+    def differentiate_expert_gate(
+        self, projections: Tensor, gradient: Tensor, scales: Floats
+    ) -> tuple[Tensor, Tensor, Floats]:
+        column = self.import_array(scales[:, None])
+        hidden, projections = self.differentiate_gate(projections, gradient * column)
+        return hidden.mul_(column), projections, self.export_array((hidden * gradient).sum(1))
+
     def compute_cross_entropy(self, logits: Tensor, targets: Indices, scale: float) -> tuple[Floats, Tensor]:
         positions = torch.arange(len(logits), device=self._device), torch.from_numpy(targets).to(self._device)
         log_probabilities = logits.log_softmax(1)

@@ -3,7 +3,8 @@
 #include "cholesky.h"
 #include "component_codec.h"
 #include "cpu_features.h"
-#include "integer_matmul.h"
+#include "expert_products.h"
+#include "experts.h"
 #include "noise_gradient.h"
 #include "programs.h"
 #include "tensor_decoder.h"
@@ -20,4 +21,6 @@ DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiat
               METHOD(sum_row_squares), METHOD(encode_factor), METHOD(decode_factor), METHOD(invert_factor),
               METHOD(find_principal_axes), METHOD(encode_components), METHOD(decode_components),
               METHOD(pack_trace), METHOD(unpack_trace), METHOD(gather_rows), METHOD(normalize_gradient),
-              METHOD(run_program))
+              METHOD(route_tokens), METHOD(differentiate_routing), METHOD(group_slots), METHOD(apply_expert_gate),
+              METHOD(differentiate_expert_gate), METHOD(quantize_groups), METHOD(multiply_groups),
+              METHOD(accumulate_groups), METHOD(run_program))

@@ -31,7 +31,7 @@ DERIVED_KEYS = (
 )
 KEY_DESCRIPTIONS = {
     "Model": {
-        "model": "The preset that supplies the defaults below: tiny, small, medium or 20b.",
+        "model": "The preset that supplies the defaults below: tiny, small, medium, 20b or 20b-moe.",
         "stage_count": "Pipeline stages, 2 to 256. Each needs workers on at least 3 hosts.",
         "seed": "Fixes the initial weights and the order of the data.",
         "initial_weights": "A Hugging Face Llama model to continue; `init --initial-weights` shows the defaults.",
@@ -42,6 +42,11 @@ KEY_DESCRIPTIONS = {
         "vocabulary_size": "At least the dataset's.",
         "width": "Hidden size; a multiple of 16 and, without head_count, of head_width.",
         "feed_forward_width": "SwiGLU hidden size; a multiple of 16.",
+        "expert_count": "Experts of a block, which divide feed_forward_width equally; 0 is a dense model.",
+        "active_expert_count": "Experts that each token uses.",
+        "normalize_routing": "The router's softmax covers only the active experts. Unset: unless there is just one.",
+        "expert_output_scale": "Multiplies the router's softmax. Unset: the number of experts that it covers.",
+        "balance_weight": "Of the load-balancing gradient, relative to the router's own gradient.",
         "head_width": "Size of one attention head; even.",
         "head_count": "Query heads. Unset: width / head_width.",
         "key_value_head_count": "Key and value heads, for grouped-query attention. Unset: one for each query head.",

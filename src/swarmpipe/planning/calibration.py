@@ -21,7 +21,7 @@ from swarmpipe.runtime.errors import UserError
 
 WARMUP_FRACTION = 0.25  # of the run's duration; windows and step intervals are still adapting
 MIN_STEP_COUNT = 4  # after the warm-up
-SHAPE_KEYS = ("width", "feed_forward_width", "sequence_length")
+SHAPE_KEYS = ("width", "feed_forward_width", "expert_count", "active_expert_count", "sequence_length")
 PASS_KINDS = ("forward", "backward")
 KERNELS = ("products", "attention", "other_kernels")  # the categories of core_s that a kept pass has
 

@@ -6,7 +6,13 @@ from dataclasses import dataclass
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
-from swarmpipe.model.layout import StageLayout, create_layout, get_published_size, get_quantized_size
+from swarmpipe.model.layout import (
+    StageLayout,
+    count_active_parameters,
+    create_layout,
+    get_published_size,
+    get_quantized_size,
+)
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, get_checked_steps
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 from swarmpipe.verification.memory import estimate_check_bytes
@@ -46,9 +52,8 @@ def count_hop_passes(layout: StageLayout, kept_fraction: float) -> float:
 def count_pass_operations(layout: StageLayout) -> float:
     """Return the FLOP of one forward pass."""
     config, model = layout.config, layout.config.model
-    multiplied_count = sum(matrix.stop - matrix.start for matrix in layout.matrices if matrix.kind != "embedding")
     attention_count = count_blocks(layout) * model.sequence_length * model.query_width
-    return 2 * config.microbatch_tokens * (multiplied_count + attention_count)
+    return 2 * config.microbatch_tokens * (count_active_parameters(layout) + attention_count)
 
 
 def count_hop_operations(layout: StageLayout, kept_fraction: float = 0.0) -> float:

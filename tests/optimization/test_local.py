@@ -5,7 +5,6 @@ from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.local import (
-    MAX_WEIGHTED_HOP_COUNT,
     combine_updates,
     compute_local_tile,
     encode_local_update,
@@ -13,6 +12,7 @@ from swarmpipe.optimization.local import (
     sum_updates,
 )
 from swarmpipe.optimization.schedule import MIN_RATE_FACTOR, get_local_rate, get_rate_factor, get_tile_rate_ratio
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS
 from swarmpipe.runtime.errors import ProtocolError
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2, "tile_rows": 48, "update_bits": 8, "offset_bits": 8})
@@ -71,8 +71,8 @@ def test_local_weights_without_an_offset_are_a_copy_of_the_saved_weights():
     assert not np.shares_memory(values, saved)
 
 
-def test_update_weight_is_bounded():
-    assert get_update_weight(1) < get_update_weight(MAX_WEIGHTED_HOP_COUNT) == get_update_weight(10**6)
+def test_update_weight_follows_the_hops_of_the_largest_update():
+    assert get_update_weight(MAX_UPDATE_HOPS) == 2 * get_update_weight(MAX_UPDATE_HOPS // 4)
 
 
 def test_each_hop_has_the_same_weight_in_a_sum_of_uneven_updates():

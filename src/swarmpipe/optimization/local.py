@@ -12,7 +12,6 @@ from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.optimization.schedule import get_local_rate
 from swarmpipe.runtime.arrays import Floats, Payload, Sums
 
-MAX_WEIGHTED_HOP_COUNT = 64  # bounds the share of one replica in a step
 OFFSET_TERM_WEIGHT = 2.0  # for any hop count, since gradient delay, and not noise, limits the local step
 MAX_OFFSET_RMS = 8.0  # of a tile, for each unit of its terms' weights; a true term has unit RMS in each matrix
 MAX_BLOCK_OFFSET_RMS = 3.0  # the rows of a block are more even than those of a vocabulary
@@ -20,7 +19,7 @@ MAX_BLOCK_OFFSET_RMS = 3.0  # the rows of a block are more even than those of a 
 
 def get_update_weight(hop_count: int) -> float:
     """Return the weight of a unit-RMS update; the sum of hop_count noisy gradients has about this relative norm."""
-    return math.sqrt(min(hop_count, MAX_WEIGHTED_HOP_COUNT))
+    return math.sqrt(hop_count)
 
 
 def encode_local_update(layout: StageLayout, accumulator: Sums) -> Iterator[bytes]:

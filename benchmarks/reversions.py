@@ -8,7 +8,6 @@ faults and mutation can find it. With --scripts-only, a fault that is named afte
 
 import argparse
 import contextlib
-import dataclasses
 import functools
 import itertools
 import sys
@@ -24,7 +23,7 @@ from swarmpipe.coordinator.audit import check_table
 from swarmpipe.coordinator.audit.screening import Screens
 from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.coordinator.offenses import OffenseTracker
-from swarmpipe.coordinator.supervisor import aggregators, grants, holders
+from swarmpipe.coordinator.supervisor import grants, holders
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
@@ -43,6 +42,7 @@ from swarmpipe.testbed.simulation.settings import SimulationSettings, list_strat
 from swarmpipe.verification import updates, verifier
 from swarmpipe.worker import context
 from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.averaging.tile_states import TileStates
 from swarmpipe.worker.pipeline import hop_inputs, trainer
 from swarmpipe.worker.pipeline.rejections import Rejections
 from swarmpipe.worker.process import Worker
@@ -94,12 +94,8 @@ def forget_offenses(kinds, original, tracker, kind, *arguments):
         original(tracker, kind, *arguments)
 
 
-async def pass_every_tile(original, context, task):
+async def pass_every_tile(*_):
     return None
-
-
-def assign_no_backup(original, *arguments):
-    return dataclasses.replace(original(*arguments), backup_target=None)
 
 
 def allow_one_more_step(original, version, step, max_staleness):
@@ -160,7 +156,7 @@ REVERSIONS: dict[str, list[Patch]] = {
         (check_table, "get_next_state", pass_unanswered_check),
     ],
     "power_cut_voids_credit": [(EvidenceStore, "_sync_bundles", do_nothing)],
-    "no_state_backup": [(aggregators, "TileAssignment", assign_no_backup)],
+    "no_state_backup": [(TileStates, "store", pass_every_tile)],
     "restarted_worker_is_idle": [(Worker, "_start_replica", restart_sequences)],
     "unanswered_screen": [(Screens, "continue_exactly", do_nothing)],
     "branch_on_reason": [(Screens, "_select_task", branch_on_reason)],

@@ -34,9 +34,11 @@ def test_dataset_without_usable_heldout_data_is_refused(tmp_path, dataset):
 
 def test_template_describes_every_key():
     described_keys = {key for descriptions in KEY_DESCRIPTIONS.values() for key in descriptions}
-    assert described_keys == set(RUN_KEYS) - {"initial_weights_roots", "initial_weights_metadata"}, (
-        "update operations/run_template.py"
-    )
+    assert described_keys == set(RUN_KEYS) - {
+        "initial_weights_roots",
+        "initial_weights_metadata",
+        "emulated_size_ratio",
+    }, "update operations/run_template.py"
 
 
 @pytest.mark.parametrize("model", PRESETS)

@@ -80,13 +80,20 @@ class ScriptedMember:
         digest = root if contributor_ids else EMPTY_DIGEST
         return AggregateStatement(plan.round_id, 1, index, contributor_ids, root, parent_root, root, digest)
 
+    def fetch_parent(self, duty):
+        """Return whether this member has the parent state afterwards."""
+        if any(self.stage.members[node_id].serves_state(duty.parent_root) for node_id in duty.source_ids):
+            self.roots.add(duty.parent_root)
+        return duty.parent_root in self.roots or not duty.source_ids
+
+    def serves_state(self, root):
+        return root in self.roots
+
     def handle_plan(self, plan):
-        if statements := [self.create_statement(plan, index) for index in self.list_own_indices(plan)]:
+        if own_indices := self.list_own_indices(plan):
+            statements = [self.create_statement(plan, i) for i in own_indices if self.fetch_parent(plan.tiles[i])]
             self.send(messages.TilesAggregated(plan.round_id, list(map(self.signer.sign, statements))))
-            for statement in statements:
-                self.roots.add(statement.state_root)
-                if backup_id := plan.tiles[statement.tile_index].backup_id:
-                    self.send_backup(self.stage.members[backup_id], statement.state_root)
+            self.roots.update(statement.state_root for statement in statements)
 
     def handle_assignment(self, assignment):
         """Answer the replays of a round, and ignore the sampled checks."""
@@ -101,21 +108,14 @@ class ScriptedMember:
 
     def report_replay(self, signed, outcome):
         statement, witness = signed.read(AggregateStatement), b"witness" * (outcome == "passed")
-        if witness and not statement.parent_state_root:
-            self.hold_backup(statement.state_root)
+        if witness:
+            self.roots.add(statement.state_root)
         attestation = self.signer.sign(Attestation(signed.compute_id(), witness))
         report = AuditReport(get_replay_id(signed), 1, Verdict(outcome, witness=witness), attestation)
         self.stage.supervisor.audits.handle(self.node_id, report)
 
     def handle_tiles_due(self):
         pass
-
-    def send_backup(self, target, root):
-        target.hold_backup(root)
-
-    def hold_backup(self, root):
-        self.roots.add(root)
-        self.send(messages.StatesHeld(list(self.roots)))
 
     def handle_result(self, result):
         self.send(messages.StepStored(result.round_id, WEIGHTS.root, result.revision))
@@ -180,13 +180,19 @@ class ScriptedStage:
         """Return the saved records. The other stage saves an empty one."""
         records = []
         for _ in range(step_count):
-            records.append(record := self.prepare_record())
-            assert find_blocker(self.state, self.prepared) == ""
-            other = entries.StageRecord(0, record.step, b"", b"", b"", [], [], b"", [], entries.AuditOutcomes())
-            flags = list(self.state.convictions.values())
-            entry = entries.StepSaved(record.step, [], 0.0, 1.0, TICK_S, 0.01, late_flags=flags)
-            self.apply_entry(entry, [other, record])
+            assert self.prepare_record()
+            records.append(self.commit_record())
         return records
+
+    def commit_record(self):
+        record = self.record
+        assert find_blocker(self.state, self.prepared) == ""
+        other = entries.StageRecord(0, record.step, b"", b"", b"", [], [], b"", [], entries.AuditOutcomes())
+        entry = entries.StepSaved(
+            record.step, [], 0.0, 1.0, TICK_S, 0.01, late_flags=list(self.state.convictions.values())
+        )
+        self.apply_entry(entry, [other, record])
+        return record
 
     def submit_update(self, node_id, sequence, version, valid_count=0):
         """valid_count of its hops did not cross UPSTREAM_ID."""

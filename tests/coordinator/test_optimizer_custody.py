@@ -10,7 +10,8 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, StatesHeld
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
-from tests.coordinator.scripted_stage import LAYOUT, UPSTREAM_ID, ScriptedMember, ScriptedStage
+from tests.coordinator.scripted_stage import LAYOUT, UPSTREAM_ID, ScriptedStage
+from tests.coordinator.test_tile_replays import pass_referee_replays
 
 
 @pytest.fixture
@@ -68,11 +69,12 @@ def test_replica_that_is_about_to_move_hands_its_tiles_over(stage):
     assert all(tile.aggregator_id != 100 for tile in save_continuous_step(stage).tiles)
 
 
-@pytest.mark.parametrize(("has_backups", "expected_step_count"), [(True, DRAIN_STEPS), (False, MAX_DRAIN_STEPS)])
-def test_move_waits_for_a_backup_but_not_forever(monkeypatch, has_backups, expected_step_count):
+@pytest.mark.parametrize(("has_auditors", "expected_step_count"), [(True, DRAIN_STEPS), (False, MAX_DRAIN_STEPS)])
+def test_move_waits_for_a_second_copy_but_not_forever(monkeypatch, has_auditors, expected_step_count):
     stage = ScriptedStage()
-    for member in () if has_backups else stage.members.values():
-        member.hold_backup = lambda root: None
+    if not has_auditors:
+        pass_referee_replays(stage)
+        monkeypatch.setattr("swarmpipe.coordinator.audit.check_table.select_peer", lambda *_: 0)
     stage.save_steps(2)
     stage.state.training_s = 1e9
     monkeypatch.setattr(rebalancing, "plan_moves", lambda *_: {100: 0})
@@ -143,35 +145,46 @@ def test_loss_of_the_latest_state_is_counted_as_a_rollback_and_of_all_copies_as_
     assert (get_lineage(stage).rollback_count, get_lineage(stage).reset_count) == (1, 1)
 
 
-def test_backup_that_takes_longer_than_a_step_still_prevents_a_reset():
-    stage, backups = ScriptedStage(), []
-    for member in stage.members.values():
-        member.send_backup = lambda target, root: backups.append((stage.state.step, target, root))
-    stage.save_steps(4)
-    for _, target, root in (backup for backup in backups if backup[0] == 0):
-        target.hold_backup(root)
+@pytest.mark.parametrize(("member_count", "max_redrawn_share"), [(3, 0.25), (6, 0.5), (20, 1.0)])
+def test_auditors_change_within_the_budget_for_states_and_no_tile_keeps_one_for_long(member_count, max_redrawn_share):
+    stage, redrawn_counts = ScriptedStage(member_count), Counter()
+    stage.save_steps(3)
+    for _ in range(40):
+        stage.prepare_record()
+        current = stage.supervisor.round
+        redrawn = [index for index, item in enumerate(current.assignments) if not item.auditor]
+        assert {current.assignments[index].owner for index in redrawn} == set(current.list_owners())
+        assert len(redrawn) <= max_redrawn_share * len(LAYOUT.tiles)
+        assert all(item.parent_root in item.auditor.state_roots for item in current.assignments if item.auditor)
+        redrawn_counts.update(redrawn)
+        stage.commit_record()
+    assert len(redrawn_counts) == len(LAYOUT.tiles)
+
+
+def test_replica_cannot_become_the_auditor_of_a_tile_by_claiming_its_state():
+    stage = ScriptedStage(member_count=4)
+    previous = stage.save_steps(3)[-1].tiles
+    stage.members[100].roots.update(tile.state_root for tile in previous)
+    stage.members[100].register()
+    stage.prepare_record()
+    auditors = stage.supervisor.round.replays.auditors
+    assert auditors and all(
+        item.node_id in (previous[index].backup_holder_id, previous[index].state_holder_id)
+        for index, item in auditors.items()
+    )
+
+
+def test_state_that_the_referee_has_replayed_falls_back_to_the_previous_auditors_copy(stage):
+    pass_referee_replays(stage)
+    stage.members[100].get_replay_outcome = lambda verifier_id: None
+    (record,) = stage.save_steps()
+    assert {tile.backup_holder_id for tile in record.tiles if tile.aggregator_id == 100} == {0}
     stage.supervisor.remove_member(100, "disconnected")
     stage.save_steps()
     assert get_lineage(stage).reset_count == 0 < get_lineage(stage).rollback_count
 
 
-def test_slow_backup_is_not_repeated_and_is_named_once_it_arrives(stage):
-    backups = []
-    for member in stage.members.values():
-        member.send_backup = lambda target, root: backups.append((target, root))
-    index = max(LAYOUT.tiles, key=lambda tile: get_state_size(tile)).index
-    for _ in range(8):
-        (record,) = stage.save_steps()
-        if (tile := record.tiles[index]).pending_root:
-            break
-    (target,) = [target for target, root in backups if root == tile.pending_root]
-    assert all(root != tile.state_root for _, root in backups)
-    target.hold_backup(tile.pending_root)
-    stage.supervisor.remove_member(tile.aggregator_id, "disconnected")
-    assert stage.save_steps()[0].tiles[index].parent_state_root == tile.pending_root
-
-
-def test_states_survive_the_crash_of_an_aggregator_and_its_backup_holder(stage):
+def test_states_survive_the_crash_of_an_aggregator_and_its_auditor(stage):
     stage.save_steps(8)
     tile = get_lineage(stage).tiles[0]
     for node_id in (tile.aggregator_id, tile.backup_holder_id):
@@ -220,20 +233,18 @@ def test_aggregator_cannot_reset_a_state(stage):
     assert skipped and all(tile.state_root == old.state_root for tile, old in skipped)
 
 
-@pytest.mark.parametrize("method_name", ["send_backup", "hold_backup"])
-def test_replica_that_blocks_backups_alone_is_penalized(stage, method_name):
-    setattr(stage.members[100], method_name, lambda *_: None)
-    stage.save_steps(8)
-    assert stage.list_offenses() == {(100, "aggregating")}
-    assert get_lineage(stage).reset_count == 0
-
-
-def test_replica_that_withholds_its_backups_from_one_target_cannot_frame_it():
-    stage = ScriptedStage(member_count=4)
-    stage.members[100].send_backup = lambda target, root: target.node_id == 101 or target.hold_backup(root)
-    stage.members[101].send_backup = lambda target, root: target.node_id == 100 or target.hold_backup(root)
-    stage.save_steps(60)
-    assert not stage.list_offenses()
+def test_holders_that_withhold_their_states_cost_a_moved_tile_one_step(stage):
+    for node_id in (100, 101, 102):
+        stage.supervisor.remove_member(node_id, "disconnected")
+        stage.save_steps(2)
+    stage.members[100].roots.clear()
+    for member in stage.members.values():
+        member.serves_state = lambda root: False
+    stage.members[100].register()
+    first, second = stage.save_steps(2)
+    omitted_indices = [index for index, tile in enumerate(first.tiles) if not tile.aggregator_id]
+    assert omitted_indices and all(second.tiles[index].aggregator_id for index in omitted_indices)
+    assert (get_lineage(stage).reset_count, get_lineage(stage).rollback_count) == (0, 0)
 
 
 def test_flag_discards_every_state_of_its_node_s_stage(stage):
@@ -267,21 +278,8 @@ def test_flag_of_a_node_without_saved_work_keeps_the_states(stage):
     save_continuous_step(stage)
 
 
-def test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit(monkeypatch):
-    stage, pending_backups, create_heartbeat = ScriptedStage(), [], ScriptedMember.create_heartbeat
-
-    def send_backup_slowly(member, target, root):
-        pending_backups.append((stage.context.now + 0.4, member, target, root))
-
-    def deliver_due_backups(member):
-        while pending_backups and pending_backups[0][0] <= stage.context.now:
-            _, sender, target, root = pending_backups.pop(0)
-            if sender.node_id in stage.context.members:
-                target.hold_backup(root)
-        return create_heartbeat(member)
-
-    monkeypatch.setattr(ScriptedMember, "send_backup", send_backup_slowly)
-    monkeypatch.setattr(ScriptedMember, "create_heartbeat", deliver_due_backups)
+def test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit():
+    stage = ScriptedStage()
     _, record = stage.save_steps(2)
     stage.supervisor.remove_member(record.tiles[0].aggregator_id, "disconnected")
     stage.save_steps(2)

@@ -7,7 +7,7 @@ import pytest
 from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission
-from swarmpipe.coordinator.supervisor.aggregators import MAX_HANDOVER_ROUND_COUNT, TileCustody
+from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.holders import select_stored_tiles
 from swarmpipe.coordinator.supervisor.partitions import STALLED_STEP_COUNT, PartitionTracker
 from swarmpipe.coordinator.supervisor.round import Round
@@ -146,31 +146,17 @@ def create_stage_with_barred_holder():
     return stage, stage.members[CHEATER_ID]
 
 
-def send_invalid_statement(member, plan):
-    for index in member.list_own_indices(plan)[:1]:
-        statement = member.signer.sign(member.create_statement(plan, index))
-        member.send(messages.TilesAggregated(plan.round_id, [statement, statement]))
-
-
-def test_barred_holder_that_recovers_after_a_failed_round_keeps_its_states():
-    stage, member = create_stage_with_barred_holder()
-    handle_plan = member.handle_plan
-    member.handle_plan = lambda plan: (
-        handle_plan(plan) if stage.list_events("round_restarted") else send_invalid_statement(member, plan)
-    )
-    assert {tile.aggregator_id for tile in stage.save_steps()[0].tiles} == {CHEATER_ID}
+def test_states_of_a_barred_holder_move_to_other_aggregators_at_once():
+    stage, _ = create_stage_with_barred_holder()
+    assert {tile.aggregator_id for tile in stage.save_steps()[0].tiles}.isdisjoint({0, CHEATER_ID})
     assert stage.state.stages[1].optimizer.reset_count == 0
 
 
-@pytest.mark.parametrize("fault", ["silence", "no_backup", "invalid_statement"])
-def test_barred_holder_of_every_state_keeps_its_tiles_for_a_bounded_number_of_rounds(fault):
+def test_barred_holder_that_withholds_every_state_costs_one_round():
     stage, member = create_stage_with_barred_holder()
-    setattr(member, "send_backup" if fault == "no_backup" else "handle_plan", lambda *_: None)
-    if fault == "invalid_statement":
-        member.handle_plan = lambda plan: send_invalid_statement(member, plan)
-    while not {tile.aggregator_id for tile in stage.save_steps()[0].tiles}.isdisjoint({0, CHEATER_ID}):
-        assert len(stage.list_events("round_started")) <= MAX_HANDOVER_ROUND_COUNT
-    assert len(stage.list_events("round_started")) <= MAX_HANDOVER_ROUND_COUNT + 1
+    member.serves_state = lambda root: False
+    assert {tile.aggregator_id for tile in stage.save_steps()[0].tiles}.isdisjoint({0, CHEATER_ID})
+    assert len(stage.list_events("round_started")) == 2 and not stage.list_offenses()
 
 
 def test_replica_that_stores_each_step_late_still_contributes_to_the_next():

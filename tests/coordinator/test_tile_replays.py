@@ -58,11 +58,12 @@ def test_tile_without_a_passed_replay_is_not_saved_and_gets_a_check(stage, outco
 def test_each_tile_of_an_aggregator_needs_a_pass_from_its_assigned_auditor(stage):
     assignments = intercept_assignments(stage)
     assert stage.prepare_record(timeout_s=0.2) is None
-    auditor_id, assignment = assignments[0]
-    first, *others = assignment.task.statement, *assignment.other_statements
-    for signed in others:
-        stage.members[auditor_id].report_replay(signed, "passed")
-    for node_id in stage.members.keys() - dict(assignments).keys():
+    (auditor_id, first), *others = [
+        (node_id, signed) for node_id, item in assignments for signed in (item.task.statement, *item.other_statements)
+    ]
+    for node_id, signed in others:
+        stage.members[node_id].report_replay(signed, "passed")
+    for node_id in stage.members.keys() - {auditor_id}:
         stage.members[node_id].report_replay(first, "passed")
     with pytest.raises(ProtocolError, match="lacks its attestation"):
         stage.supervisor.audits.handle(auditor_id, AuditReport(get_replay_id(first), 1, Verdict("passed")))
@@ -74,27 +75,20 @@ def test_each_tile_of_an_aggregator_needs_a_pass_from_its_assigned_auditor(stage
 def test_referee_replays_the_tiles_that_an_auditor_has_ignored(stage):
     assignments = intercept_assignments(stage)
     assert stage.prepare_record(timeout_s=0.7) is None
-    assert [node_id == REFEREE_ID for node_id, _ in assignments[:2]] == [False, True]
-    for _, assignment in assignments[1:]:
+    assert [node_id == REFEREE_ID for node_id, _ in (assignments[0], assignments[-1])] == [False, True]
+    for assignment in (item for node_id, item in assignments if node_id == REFEREE_ID):
         stage.supervisor.audits.handle(REFEREE_ID, AuditReport(assignment.task_id, 1, Verdict("passed")))
     assert list_aggregator_ids(stage.save_steps()[0]) == stage.members.keys() and not stage.list_offenses()
 
 
-@pytest.mark.parametrize("does_backup_arrive", [False, True])
-def test_first_state_that_the_referee_has_replayed_is_saved_only_with_a_backup(does_backup_arrive):
-    stage, backups = ScriptedStage(), []
-    stage.save_steps()
-    assignments = intercept_assignments(stage)
-    stage.members[SUBJECT_ID].send_backup = lambda target, root: backups.append((target, root))
-    while REFEREE_ID not in dict(assignments):
-        assert stage.prepare_record(timeout_s=0.05) is None
-    for _, assignment in assignments[1:]:
-        stage.supervisor.audits.handle(REFEREE_ID, AuditReport(assignment.task_id, 1, Verdict("passed")))
-    assert stage.prepare_record(timeout_s=0.5) is None
-    for target, root in backups * does_backup_arrive:
-        target.hold_backup(root)
-    assert (SUBJECT_ID in list_aggregator_ids(stage.save_steps()[0])) == does_backup_arrive
-    assert not stage.list_offenses() and not list_checked_ids(stage)
+def test_machines_of_one_account_audit_each_others_tiles_only_if_the_operator_vouches_for_them():
+    stage = ScriptedStage(member_count=6, get_account=lambda node_id: str(min(node_id, 102)))
+    pairs = {(tile.aggregator_id, tile.backup_holder_id) for record in stage.save_steps(8) for tile in record.tiles}
+    assert not any(min(pair) >= 102 for pair in pairs)
+    stage.state.is_trusted = lambda node_id: True
+    for member in stage.members.values():
+        member.register()
+    assert any(min(tile.aggregator_id, tile.backup_holder_id) >= 102 for tile in stage.save_steps(8)[-1].tiles)
 
 
 def test_aggregator_cannot_exclude_relayed_auditors_by_declaring_its_reachability(stage):

@@ -30,4 +30,5 @@ def test_tile_passes_although_its_check_opens_after_the_move_and_is_logged_a_ste
             case.advance_time(1.0)
         case.advance_time(10.0)
         verdicts = [item for item in case.list_events("audit_verdict") if item["subject_id"] == member.node_id]
-    assert [item["outcome"] for item in verdicts if item["kind"] == "check"] == ["passed"] and case.list_losses() == []
+    assert [item["outcome"] for item in verdicts if item["check_id"] == signed.compute_id().hex()] == ["passed"]
+    assert {item["outcome"] for item in verdicts if item["kind"] == "check"} == {"passed"} and case.list_losses() == []

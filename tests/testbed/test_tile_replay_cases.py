@@ -17,10 +17,10 @@ def test_forged_tile_is_never_saved(tmp_path, strategy):
     assert list(case.state.flags) == case.list_cheater_ids() and tiles[-1].aggregator_id
 
 
-def test_first_optimizer_state_is_on_two_disks_at_its_commit_without_any_backup(tmp_path, monkeypatch):
-    monkeypatch.setattr("swarmpipe.worker.averaging.backups.BackupSender.start_backup", lambda *_: None)
+@pytest.mark.parametrize("step_count", [1, 5])
+def test_optimizer_state_is_on_two_disks_at_its_commit(tmp_path, step_count):
     with start_case(tmp_path, "bad_aggregate", RARE_SAMPLES, start_s=1000.0) as case:
-        case.wait_for_steps(1)
+        case.wait_for_steps(step_count)
         for tile in case.state.stages[1].optimizer.tiles:
             pattern = f"optimizer/{tile.state_root.hex()}*"
             assert sum(any(machine.directory.rglob(pattern)) for machine in case.world.workers) >= 2

@@ -109,7 +109,7 @@ def test_convicted_node_stays_a_suspect_until_its_flag_is_logged(harness):
 
 def start_round(harness, contributors):
     plan = mock.Mock(round_id=b"round", contributors=contributors, schedule=mock.Mock(timeout_s=1.0))
-    harness.audits.follow_replays(replays := TileReplays(harness.stage, plan, harness.stage.members, 1e6))
+    harness.audits.follow_replays(replays := TileReplays(harness.stage, plan, harness.stage.members, 1e6, {}))
     return replays
 
 

@@ -33,7 +33,6 @@ from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.errors import RefusedError
-from swarmpipe.worker.averaging.backups import MAX_ROUND_COUNT, BackupPermits
 from swarmpipe.worker.averaging.machine import FetchTile, RoundMachine, ValidateTiles
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
 from swarmpipe.worker.averaging.tile_states import RETAINED_PLAN_COUNT, TileStates
@@ -44,7 +43,7 @@ TILE = LAYOUT.tiles[0]
 NODE_IDS = list(range(100, 100 + len(LAYOUT.tiles)))  # each aggregates one tile
 CONTACTS = [Contact(node_id, "", 1) for node_id in NODE_IDS]
 CONTRIBUTORS = {node_id: [(b"update", 1)] for node_id in NODE_IDS[:5]}
-DUTIES = [TileDuty(node_id, backup_id=100 if node_id == 101 else 0) for node_id in NODE_IDS]
+DUTIES = [TileDuty(node_id) for node_id in NODE_IDS]
 PLAN = RoundPlan(b"round", 1, CONTACTS, CONTRIBUTORS, DUTIES, RoundSchedule(1.0, 1.0, 100.0))
 PUBLISHED = [bytes([index]) for index in range(len(NODE_IDS))]
 RESULT = RoundResult(b"round", 1, 0.1, Blob(PUBLISHED).digests)
@@ -225,21 +224,6 @@ def test_invalid_tile_is_reported_and_never_stored():
     machine.add_published(NODE_IDS[-1], LAST_INDEX, PUBLISHED[-1])
     assert take_after_validation(machine, 2.0, invalid_index=3) == []
     assert machine.take_effects(machine.wake_time) == [TilesMissing(b"round", [3])]
-
-
-def test_backup_is_admitted_once_and_only_as_planned():
-    permits = BackupPermits()
-    permits.add_plan(PLAN, 100)
-    for index in range(MAX_ROUND_COUNT - 1):
-        permits.add_plan(msgspec.structs.replace(PLAN, round_id=bytes([index])), 100)
-    for sender_id, index, reason in [(100, 1, "does not aggregate"), (100, 0, "another backup holder")]:
-        with pytest.raises(ProtocolError, match=reason):
-            permits.admit_backup(PLAN.round_id, sender_id, index)
-    permits.admit_backup(PLAN.round_id, 101, 1)
-    with pytest.raises(UnavailableError, match="already"):
-        permits.admit_backup(PLAN.round_id, 101, 1)
-    permits.add_plan(msgspec.structs.replace(PLAN, round_id=b"latest"), 100)
-    assert not permits.has_round(PLAN.round_id)
 
 
 def test_states_outlast_a_restart_and_are_deleted_once_the_log_stops_naming_them(tmp_path):

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from swarmpipe.config.types import Count, Fraction
+from swarmpipe.config.types import Count, Fraction, Positive
 
 HOLDING_S = 72 * 3600.0
 
@@ -14,4 +14,6 @@ class VerificationConfig(msgspec.Struct, frozen=True, kw_only=True):
     screen_interval_hops: Count = 32  # This is the mean number of hops between random screens.
     probe_rate: Fraction = 0.002
     heldout_token_count: Count | None = None  # of each dataset; None follows the model's size
+    # Each byte of a tile stands for this many when a round chooses its proofs. Only a scenario's [emulation] sets it.
+    emulated_size_ratio: Positive = 1.0
     holding_steps: Count  # create_config derives it from HOLDING_S

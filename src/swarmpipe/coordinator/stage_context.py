@@ -82,6 +82,10 @@ class Member:
     def host_key(self) -> HostKey:
         return self.host_id, self.holder_account
 
+    def add_state(self, root: bytes, byte_count: int) -> None:
+        self.state_roots.add(root)
+        self.state_sizes[root] = byte_count
+
 
 @dataclass(kw_only=True)
 class StageContext:

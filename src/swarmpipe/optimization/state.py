@@ -20,7 +20,6 @@ MAX_SKETCH_RANK = 32
 # Keeps squares and their sums finite in fp32. The outer optimizer applies much tighter bounds before it uses a state.
 MAX_STATE_MAGNITUDE = 1e12
 MAX_BACKUP_FRACTION = 1 / 8  # of a replica's upload for averaging
-MIN_BACKUP_RATE = 1 / 2  # in the same unit, for each step
 
 
 @dataclass
@@ -39,16 +38,11 @@ def get_state_size(tile: Tile) -> int:
 
 
 def get_backup_steps(layout: StageLayout, replica_count: int) -> int:
-    """Return the steps between those backups that take precedence over activations. 20b needs 1 from 45 replicas on."""
+    """Return the mean steps between the transfers of a state to a new auditor. 20b needs 1 from 45 replicas on."""
     state_bytes = sum(map(get_state_size, layout.tiles)) / replica_count
     return layout.config.membership.state_backup_steps or math.ceil(
         state_bytes / (MAX_BACKUP_FRACTION * _get_round_size(layout))
     )
-
-
-def get_transfer_steps(layout: StageLayout, state_bytes: int) -> int:
-    """Return the steps within which a replica must have delivered backups of state_bytes."""
-    return math.ceil(state_bytes / (MIN_BACKUP_RATE * _get_round_size(layout)))
 
 
 def _get_round_size(layout: StageLayout) -> float:

@@ -116,14 +116,6 @@ class FetchPublished(Message, frozen=True):
     digest: Digest
 
 
-class BackUpState(Message, frozen=True):
-    """The outer optimizer state of a tile, from its aggregator to the backup holder. Reply: None."""
-
-    round_id: Digest
-    tile_index: Count
-    state: bytes
-
-
 class FetchChunks(Message, frozen=True):
     """Asks for chunks [start, stop) of a blob. Reply: Chunks, which may hold only a prefix of that range."""
 

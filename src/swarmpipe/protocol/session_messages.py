@@ -225,7 +225,7 @@ class SubmitUpdate(Message, frozen=True):
 
 
 class StatesHeld(Message, frozen=True):
-    """The roots of all optimizer states that the sender holds. Sent in each new session and after each backup."""
+    """The roots of all optimizer states that the sender holds. Sent in each new session and after a deletion."""
 
     roots: Annotated[list[Digest], msgspec.Meta(max_length=1 << 16)]
     sizes: Annotated[list[int], msgspec.Meta(max_length=1 << 16)] = []  # in bytes, in the order of roots
@@ -233,9 +233,8 @@ class StatesHeld(Message, frozen=True):
 
 class TileDuty(Message, frozen=True):
     aggregator_id: int
-    parent_root: bytes = b""  # the optimizer state to start from, which the aggregator holds; none for the zero state
-    backup_id: int = 0  # the replica that gets a copy of the next state, if any
-    is_backup_required: bool = True  # otherwise it may use only idle uplink time
+    parent_root: bytes = b""  # the optimizer state to start from; none for the zero state
+    source_ids: list[int] = []  # the replicas that serve that state, unless the aggregator holds it
     has_inputs: bool = False  # The same session of the aggregator had this tile in the round that this one repeats.
 
 

@@ -59,10 +59,10 @@ class TileRecord(Record, frozen=True):
     state_root: bytes = b""
     state_holder_id: int = 0
     backup_root: bytes = b""  # an earlier state
-    backup_holder_id: int = 0  # 0 until a replica has confirmed that state
+    backup_holder_id: int = 0  # the auditor, which holds state_root too; 0 if a referee replayed the tile
     is_state_reset: bool = False  # this step restarted the optimizer state from zero, because every copy was lost
     parent_state_root: bytes = b""  # what state_root was computed from
-    pending_root: bytes = b""  # a state between backup_root and state_root, whose backup is in transit
+    pending_root: bytes = b""  # a state between backup_root and state_root; only an upgraded record has one
     second_backup_root: bytes = b""  # a state before backup_root that a third replica holds
 
     def list_roots(self, newest_root: bytes | None = None) -> list[bytes]:

@@ -40,5 +40,5 @@ async def verify_tile(context: TaskContext, task: TileTask) -> None:
         return [item.statement for item in inputs if item.statement.signer_id in sampled_ids], state_blob
 
     context.contributions, next_state = await context.replayer.compute(replay_aggregate)
-    if not parent_root and context.materials.store_first_state:
-        await context.materials.store_first_state(next_state)
+    if context.materials.store_state:
+        await context.materials.store_state(next_state)

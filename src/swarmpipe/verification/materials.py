@@ -240,7 +240,7 @@ class Materials:
     # Returns the layout that work of a version was computed with, or raises MissingWeightsError. None: layout.
     select_layout: Callable[[int], StageLayout] | None = None
     account: str = ""  # of the subject; only the referee knows it
-    store_first_state: Callable[[Blob], Awaitable[None]] | None = None  # gets that of a true tile without a parent
+    store_state: Callable[[Blob], Awaitable[None]] | None = None  # gets the next optimizer state of a true tile
     former_grant_keys: Sequence[bytes] = ()  # of the labs before a restore, whose work can still be checked
 
     def verify_lab_statement(self, signed: Signed, statement_type: type[S]) -> S:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -29,9 +29,11 @@ from swarmpipe.protocol.audit_messages import (
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import get_step_span
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.replication.download import select_chunks
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.blob_directory import delete_blob_files
 from swarmpipe.transport.endpoint import Connection
@@ -44,6 +46,7 @@ from swarmpipe.verification.materials import (
     create_requester,
 )
 from swarmpipe.verification.verifier import verify_task
+from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.memory import measure_replay_limit
@@ -138,16 +141,9 @@ class TileReplayer(WorkerReplayer):
 
 
 class Auditor:
-    def __init__(
-        self,
-        context: ReplicaContext,
-        trainer: Trainer,
-        checkpoints: Checkpoints,
-        store_backup: Callable[[Blob], Awaitable[None]],
-    ) -> None:
-        """store_backup gets each first optimizer state that a replay computes, since no earlier one can replace it."""
+    def __init__(self, context: ReplicaContext, trainer: Trainer, checkpoints: Checkpoints, averager: Averager) -> None:
         self.context = context
-        self._store_backup = store_backup
+        self._averager = averager
         self._checkpoints = checkpoints
         self._former_checkpoints = [  # of the stages that this worker moved from
             Checkpoints(directory, create_layout(context.config, index))
@@ -248,19 +244,24 @@ class Auditor:
         assert assignment.contact is not None
         extension_count = MAX_EXTENSION_COUNT if assignment.task_id == assignment.task.statement.compute_id() else 0
         requester = create_requester(context.endpoint, assignment.contact, (extension_count + 1) * assignment.timeout_s)
-        budget = context.evidence.heap_budget
+        budget, states = context.evidence.heap_budget, self._averager.states
+
+        async def request_chunks(request: FetchChunks) -> Chunks:
+            state = await states.load(request.root)
+            return select_chunks(state, request) if state else await requester(request)
+
         replayer_class = TileReplayer if isinstance(assignment.task, TileTask) else WorkerReplayer
         replayer = replayer_class(context, self._trainer, is_screen, self._replay_lock)
         materials = Materials(
             context.layout,
-            ChunkFetcher(requester, context.config, context.spill_directory, not assignment.is_urgent, budget),
+            ChunkFetcher(request_chunks, context.config, context.spill_directory, not assignment.is_urgent, budget),
             replayer,
             assignment.public_keys,
             context.grant_public_key,
             context.precision,
             select_layout=self._select_layout,
             former_grant_keys=context.former_grant_keys,
-            store_first_state=self._store_backup,
+            store_state=None if extension_count else states.store,
         )
         try:
             while True:

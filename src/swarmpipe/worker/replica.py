@@ -50,7 +50,7 @@ class Replica:
         self.pipeline = self.pipeline_class(context, self.trainer)
         self.averager = self.averager_class(context, lambda: self.trainer.updates)
         self.saver = self.saver_class(context, self.saved, self.averager)
-        self.auditor = self.auditor_class(context, self.trainer, self.saver.checkpoints, self.averager.store_backup)
+        self.auditor = self.auditor_class(context, self.trainer, self.saver.checkpoints, self.averager)
         self.is_enabled = True  # False while the volunteer pauses or drains
         self.is_audit_only = False  # it serves evidence, but follows no step
         self.max_pass_count = MAX_BUNDLE_COUNT  # with stored evidence; the volunteer's disk cap can lower it
@@ -150,7 +150,7 @@ class Replica:
         return reply
 
     async def handle_fetch(self, connection: Connection, request: FetchChunks) -> Chunks:
-        if blob := self.evidence.get(request.root):
+        if blob := self.evidence.get(request.root) or await self.averager.states.load(request.root):
             return select_chunks(blob, request)
         return await asyncio.to_thread(self.read_stored_chunks, request)
 

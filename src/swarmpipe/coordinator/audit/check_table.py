@@ -41,6 +41,7 @@ NO_REPORT = Verdict("deferred", "no report")
 
 class Check(abc.ABC):
     kind: ClassVar[Literal["check", "screen", "tile"]]
+    max_task_count: float = MAX_OPEN_TASKS  # A peer with this many tasks of the same kind is not drawn.
 
     def __init__(self, task_id: bytes, task: Task, timeout_s: float, state: OpenState = INITIAL_STATE) -> None:
         self.task_id = task_id
@@ -221,7 +222,7 @@ class CheckTable:
 
     def _list_free_peers(self, check: Check) -> list[Member]:
         peers = (peer for peer in check.list_peers(self._stage) if peer.node_id not in self.barred_ids)
-        return [peer for peer in peers if self._task_counts[peer.node_id, check.kind] < MAX_OPEN_TASKS]
+        return [peer for peer in peers if self._task_counts[peer.node_id, check.kind] < check.max_task_count]
 
     def _create_assignment(self, check: Check, verifier_id: int, source: Contact | None) -> AuditAssignment:
         stage, state, is_referee = self._stage, self._stage.state, verifier_id == REFEREE_ID

@@ -1,5 +1,10 @@
-"""The replay of every tile of one round, without which the tile is not saved. An omitted tile gets a logged check."""
+"""The replay of every tile of one round, without which the tile is not saved. An omitted tile gets a logged check.
 
+A tile's auditor keeps the state that it computes, which is the second copy.
+"""
+
+import math
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
@@ -7,6 +12,7 @@ from msgspec.structs import replace
 from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, OpenState
 from swarmpipe.coordinator.audit.check_table import Check, CheckTable, verify_attestation
 from swarmpipe.coordinator.audit.logged_checks import CheckLog, Origin
+from swarmpipe.coordinator.audit.peers import select_peer
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.optimization.state import get_state_size
@@ -27,35 +33,35 @@ from swarmpipe.protocol.work import AggregateStatement, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import get_repetition_id
 
-MIN_OUTLIER_COUNT = 2  # One faulty node delays its own tiles and those that it audits.
+MIN_OUTLIER_COUNT = 2  # of replays
 REFEREE_GRACE_S = 3 * GRACE_S  # A slow attempt costs less than an omitted tile.
 
 
 class Replay(Check):
-    """The tiles of one aggregator."""
+    """The tiles of one aggregator that one auditor replays."""
 
     kind = "tile"
     task: TileTask
 
-    def __init__(self, replays: "TileReplays", subject: Member, statements: Sequence[Signed]) -> None:
-        stage, plan = replays.stage, replays.plan
-        tiles = [stage.layout.tiles[signed.read(AggregateStatement).tile_index] for signed in statements]
-        byte_count = sum(
-            len(plan.contributors) * get_tile_contribution_size(stage.config, tile) + get_state_size(tile)
-            for tile in tiles
-        )
-        self.subject = subject
+    def __init__(
+        self,
+        replays: "TileReplays",
+        task: TileTask,
+        statements: Sequence[Signed],
+        auditor: Member | None,
+        transfer_s: float,
+    ) -> None:
+        """auditor holds the parent states. None draws one."""
         self.statements = {get_replay_id(signed): signed for signed in statements}  # without a pass, by task id
-        self.parameter_count = sum(tile.size for tile in tiles)
-        self.transfer_s = byte_count / replays.upload_rate  # for the evidence of all tiles
-        self.is_omitted = False
+        self.transfer_s = transfer_s  # for the evidence of all the aggregator's tiles, which shares one uplink
         self.first_peer_id = 0
-        self.first_state_roots: set[bytes] = set()  # of the tiles that the referee passed; it keeps no copy
+        if replays.auditors:  # Each replica then audits some tiles of every aggregator.
+            self.max_task_count = math.inf
+        self._auditor = auditor
         self._replays = replays
         self._task_ids = list(self.statements)
-        sampled = replays.log.sampler.sample_contributions(statements)
-        task = TileTask(stage.stage_index, statements[0], plan.contributors, sampled_contributors=sampled)
-        super().__init__(self._task_ids[0], task, self.transfer_s + plan.schedule.timeout_s)
+        task = replace(task, statement=statements[0])
+        super().__init__(self._task_ids[0], task, transfer_s + replays.plan.schedule.timeout_s)
 
     def get_statement_id(self) -> bytes:
         """After a failed replay, only that statement remains."""
@@ -65,7 +71,7 @@ class Replay(Check):
         return self._task_ids
 
     def list_peers(self, stage: StageContext) -> Collection[Member]:
-        return self._replays.replicas.values()
+        return [self._auditor] if self._auditor else self._replays.replicas.values()
 
     def complete_assignment(self, assignment: AuditAssignment, verifier_id: int) -> Iterable[AuditAssignment]:
         self.first_peer_id, statements = self.first_peer_id or self.peer_id, list(self.statements.values())
@@ -91,8 +97,9 @@ class Replay(Check):
         del self.statements[report.task_id]
         for contribution in report.verdict.contributions:
             log.open_check(Origin(ContributionTask(stage.stage_index, contribution)))
-        if not is_peer and not statement.parent_state_root:
-            self.first_state_roots.add(statement.state_root)
+        if auditor := self._replays.replicas.get(sender_id):
+            auditor.add_state(statement.state_root, get_state_size(stage.layout.tiles[statement.tile_index]))
+            self._replays.auditor_ids[statement.tile_index] = sender_id
         return None if self.statements else "peer_passed" if is_peer else "referee_passed"
 
     def handle_event(self, event: Event, verifier_id: int, verdict: Verdict, is_closed: bool) -> None:
@@ -121,28 +128,58 @@ class TileReplays:
     log: CheckLog
 
     def __init__(
-        self, stage: StageContext, plan: RoundPlan, replicas: Mapping[int, Member], upload_rate: float
+        self,
+        stage: StageContext,
+        plan: RoundPlan,
+        replicas: Mapping[int, Member],
+        upload_rate: float,
+        auditors: Mapping[int, Member],
     ) -> None:
-        """upload_rate is that of the slowest aggregator that is awaited, in bytes a second."""
+        """upload_rate is that of the slowest aggregator that is awaited, in bytes a second.
+
+        The other tiles than the indices in auditors get one random auditor for each aggregator.
+        """
         self.stage = stage
         self.plan = plan
         self.replicas = replicas  # The round removes those that leave.
         self.upload_rate = upload_rate
+        self.auditors = auditors
+        self.auditor_ids: dict[int, int] = {}  # By tile index, this replica has passed the tile.
         self.unserved_ids: set[int] = set()  # the aggregators whose omitted tiles no replay has failed
-        self._replays: dict[int, Replay] = {}  # by aggregator id
+        self._replays: dict[int, list[Replay]] = {}  # by aggregator id
+        self._omitted_ids: set[int] = set()
 
     def has_passed(self, aggregator_id: int) -> bool:
-        replay = self._replays[aggregator_id]
-        return not (replay.statements or self._lacks_backup(replay))
+        return not any(replay.statements for replay in self._replays[aggregator_id])
 
     def start_replay(self, subject: Member, statements: Sequence[Signed]) -> None:
-        self._replays[subject.node_id] = replay = Replay(self, subject, statements)
-        self.table.add_check(replay)
+        stage, byte_count = self.stage, 0
+        available = {
+            member
+            for member in set(self.auditors.values())
+            if self.replicas.get(member.node_id) is member and member.node_id not in self.table.barred_ids
+        }
+        groups: defaultdict[Member | None, list[Signed]] = defaultdict(list)
+        for signed in statements:
+            tile = stage.layout.tiles[signed.read(AggregateStatement).tile_index]
+            auditor = self.auditors.get(tile.index)
+            if auditor not in groups and not (auditor in available and select_peer(stage, subject, [auditor], "tile")):
+                auditor = None
+            groups[auditor].append(signed)
+            byte_count += len(self.plan.contributors) * get_tile_contribution_size(stage.config, tile)
+            byte_count += 0 if auditor else get_state_size(tile)
+        sampled = self.log.sampler.sample_contributions(statements)
+        task = TileTask(stage.stage_index, statements[0], self.plan.contributors, sampled_contributors=sampled)
+        replays = [Replay(self, task, group, key, byte_count / self.upload_rate) for key, group in groups.items()]
+        self._replays[subject.node_id] = replays
+        for replay in replays:
+            self.table.add_check(replay)
         self.table.start_attempts(subject.node_id)
 
     def cancel_replays(self) -> None:
-        for replay in self._replays.values():
-            self.table.remove_check(replay)
+        for replays in self._replays.values():
+            for replay in replays:
+                self.table.remove_check(replay)
 
     def list_rejected_ids(
         self, aggregator_ids: Collection[int], connected: Collection[Member], round_s: float
@@ -153,34 +190,43 @@ class TileReplays:
         long while most replays have passed, and otherwise the schedule's timeout. A peer must be one of connected.
         """
         stage, timeout_s = self.stage, self.plan.schedule.timeout_s
-        replays = [self._replays[node_id] for node_id in sorted(aggregator_ids)]
-        pending = [replay for replay in replays if replay.statements and not replay.is_omitted]
-        are_few = len(pending) <= max(MIN_OUTLIER_COUNT, (1 - QUORUM_FRACTION) * len(replays))
-        is_dispensable = 2 * sum(replay.parameter_count for replay in pending) <= stage.layout.parameter_count
+        replays = [replay for node_id in sorted(aggregator_ids) for replay in self._replays[node_id]]
+        pending = [replay for replay in replays if replay.statements and replay.node_id not in self._omitted_ids]
+        subject_ids = {replay.node_id for replay in pending}
+        # One faulty node delays its own tiles and those that it audits.
+        has_one_cause = any(
+            all(node_id in (replay.node_id, replay.first_peer_id) for replay in pending)
+            for first in pending[:1]
+            for node_id in (first.node_id, first.first_peer_id or first.node_id)
+        )
+        are_few = has_one_cause or len(pending) <= max(MIN_OUTLIER_COUNT, (1 - QUORUM_FRACTION) * len(replays))
+        tiles = zip(stage.layout.tiles, self.plan.tiles, strict=False)
+        pending_count = sum(tile.size for tile, duty in tiles if duty.aggregator_id in subject_ids)
+        # No single aggregator is worth a longer wait than a repetition of the round.
+        is_dispensable = len(subject_ids) == 1 or 2 * pending_count <= stage.layout.parameter_count
         connected_ids = {member.node_id for member in connected}
         for replay in pending:
             elapsed_s = stage.now - replay.start_s - replay.transfer_s
             if replay.node_id not in self.replicas:
                 self.report_omission(replay.node_id)
+            elif replay.node_id in self._omitted_ids:
+                continue
             elif replay.state == "with_peer":
                 if elapsed_s >= (round_s if are_few else timeout_s) or replay.verifier_id not in connected_ids:
                     self.table.expire_attempt(replay)
                     self.table.start_attempts(replay.node_id)
             elif are_few and is_dispensable and (replay.failure_count or elapsed_s >= round_s + REFEREE_GRACE_S):
                 self.report_omission(replay.node_id)
-        rejected_ids = {replay.node_id for replay in replays if replay.is_omitted}
-        for replay in filter(self._lacks_backup, replays):
-            is_overdue = stage.now >= replay.start_s + replay.transfer_s + timeout_s
-            if not replay.statements and (is_overdue or replay.node_id not in self.replicas):
-                rejected_ids.add(replay.node_id)
-        return rejected_ids
+        return self._omitted_ids.intersection(aggregator_ids)
 
     def report_omission(self, aggregator_id: int) -> None:
         """Continue an unfinished replay as a logged check, or a forger could withdraw from each honest auditor."""
-        replay = self._replays[aggregator_id]
-        if replay.statements and not replay.is_omitted:
-            replay.is_omitted = True
-            self.table.remove_check(replay)
+        replays = [replay for replay in self._replays[aggregator_id] if replay.statements]
+        if replays and aggregator_id not in self._omitted_ids:
+            self._omitted_ids.add(aggregator_id)
+            for replay in replays:
+                self.table.remove_check(replay)
+            replay = max(replays, key=lambda item: (item.state in PAUSING_STATES, self.stage.random.random()))
             self.open_tile_check(self.stage.random.choice(list(replay.statements.values())), replay.state)
             if replay.state != "disputed":
                 self.unserved_ids.add(aggregator_id)
@@ -189,10 +235,3 @@ class TileReplays:
         contributor_ids = unpack_ids(signed.read(AggregateStatement).contributor_ids)
         admitted = {node_id: self.plan.contributors[node_id] for node_id in contributor_ids}
         self.log.open_check(Origin(TileTask(self.stage.stage_index, signed, admitted)), state)
-
-    def _lacks_backup(self, replay: Replay) -> bool:
-        """Return whether only the aggregator holds one of first_state_roots, which no earlier state can replace."""
-        return not all(
-            any(root in member.state_roots for member in self.replicas.values() if member is not replay.subject)
-            for root in replay.first_state_roots
-        )

@@ -1,18 +1,17 @@
 """Assignment of tiles to aggregators, and the custody of each tile's optimizer state.
 
-A state is only ever pushed, as a backup, and a tile goes to a replica that reports holding its state. The supervisor
-names the parent state, so an aggregator can neither reset it nor choose an older one.
+A state is on the tile's aggregator and on its auditor, which computed it too. Any other aggregator fetches it. The
+supervisor names the parent state, so an aggregator can neither reset it nor choose an older one.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
-from swarmpipe.optimization.state import get_backup_steps, get_state_size, get_transfer_steps
+from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.protocol.round_schedule import MAX_AGGREGATOR_COUNT
-from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import TileRecord
 
 MAX_SLOWNESS = 1.8  # a new aggregator's service time, relative to the stage's median
@@ -23,24 +22,15 @@ MIN_INCUMBENT_UPLOAD_RATIO = 0.6
 SHORT_UPLOAD_FRACTION = 0.1  # of step_interval_s; a contribution that leaves sooner does not delay a step
 MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate too, or a few uplinks would carry all
 OTHER_CONNECTION_COUNT = 40  # of an aggregator: to the lab, the neighbouring stages and joiners
-MAX_HANDOVER_ROUND_COUNT = 4  # in which a barred or excluded member keeps the tiles whose states only it holds
+MAX_SOURCE_COUNT = 2  # of a fetched state
 
 
 @dataclass(frozen=True)
 class TileAssignment:
     owner: Member
-    parent_root: bytes  # none if the state starts from zero
-    backup_target: Member | None
-    is_backup_required: bool  # otherwise it uses only idle uplink time
-    pending_root: bytes = b""  # of an earlier backup that is in transit; the tile gets no other meanwhile
-
-
-@dataclass(frozen=True)
-class PendingBackup:
-    state_root: bytes
-    owner: Member
-    target: Member
-    due_step: int
+    parent_root: bytes = b""  # none if the state starts from zero
+    sources: Sequence[Member] = ()  # They serve the parent state, unless owner holds it.
+    auditor: Member | None = None  # It holds the parent state. None draws one. The plan reveals neither.
 
 
 def index_state_holders(members: Iterable[Member]) -> dict[bytes, list[Member]]:
@@ -92,13 +82,11 @@ def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent
 
 
 class TileCustody:
-    """Chooses each tile's aggregator, parent state and backup, and follows the required backups until they arrive."""
+    """Chooses each tile's aggregator and parent state, and whether it keeps its auditor."""
 
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
-        self._backups: dict[int, PendingBackup] = {}  # by tile index
-        self._failed_partner_ids: dict[int, int] = {}  # by node id: the other party of its latest failed backup
-        self._handover_counts: Counter[int] = Counter()  # of rounds, by node id
+        self._assignments: list[TileAssignment] = []  # of the latest round
         self._connected_ids: set[int] = set()  # The replicas have connections to these, even if a flag discards states.
         self.first_aggregators: list[Member] = []  # from the commit of step 0 until the first assignment
 
@@ -112,10 +100,7 @@ class TileCustody:
     def assign_tiles(
         self, replicas: Sequence[Member], excluded_ids: Collection[int], first_owners: Sequence[Member] = ()
     ) -> list[TileAssignment]:
-        """A tile that should move stays with a holder of its state for this round, and is backed up to the next one.
-
-        In a repetition, first_owners are the aggregators by tile index that have the contributions already.
-        """
+        """In a repetition, first_owners are the aggregators by tile index that have the contributions already."""
         stage = self._stage
         previous = stage.state.stages[stage.stage_index].optimizer.list_tiles(len(stage.layout.tiles))
         members = [member for member in replicas if member.node_id not in excluded_ids] or replicas
@@ -124,98 +109,60 @@ class TileCustody:
         incumbent_ids.update(member.node_id for member in first_owners)
         self._connected_ids, self.first_aggregators = set(), []  # so that a repeated round can try other aggregators
         candidates = select_aggregators(stage, allowed, incumbent_ids)
-        parents = self._select_parent_states(previous, replicas, allowed)
-        choices = [holders or first_owners[index : index + 1] for index, (_, holders) in enumerate(parents)]
-        preferred = _balance_tiles(stage, choices, candidates)
-        # A fixed secret order, through which each tile's backups rotate, so that no replica can block them for long.
-        rotation = sorted(
-            candidates if len({member.host_id for member in candidates}) > 1 else members,
-            key=lambda member: stage.secret.sample("backup", member.node_id),
-        )
-        candidate_set, copy_holders, assignments = set(candidates), index_state_holders(candidates), []
-        backup_steps = get_backup_steps(stage.layout, len(candidates))
-        for index, (parent_root, holders) in enumerate(parents):
-            owner, target = preferred[index], None
-            turn_count, turn_phase = divmod(stage.state.step + 1 + index, backup_steps)
-            if holders and owner not in holders:
-                if len(holders) > 1 or turn_count % 2:  # otherwise the next owner may be refusing backups
-                    target = owner
-                owner = min(holders, key=lambda member: member not in candidate_set)
-            if target is None:
-                others = (rotation[(turn_count + offset) % len(rotation)] for offset in range(len(rotation)))
-                target = next((member for member in others if member.host_id != owner.host_id), None)
-            roots, backup = previous[index].list_roots(parent_root), self._backups.get(index)
-            if backup and backup.state_root in roots and self._is_in_transit(backup):
-                assignments.append(TileAssignment(owner, parent_root, None, False, backup.state_root))
-                continue
-            has_copy = any(member is not owner for root in roots for member in copy_holders.get(root, ()))
-            is_required = not turn_phase or owner not in candidate_set or not has_copy
-            assignments.append(TileAssignment(owner, parent_root, target, is_required))
-        return assignments
+        # A tile whose state did not reach its aggregator stays with a holder that may aggregate, or loses that state.
+        pinned_indices = {
+            index
+            for index, item in enumerate(() if first_owners else self._assignments)
+            if item.sources and item.parent_root not in item.owner.state_roots
+        }
+        all_holders = index_state_holders(item for item in replicas if stage.offenses.is_allowed(item.node_id, "hold"))
+        allowed_holders, allowed_set = index_state_holders(allowed), set(allowed)
+        parents = [
+            _select_parent_state(
+                record, get_state_size(tile), allowed_holders if tile.index in pinned_indices else all_holders
+            )
+            for tile, record in zip(stage.layout.tiles, previous, strict=True)
+        ]
+        choices = [[*first_owners[index : index + 1], *holders] for index, (_, holders) in enumerate(parents)]
+        owners, backup_steps = _balance_tiles(stage, choices, candidates), get_backup_steps(stage.layout, len(allowed))
+        movable_count, self._assignments = stage.layout.parameter_count / backup_steps, []
+        for tile, record, (root, holders), owner in zip(stage.layout.tiles, previous, parents, owners, strict=True):
+            substitutes = [item for item in holders if item in allowed_set]
+            if substitutes and owner not in choices[tile.index]:
+                if tile.index in pinned_indices or movable_count <= 0:
+                    owner = min(substitutes, key=lambda member: member not in candidates)
+                else:
+                    movable_count -= tile.size
+            others = [item for item in holders if item is not owner]
+            # Only the log's holders count, since a partner could claim to hold every state.
+            auditors = (item for item in others if item.node_id in (record.backup_holder_id, record.state_holder_id))
+            auditor = min(auditors, key=lambda item: item.node_id != record.backup_holder_id, default=None)
+            sources = () if owner in holders else others[:MAX_SOURCE_COUNT]
+            self._assignments.append(TileAssignment(owner, root, sources, auditor))
+        return _redraw_auditors(stage, self._assignments, backup_steps)
 
-    def record_backups(
-        self, assignments: Sequence[TileAssignment], statements: Mapping[int, AggregateStatement]
-    ) -> None:
-        """Score the earlier backups that have arrived or are due, and remember those of the latest saved step."""
-        stage = self._stage
-        self._connected_ids.update(assignments[index].owner.node_id for index in statements)
-        balances: Counter[tuple[int, bool]] = Counter()  # arrivals less failures, by node id and whether it sent them
-        for index, backup in list(self._backups.items()):
-            if (is_in_transit := self._is_in_transit(backup)) and stage.state.step < backup.due_step:
-                continue
-            del self._backups[index]
-            owner_id, target_id = backup.owner.node_id, backup.target.node_id
-            for node_id, partner_id in ((owner_id, target_id), (target_id, owner_id)):
-                if not is_in_transit:
-                    balances[node_id, node_id == owner_id] += 1
-                elif self._failed_partner_ids.get(node_id) != partner_id:  # so one cheater cannot frame its partners
-                    balances[node_id, node_id == owner_id] -= 1
-                    self._failed_partner_ids[node_id] = partner_id
-        for node_id in {node_id for node_id, _ in balances}:
-            has_failed = min(balances[node_id, False], balances[node_id, True]) < 0
-            stage.offenses.record_outcome("aggregating", node_id, has_failed)
-        required = {index: assignments[index] for index in statements if assignments[index].is_backup_required}
-        sizes: Counter[Member] = Counter()
-        for index, item in required.items():
-            sizes[item.owner] += get_state_size(stage.layout.tiles[index])
-        for index, item in required.items():
-            if item.backup_target:
-                due_step = stage.state.step + get_transfer_steps(stage.layout, sizes[item.owner])
-                self._backups[index] = PendingBackup(
-                    statements[index].state_root, item.owner, item.backup_target, due_step
-                )
+    def record_aggregators(self, members: Iterable[Member]) -> None:
+        """These have aggregated the latest saved step."""
+        self._connected_ids.update(member.node_id for member in members)
 
-    def _is_in_transit(self, backup: PendingBackup) -> bool:
-        are_present = all(self._stage.members.get(item.node_id) is item for item in (backup.owner, backup.target))
-        return are_present and backup.state_root not in backup.target.state_roots
 
-    def _select_parent_states(
-        self, previous: Sequence[TileRecord], replicas: Sequence[Member], allowed: Sequence[Member]
-    ) -> list[tuple[bytes, list[Member]]]:
-        """Return each tile's parent state and its holders.
+def _redraw_auditors(stage: StageContext, assignments: list[TileAssignment], backup_steps: int) -> list[TileAssignment]:
+    """Take the auditor from a secret 1 / backup_steps of each aggregator's tiles, and from at least one.
 
-        A member that may not aggregate keeps a tile for a few rounds, to hand over a state that only it holds.
-        If it has missed the latest round, an earlier state of another member is preferred.
-        """
-        stage, counts = self._stage, self._handover_counts
-        for member in allowed:
-            del counts[member.node_id]
-        allowed_holders = index_state_holders(allowed)
-        all_holders = index_state_holders(
-            member
-            for member in (allowed if stage.timeout_count else replicas)
-            if counts[member.node_id] < MAX_HANDOVER_ROUND_COUNT and stage.offenses.is_allowed(member.node_id, "hold")
-        )
-        parents, handover_ids = [], set()
-        for tile, record in zip(stage.layout.tiles, previous, strict=True):
-            root, holders = _select_parent_state(record, get_state_size(tile), allowed_holders)
-            newest_root, newest_holders = _select_parent_state(record, get_state_size(tile), all_holders)
-            if newest_root != root and (not holders or (record.aggregator_id and newest_root == record.state_root)):
-                root, holders = newest_root, newest_holders
-                handover_ids.update([member.node_id for member in holders])
-            parents.append((root, holders))
-        counts.update(handover_ids)
-        return parents
+    An aggregator knows the auditor that holds a state, so without this a colluding pair would risk too little.
+    """
+    sizes, assignments = [get_state_size(tile) for tile in stage.layout.tiles], list(assignments)
+    min_bytes = max(sizes) / stage.config.verification.emulated_size_ratio
+    indices_by_owner: defaultdict[Member, list[int]] = defaultdict(list)
+    for index, item in enumerate(assignments):
+        if item.auditor:
+            indices_by_owner[item.owner].append(index)
+    for indices in indices_by_owner.values():
+        remaining_bytes = max(min_bytes, sum(sizes[index] for index in indices) / backup_steps)
+        for index in stage.random.sample(indices, len(indices)):
+            if (remaining_bytes := remaining_bytes - sizes[index]) >= 0:
+                assignments[index] = replace(assignments[index], auditor=None)
+    return assignments
 
 
 def _select_parent_state(

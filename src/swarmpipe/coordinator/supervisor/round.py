@@ -112,7 +112,8 @@ class Round:
         self.phase_times: dict[str, float] = {}  # in seconds since the cutoff
         self.unreachable: set[Member] = set()  # the replicas outside the side that a review has chosen
         median_rate = get_reported_median([member.pipeline.upload_rate for member in replicas]) or math.inf
-        self.replays = TileReplays(stage, self.plan, self.replicas, MIN_AWAITED_UPLOAD_RATIO * median_rate)
+        auditors = {index: item.auditor for index, item in enumerate(assignments) if item.auditor}
+        self.replays = TileReplays(stage, self.plan, self.replicas, MIN_AWAITED_UPLOAD_RATIO * median_rate, auditors)
         self._start_time = stage.now
         self._timeout_s = self.plan.schedule.timeout_s
         self._documents = DocumentSender(stage, self.plan)
@@ -157,12 +158,16 @@ class Round:
                 raise ProtocolError(f"node {node_id} reported a tile twice")
         member = self.replicas[node_id]
         for index, assignment in enumerate(self.assignments):
-            if assignment.owner is member and index not in statements:
+            if assignment.owner is not member or index in statements:
+                continue
+            if assignment.sources:  # They may have withheld the parent state.
+                self.stage.offenses.record_outcome("aggregating", node_id, True, assignment.sources[0].node_id)
+            else:
                 member.state_roots.discard(assignment.parent_root)
                 self.stage.offenses.suspend_node("aggregating", node_id, f"it left out tile {index}")
         for index, statement in statements.items():
-            member.state_roots.add(statement.state_root)
-            member.state_sizes[statement.state_root] = get_state_size(self.stage.layout.tiles[index])
+            for root in filter(None, (statement.parent_state_root, statement.state_root)):
+                member.add_state(root, get_state_size(self.stage.layout.tiles[index]))
         self._reported.update({index: item for index, item in statements.items() if item.contributor_ids})
         if nonempty := [signed for signed in message.statements if signed.read(AggregateStatement).contributor_ids]:
             self.replays.start_replay(member, nonempty)
@@ -277,7 +282,9 @@ class Round:
             self.phase.tally.list_holders(),
             work,
             self.list_dependencies(),
-            create_tile_records(self.stage, self._previous_tiles, self.assignments, self.statements),
+            create_tile_records(
+                self.stage, self._previous_tiles, self.assignments, self.statements, self.replays.auditor_ids
+            ),
             audits,
             self.stage.offenses.scores,
         )

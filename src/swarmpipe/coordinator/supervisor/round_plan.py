@@ -101,8 +101,7 @@ def create_plan(
             TileDuty(
                 item.owner.node_id,
                 item.parent_root,
-                item.backup_target.node_id if item.backup_target else 0,
-                item.is_backup_required,
+                [member.node_id for member in item.sources],
                 item.owner in first_owners[index : index + 1],
             )
             for index, item in enumerate(assignments)

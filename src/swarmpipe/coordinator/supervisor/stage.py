@@ -201,7 +201,7 @@ class Supervisor:
             if self.round and self.round.round_id == record.round_id:
                 self.round.attribute_failures()
                 self.partitions.handle_step_saved(self.round.unreachable, records)
-                self._custody.record_backups(self.round.assignments, self.round.statements)
+                self._custody.record_aggregators(self.round.assignments[i].owner for i in self.round.statements)
             self.round, self._record, self._failure, stage.timeout_count = None, None, "", 0
             self._repetition = Repetition(stage, record)
             self._failed_contributors.clear()

@@ -13,11 +13,18 @@ Statements = Mapping[int, AggregateStatement]  # by tile index; a tile without o
 
 
 def create_tile_records(
-    stage: StageContext, previous: Sequence[TileRecord], assignments: Sequence[TileAssignment], statements: Statements
+    stage: StageContext,
+    previous: Sequence[TileRecord],
+    assignments: Sequence[TileAssignment],
+    statements: Statements,
+    auditor_ids: Mapping[int, int],
 ) -> list[TileRecord]:
+    """auditor_ids has, by tile index, the replica that passed the tile."""
     holders = index_state_holders(stage.members.values())
     return [
-        _create_tile_record(record, assignments[index], statements[index].state_root, holders)
+        _create_tile_record(
+            record, assignments[index], statements[index].state_root, auditor_ids.get(index, 0), holders
+        )
         if index in statements
         else msgspec.structs.replace(record, aggregator_id=0, is_state_reset=False, parent_state_root=b"")
         for index, record in enumerate(previous)
@@ -28,22 +35,16 @@ def _create_tile_record(
     previous: TileRecord,
     assignment: TileAssignment,
     state_root: bytes,
+    auditor_id: int,
     holders: Mapping[bytes, list[Member]],
 ) -> TileRecord:
-    """The record names the new state, a backup in transit, and the two newest states that other replicas hold.
-
-    Until one has a copy, it keeps the first backup that was sent, however late that is.
-    """
+    """The record names the new state, its parent, and the newest earlier state that a third replica holds."""
     owner_id, parent_root = assignment.owner.node_id, assignment.parent_root
-    copies = [
-        (root, holder_id)
+    third_roots = (
+        root
         for root in previous.list_roots(parent_root)
-        if (holder_id := next((item.node_id for item in holders.get(root, ()) if item.node_id != owner_id), 0))
-    ]
-    is_awaited = not previous.backup_holder_id and previous.backup_root in previous.list_roots(parent_root)
-    awaited_root = previous.backup_root if is_awaited else assignment.pending_root or parent_root
-    backup_root, holder_id = copies[0] if copies else (awaited_root, 0)
-    second_root = next((root for root, node_id in copies if node_id != holder_id), b"")
-    is_reset = bool(previous.state_root) and not parent_root
-    roots = parent_root, assignment.pending_root, second_root
-    return TileRecord(owner_id, state_root, owner_id, backup_root, holder_id, is_reset, *roots)
+        if any(item.node_id not in (owner_id, auditor_id) for item in holders.get(root, ()))
+    )
+    third_root, is_reset = next(third_roots, b""), bool(previous.state_root) and not parent_root
+    second_root = third_root if third_root != parent_root else b""
+    return TileRecord(owner_id, state_root, owner_id, parent_root, auditor_id, is_reset, parent_root, b"", second_root)

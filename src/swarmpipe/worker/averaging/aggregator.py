@@ -1,22 +1,23 @@
 """A replica's duty in one round: aggregates its closed tiles, publishes the results and reports them."""
 
 import asyncio
+import contextlib
 import random
 from collections.abc import Callable, Sequence
 
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.state import get_state_size
+from swarmpipe.optimization.state import decode_state, get_state_size
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
-from swarmpipe.protocol.peer_messages import Publish
-from swarmpipe.protocol.round_schedule import list_publication_groups, select_first_receiver
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, Publish
+from swarmpipe.protocol.round_schedule import GRACE_S, list_publication_groups, select_first_receiver
 from swarmpipe.protocol.session_messages import RoundPlan, TilesAggregated
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
-from swarmpipe.worker.averaging.backups import BackupSender
+from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.worker.averaging.machine import AggregateTile
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
 from swarmpipe.worker.averaging.tile_states import TileStates
@@ -36,7 +37,6 @@ class Aggregator:
         plan: RoundPlan,
         sender: TileSender,
         tile_states: TileStates,
-        backups: BackupSender,
         compute_aggregate: ComputeAggregate,
     ) -> None:
         self.closed_tiles: asyncio.Queue[AggregateTile] = asyncio.Queue()
@@ -44,11 +44,12 @@ class Aggregator:
         self._plan = plan
         self._sender = sender
         self._tile_states = tile_states
-        self._backups = backups
         self._compute_aggregate = compute_aggregate
         self._tiles = [tile for tile in context.layout.tiles if plan.tiles[tile.index].aggregator_id == context.node_id]
         self._statements: list[tuple[Signed, bytes]] = []  # with the id of each one's evidence
         self._next_states: dict[int, Blob] = {}  # by tile index
+        self._fetches: dict[int, asyncio.Task[None]] = {}  # of the parent states, by tile index
+        self._slots = asyncio.Semaphore(CONCURRENT_TILE_COUNT)
         self._publications: list[Publish] = []
         self._publication_changes = Notifier()
 
@@ -57,17 +58,20 @@ class Aggregator:
         # With few replicas of a large stage, the parent and next states take gigabytes.
         state_bytes = 2 * sum(map(get_state_size, self._tiles))
         await asyncio.to_thread(context.evidence.heap_budget.reserve_bytes, asyncio.current_task(), state_bytes)
-        remaining_tiles = iter(self._tiles)
 
-        async def aggregate_remaining() -> None:
-            for _ in remaining_tiles:
-                closed = await self.closed_tiles.get()
+        async def aggregate_next() -> None:
+            closed = await self.closed_tiles.get()
+            if fetch := self._fetches.get(closed.tile_index):
+                await asyncio.wait([fetch])
+            async with self._slots:
                 publication = Publish(plan.round_id, closed.tile_index, await self._aggregate_tile(closed))
-                self._publications.append(publication)
-                self._publication_changes.notify()
-                on_published(publication)
+            self._publications.append(publication)
+            self._publication_changes.notify()
+            on_published(publication)
 
-        tasks = [asyncio.create_task(aggregate_remaining()) for _ in range(CONCURRENT_TILE_COUNT)]
+        moved_tiles = (tile for tile in self._tiles if plan.tiles[tile.index].source_ids)
+        self._fetches = {tile.index: asyncio.create_task(self._fetch_state(tile)) for tile in moved_tiles}
+        tasks = [asyncio.create_task(aggregate_next()) for _ in self._tiles]
         publishing = asyncio.create_task(self._publish_to_replicas())
         try:
             await asyncio.gather(*tasks)
@@ -78,13 +82,43 @@ class Aggregator:
         except OSError as error:
             raise UnavailableError(f"cannot aggregate: {error}") from error
         finally:
-            for task in (*tasks, publishing):
+            for task in (*tasks, publishing, *self._fetches.values()):
                 task.cancel()
+
+    def cancel_fetches(self) -> None:
+        """Leave out the tiles whose parent states have not arrived."""
+        for task in self._fetches.values():
+            task.cancel()
+
+    async def _fetch_state(self, tile: Tile) -> None:
+        """Only a state that this replica can aggregate from is kept, since a colluding pair can sign any."""
+        context, duty, schedule = self._context, self._plan.tiles[tile.index], self._plan.schedule
+
+        def validate_state(chunks: list[bytes]) -> Blob:
+            with contextlib.suppress(ProtocolError):
+                if (state := Blob(chunks)).root == duty.parent_root and len(chunks) == 1:
+                    decode_state(tile, chunks[0])
+                    return state
+            raise UnavailableError(f"the parent state of tile {tile.index} is invalid")
+
+        async def request_state(contact: Contact) -> Blob:
+            reply = await context.endpoint.call(
+                contact, FetchChunks(duty.parent_root, 0, 1, False), Chunks, schedule.timeout_s
+            )
+            return await context.compute.run_beside("averaging", validate_state, reply.chunks)
+
+        if duty.parent_root not in self._tile_states.sizes and (
+            sources := [contact for contact in self._plan.replicas if contact.node_id in duty.source_ids]
+        ):
+            random.shuffle(sources)
+            with contextlib.suppress(UnavailableError):
+                state = await call_first_available(sources, request_state, GRACE_S + schedule.contribution_s / 2)
+                await self._tile_states.store(state, is_durable=False)
 
     async def _aggregate_tile(self, closed: AggregateTile) -> bytes:
         """Return the published payload.
 
-        A tile whose state is damaged on this disk is left out, and the supervisor gives it to the backup holder.
+        A tile whose parent state is missing or damaged is left out, and the supervisor gives it to another holder.
         """
         context, index = self._context, closed.tile_index
         parent_root = self._plan.tiles[index].parent_root
@@ -157,6 +191,4 @@ class Aggregator:
         await self._sender.send(transfer)
 
     async def _store_state(self, tile_index: int) -> None:
-        state = self._next_states.pop(tile_index)
-        await self._tile_states.write(state, is_durable=False)
-        self._backups.start_backup(self._sender, self._plan, tile_index, state)
+        await self._tile_states.write(self._next_states.pop(tile_index), is_durable=False)

@@ -1,16 +1,14 @@
 """Starts a replica's parts of each averaging round, and checks and routes the round's messages."""
 
-import asyncio
 import time
 from collections.abc import Callable, Sequence
 
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
-from swarmpipe.optimization.state import decode_state
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS
-from swarmpipe.protocol.peer_messages import BackUpState, Chunks, Contribute, FetchPublished, Publish
+from swarmpipe.protocol.peer_messages import Chunks, Contribute, FetchPublished, Publish
 from swarmpipe.protocol.session_messages import ContributorLost, RoundPlan, RoundResult, StatesHeld, TilesDue
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
@@ -18,7 +16,6 @@ from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.verification.round_rules import get_repetition_id
 from swarmpipe.worker.averaging.aggregator import Aggregator
-from swarmpipe.worker.averaging.backups import BackupPermits, BackupSender
 from swarmpipe.worker.averaging.contributor import Contributor
 from swarmpipe.worker.averaging.documents import DocumentReceiver
 from swarmpipe.worker.averaging.driver import RoundDriver
@@ -27,8 +24,6 @@ from swarmpipe.worker.averaging.sender import TileSender
 from swarmpipe.worker.averaging.tile_states import TileStates
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.work_items import LocalUpdate
-
-REPORT_DELAY_STEPS = 0.05
 
 
 class Averager:
@@ -43,9 +38,6 @@ class Averager:
         self._round_changes = Notifier()
         self._previous_round: RoundDriver | None = None
         self._get_updates = get_updates
-        self._is_report_due = False
-        self._backups = BackupSender(context)
-        self._backup_permits = BackupPermits()
         self.handlers: Handlers = {
             **DocumentReceiver(context, self.start_round, self.collect_result).handlers,
             ContributorLost: (self.handle_contributor_lost, COORDINATORS),
@@ -53,7 +45,6 @@ class Averager:
             Contribute: (self.handle_contribution, WORKERS),
             Publish: (self.handle_publication, WORKERS),
             FetchPublished: (self.handle_fetch, WORKERS),
-            BackUpState: (self.handle_backup, WORKERS),
         }
 
     def find_tile(self, digest: bytes) -> bytes | None:
@@ -69,13 +60,11 @@ class Averager:
         if self.round and self.round.plan.step == plan.step:  # it has failed; a saved one may still be publishing
             self.round.cancel_tasks()
         state_count = len(self.states.sizes)
-        self.states.apply_retention(retained_prefixes := set(plan.retained_prefixes))
+        self.states.apply_retention(set(plan.retained_prefixes))
         if len(self.states.sizes) < state_count:  # a tile without gradients can have a deleted state again later
             self.report_states()
-        self._backups.cancel_obsolete(retained_prefixes)
-        self._backup_permits.add_plan(plan, context.node_id)
         sender = TileSender(context.endpoint, plan.schedule.timeout_s)
-        aggregator = Aggregator(context, plan, sender, self.states, self._backups, self.compute_aggregate)
+        aggregator = Aggregator(context, plan, sender, self.states, self.compute_aggregate)
         self.round = driver = RoundDriver(context, plan, aggregator, sender, self._store_if_current)
         if (previous := self._previous_round) and get_repetition_id(previous.plan.round_id) == plan.round_id:
             driver.reuse_contributions(previous)
@@ -120,6 +109,7 @@ class Averager:
     def handle_tiles_due(self, connection: Connection, message: TilesDue) -> None:
         if driver := self.find_round(message.round_id):
             driver.stop_awaiting(list(driver.plan.contributors))
+            driver.aggregator.cancel_fetches()
 
     async def handle_contribution(self, connection: Connection, message: Contribute) -> None:
         try:
@@ -138,31 +128,6 @@ class Averager:
     def handle_fetch(self, connection: Connection, message: FetchPublished) -> Chunks:
         payload = self.find_tile(message.digest)
         return Chunks([] if payload is None else [payload])
-
-    async def handle_backup(self, connection: Connection, message: BackUpState) -> None:
-        """Only a state that this replica could aggregate from is reported as held."""
-        if not self._backup_permits.has_round(message.round_id):
-            await self._wait_for_round(message.round_id)
-        self._backup_permits.admit_backup(message.round_id, connection.peer.node_id, message.tile_index)
-
-        def validate_state() -> Blob:
-            decode_state(self.tiles[message.tile_index], message.state)
-            return Blob([message.state])
-
-        await self.store_backup(await self.context.compute.run_beside("averaging", validate_state))
-
-    async def store_backup(self, blob: Blob) -> None:
-        self.states.add(blob)
-        if not self._is_report_due:
-            self._is_report_due = True
-            self.context.tasks.spawn(self._report_backups())
-        await self.states.write(blob, is_durable=True)
-
-    async def _report_backups(self) -> None:
-        """A report lists every state, so the backups that arrive together share one."""
-        await asyncio.sleep(REPORT_DELAY_STEPS * self.context.view.step_interval_s)
-        self._is_report_due = False
-        self.report_states()
 
     def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payloads = [update.tiles.chunks[tile.index] for update in updates]

@@ -39,7 +39,7 @@ class RoundDriver:
         self.delivered_indices: set[int] = set()  # of the tiles whose aggregators have this replica's contribution
         self.is_cancelled = False
         self._context = context
-        self._aggregator = aggregator
+        self.aggregator = aggregator
         self._sender = sender
         self._store_step = store_step
         self._tasks: list[asyncio.Task[None]] = []
@@ -89,7 +89,7 @@ class RoundDriver:
         for effect in self.machine.take_effects(max(min_time, time.monotonic())):
             match effect:
                 case AggregateTile():
-                    self._aggregator.closed_tiles.put_nowait(effect)
+                    self.aggregator.closed_tiles.put_nowait(effect)
                 case FetchTile():
                     self.start_task(self._fetch_tile(effect))
                 case ValidateTiles():

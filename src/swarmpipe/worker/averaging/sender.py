@@ -27,7 +27,6 @@ class Phase(IntEnum):
     CONTRIBUTE = 0
     PUBLISH = 1
     PUBLISH_DEFERRED = 2
-    BACK_UP = 3
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -42,8 +41,6 @@ class Transfer:
     create_message: Callable[[int], Awaitable[Message]]
     wait_until_ready: Callable[[int], Awaitable[object]] | None = None
     on_delivered: Callable[[int], None] = lambda _: None
-    priority: Priority = Priority.AVERAGING
-    timeout_s: float | None = None  # of each message; by default the round's
 
 
 class TileSender:
@@ -72,12 +69,12 @@ class TileSender:
 
     async def _deliver_message(self, transfer: Transfer, position: int, message: Message) -> None:
         """Try twice, because one failed dial would make an aggregator wait for its deadline."""
-        arguments = transfer.contact, message, type(None), transfer.timeout_s or self._timeout_s, transfer.priority
+        arguments = transfer.contact, message, type(None), self._timeout_s, Priority.AVERAGING
         with contextlib.suppress(RefusedError):  # Later tiles may still be open.
             try:
                 await self._endpoint.call(*arguments)
             except UnavailableError as error:
-                if isinstance(error, RefusedError) or transfer.phase is Phase.BACK_UP:
+                if isinstance(error, RefusedError):
                     raise
                 await self._endpoint.call(*arguments)
             transfer.on_delivered(position)

@@ -1,4 +1,4 @@
-"""The outer optimizer states that a replica holds, as an aggregator or as a backup."""
+"""The outer optimizer states that a replica holds, as an aggregator or as an auditor."""
 
 import asyncio
 import contextlib
@@ -42,7 +42,13 @@ class TileStates:
             self._expiry_counts.setdefault(state.root, self._plan_count)
             self.sizes[state.root] = state.byte_count
 
+    async def store(self, state: Blob, is_durable: bool = True) -> None:
+        self.add(state)
+        await self.write(state, is_durable)
+
     async def load(self, root: bytes) -> Blob | None:
+        if root not in self.sizes:
+            return None
         state = self._unwritten.get(root) or await asyncio.to_thread(self.blobs.get_verified, root)
         if state is None:
             self._expiry_counts.pop(root, None)

@@ -5,7 +5,8 @@ import pytest
 
 from swarmpipe.coordinator.leader import rebalancing
 from swarmpipe.coordinator.leader.rebalancing import DRAIN_STEPS, MAX_DRAIN_STEPS
-from swarmpipe.optimization.state import get_state_size
+from swarmpipe.coordinator.supervisor import aggregators
+from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, StatesHeld
 from swarmpipe.runlog import entries
@@ -75,6 +76,7 @@ def test_move_waits_for_a_second_copy_but_not_forever(monkeypatch, has_auditors,
     if not has_auditors:
         pass_referee_replays(stage)
         monkeypatch.setattr("swarmpipe.coordinator.audit.check_table.select_peer", lambda *_: 0)
+        monkeypatch.setattr(aggregators, "select_aggregators", lambda _, members, __: members)  # It keeps its tiles.
     stage.save_steps(2)
     stage.state.training_s = 1e9
     monkeypatch.setattr(rebalancing, "plan_moves", lambda *_: {100: 0})
@@ -145,8 +147,10 @@ def test_loss_of_the_latest_state_is_counted_as_a_rollback_and_of_all_copies_as_
     assert (get_lineage(stage).rollback_count, get_lineage(stage).reset_count) == (1, 1)
 
 
-@pytest.mark.parametrize(("member_count", "max_redrawn_share"), [(3, 0.25), (6, 0.5), (20, 1.0)])
-def test_auditors_change_within_the_budget_for_states_and_no_tile_keeps_one_for_long(member_count, max_redrawn_share):
+@pytest.mark.parametrize("member_count", [3, 6, 20])
+def test_auditors_change_within_the_budget_for_states_and_no_tile_keeps_one_for_long(member_count):
+    sizes = list(map(get_state_size, LAYOUT.tiles))
+    max_bytes = sum(sizes) / get_backup_steps(LAYOUT, member_count) + member_count * max(sizes)
     stage, redrawn_counts = ScriptedStage(member_count), Counter()
     stage.save_steps(3)
     for _ in range(40):
@@ -154,7 +158,7 @@ def test_auditors_change_within_the_budget_for_states_and_no_tile_keeps_one_for_
         current = stage.supervisor.round
         redrawn = [index for index, item in enumerate(current.assignments) if not item.auditor]
         assert {current.assignments[index].owner for index in redrawn} == set(current.list_owners())
-        assert len(redrawn) <= max_redrawn_share * len(LAYOUT.tiles)
+        assert sum(sizes[index] for index in redrawn) <= max_bytes
         assert all(item.parent_root in item.auditor.state_roots for item in current.assignments if item.auditor)
         redrawn_counts.update(redrawn)
         stage.commit_record()

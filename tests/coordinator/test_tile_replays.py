@@ -59,7 +59,10 @@ def test_each_tile_of_an_aggregator_needs_a_pass_from_its_assigned_auditor(stage
     assignments = intercept_assignments(stage)
     assert stage.prepare_record(timeout_s=0.2) is None
     (auditor_id, first), *others = [
-        (node_id, signed) for node_id, item in assignments for signed in (item.task.statement, *item.other_statements)
+        (node_id, signed)
+        for node_id, item in assignments
+        for signed in (item.task.statement, *item.other_statements)
+        if node_id != REFEREE_ID
     ]
     for node_id, signed in others:
         stage.members[node_id].report_replay(signed, "passed")
@@ -81,11 +84,11 @@ def test_referee_replays_the_tiles_that_an_auditor_has_ignored(stage):
     assert list_aggregator_ids(stage.save_steps()[0]) == stage.members.keys() and not stage.list_offenses()
 
 
-def test_machines_of_one_account_audit_each_others_tiles_only_if_the_operator_vouches_for_them():
+def test_machines_of_one_account_audit_each_others_tiles_only_if_the_operator_vouches_for_them(monkeypatch):
     stage = ScriptedStage(member_count=6, get_account=lambda node_id: str(min(node_id, 102)))
     pairs = {(tile.aggregator_id, tile.backup_holder_id) for record in stage.save_steps(8) for tile in record.tiles}
     assert not any(min(pair) >= 102 for pair in pairs)
-    stage.state.is_trusted = lambda node_id: True
+    monkeypatch.setattr(type(stage.state), "is_trusted", lambda *_: True)
     for member in stage.members.values():
         member.register()
     assert any(min(tile.aggregator_id, tile.backup_holder_id) >= 102 for tile in stage.save_steps(8)[-1].tiles)

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from swarmpipe.config.defaults import create_config
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.operations.messages import DatasetCheck, RunSettings
 from swarmpipe.operations.run_file import parse_run_file
@@ -22,7 +23,9 @@ def run_update(tmp_path, values, weights, reply=None):
     """Return the committed entry and the output. By default, the coordinator rejects every dataset."""
     entries, lines = [], []
 
-    async def query_settings(*_):
+    async def query_settings(_, reply_type):
+        if reply_type is LabSettings:
+            return LabSettings()
         return RunSettings(CONFIG, CONFIG.optimizer.learning_rate, RECORDS, [REFEREE])
 
     async def check_dataset(_, request, *__):

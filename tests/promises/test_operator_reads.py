@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from swarmpipe.config.defaults import create_config
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.dashboard.status import GetStatus
 from swarmpipe.operations import service
 from swarmpipe.operations.messages import DescribeRun, GetRoster
@@ -38,7 +39,9 @@ def create_coordinator(state, catch_up, handlers):
         get_pause_reasons=list,
         log=SimpleNamespace(catch_up=catch_up, find_missing_witness=str),
         replica=SimpleNamespace(listeners=[]),
-        lab=SimpleNamespace(description=SimpleNamespace(coordinators=[], relays=[], referees=[])),
+        lab=SimpleNamespace(
+            description=SimpleNamespace(coordinators=[], relays=[], referees=[], settings=LabSettings())
+        ),
         endpoint=SimpleNamespace(call=AsyncMock(), register=lambda kind, handler, _: handlers.update({kind: handler})),
     )
 

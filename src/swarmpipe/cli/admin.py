@@ -95,6 +95,13 @@ def add_commands(subparsers: Subparsers) -> None:
         parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
         parser.set_defaults(run=run)
 
+    parser = add_command(commands, "add-portal", "create the directory of the portal, and retire any earlier one's key")
+    parser.add_argument(
+        "coordinator", metavar="COORDINATOR", type=Path, help="a coordinator's directory; the lab must run"
+    )
+    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True)
+    parser.set_defaults(run=run_add_portal)
+
 
 def run_pause(arguments: argparse.Namespace) -> None:
     from swarmpipe.runlog.entries import PauseChanged
@@ -265,6 +272,13 @@ def run_add_supervisor(arguments: argparse.Namespace) -> None:
     add_supervisor_host(arguments.coordinator, arguments.index, parse_address(arguments.address), directory)
     print(f"Created {directory}. It holds the run's secret; copy it to {arguments.address}, open that port, and run:")
     print(f"  swarmpipe supervisor {directory}")
+
+
+def run_add_portal(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.provisioning import add_portal
+
+    add_portal(arguments.coordinator, directory := arguments.output_directory)
+    print(f"Created {directory}. Copy it to the public web server, and run:\n  swarmpipe portal {directory}")
 
 
 def run_replace_coordinator(arguments: argparse.Namespace) -> None:

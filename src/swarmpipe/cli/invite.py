@@ -1,6 +1,8 @@
 """The `invite` commands."""
 
 import argparse
+import sys
+import time
 from pathlib import Path
 
 from swarmpipe.cli.arguments import (
@@ -36,6 +38,11 @@ def add_commands(subparsers: Subparsers) -> None:
     parser = add_command(commands, "list", "print the invites and their use")
     add_run_arguments(parser)
     parser.set_defaults(run=run_list)
+
+    parser = add_command(commands, "signups", "print each signup's account, identity, consent and state")
+    add_run_arguments(parser)
+    parser.add_argument("--format", choices=["csv", "jsonl"], default="csv", help="(default: csv)")
+    parser.set_defaults(run=run_signups)
 
     parser = add_command(commands, "revoke", "disconnect the nodes of an invite and admit no more; their credit stands")
     add_run_arguments(parser)
@@ -81,6 +88,16 @@ def run_list(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.invites import list_invites
 
     print(get_run_location(arguments).require_live().execute(list_invites))
+
+
+def run_signups(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.signup_list import SignupRow, iterate_signups
+    from swarmpipe.reports.formats import write_rows
+    from swarmpipe.reports.statements import require_state
+
+    state = require_state(get_run_location(arguments).open_archive())
+    rows = iterate_signups(state, time.time(), is_escaped=arguments.format == "csv")
+    write_rows(rows, SignupRow, arguments.format, sys.stdout)
 
 
 def run_revoke(arguments: argparse.Namespace) -> None:

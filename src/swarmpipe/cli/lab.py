@@ -1,11 +1,14 @@
 """The long-running processes of the lab: `coordinator`, `supervisor`, `referee` and `relay`."""
 
 import argparse
+import os
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
 
 from swarmpipe.cli.arguments import Subparsers, add_command, parse_count, parse_positive_number
+
+CLIENT_SECRET_VARIABLE = "SWARMPIPE_CLIENT_SECRET"
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -47,6 +50,14 @@ def add_commands(subparsers: Subparsers) -> None:
         "--rate-mbps", metavar="MBPS", type=parse_positive_number, help="cap on the forwarded traffic (default: none)"
     )
 
+    parser = add_command(subparsers, "portal", "serve the public page with its signup")
+    parser.add_argument("directory", metavar="DIR", type=Path, help="that `init` or `admin add-portal` created")
+    parser.add_argument(
+        "--listen", metavar="HOST:PORT", default="127.0.0.1:7480", help="behind a TLS proxy (default: %(default)s)"
+    )
+    parser.epilog = f"{CLIENT_SECRET_VARIABLE} has the secret of [signup] client_id, unless that is a public client."
+    parser.set_defaults(run=run_portal)
+
 
 def run_process(serve: Callable[[], Coroutine[Any, Any, None]]) -> None:
     from swarmpipe.operations.lab_processes import log_line
@@ -58,10 +69,11 @@ def run_process(serve: Callable[[], Coroutine[Any, Any, None]]) -> None:
 
 def run_coordinator(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations import lab_processes
+    from swarmpipe.planning.machine_costs import estimate_machine_costs
     from swarmpipe.runlog.lab_directories import parse_address
 
     private, public = (text and parse_address(text) for text in (arguments.dashboard, arguments.public_dashboard))
-    options = (arguments.listen_host, private, public, arguments.dataset)
+    options = (arguments.listen_host, private, public, arguments.dataset, estimate_machine_costs)
     run_process(lambda: lab_processes.run_coordinator(arguments.directory, *options))
 
 
@@ -90,6 +102,14 @@ def run_referee(arguments: argparse.Namespace) -> None:
     )
     referee = Referee(settings)
     run_process(lambda: run_monitored_service(referee.run, referee.get_log_error))
+
+
+def run_portal(arguments: argparse.Namespace) -> None:
+    from swarmpipe.portal import process
+    from swarmpipe.runlog.lab_directories import parse_address
+
+    options = parse_address(arguments.listen), os.environ.get(CLIENT_SECRET_VARIABLE, "")
+    run_process(lambda: process.run_portal(arguments.directory, *options))
 
 
 def run_relay(arguments: argparse.Namespace) -> None:

@@ -15,10 +15,12 @@ from swarmpipe.dashboard.alerts import describe_stages, list_alerts, list_short_
 from swarmpipe.dashboard.observations import Observations
 from swarmpipe.dashboard.series import is_save_overdue, list_goodputs, list_round_trips, list_stalls
 from swarmpipe.dashboard.status import (
+    About,
     CoordinatorRow,
     DatasetRow,
     LeaderboardRow,
     PathScoreRow,
+    PublicRow,
     ReplicaCell,
     RunStatus,
     StageRow,
@@ -66,6 +68,7 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
     releases = Counter(item.release for status in statuses.values() for item in status.replicas if item.release)
     return RunStatus(
         model=state.config.model.preset,
+        about=_describe_run(state, observations),
         is_current=observations.is_live
         and not (observations.log_error or observations.is_log_unconfirmed or observations.stale_stage_indices),
         alerts=alerts,
@@ -131,6 +134,12 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
             LeaderboardRow(name, len(account.node_ids), account.credit.final, account.credit.pending)
             for name, account in leaders.items()
         ],
+        public_leaderboard=[
+            PublicRow(state.accounts.public_names.read_value(name), credit.final, credit.pending)
+            for name in state.accounts.public_leaders
+            if (credit := state.accounts.get_account(name).credit).final or credit.pending
+        ],
+        benchmarks={name: [(p.step, p.loss) for p in scores] for name, scores in state.progress.scores.items()},
         heldout_losses=sorted((point.step, point.loss) for point in state.progress.losses),
         # A rollback's step has the last loss of the abandoned weights.
         training_losses=[
@@ -143,6 +152,12 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         round_trips=list_round_trips(points),
         worker_counts=[(point.step, point.worker_count) for point in points if point.worker_count],
     )
+
+
+def _describe_run(state: RunState, observations: Observations) -> About:
+    settings = state.lab_settings or observations.lab_settings
+    signup_url = settings.signup.get_url("signup") if settings.signup else ""
+    return About(settings.name, settings.description, settings.contact, signup_url, observations.machine_costs)
 
 
 def _get_notice(state: RunState, observations: Observations, short_indices: Sequence[int]) -> str:

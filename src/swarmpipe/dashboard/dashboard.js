@@ -1,4 +1,5 @@
 // Polls status.json and renders it. The public view lacks the fields of the elements with the class "private".
+import { renderAbout } from "./about.js";
 import { createAppeal, createFlag, createSearchLink, refreshAccounts } from "./accounts.js";
 import { renderChart, renderTimeChart } from "./charts.js";
 import {
@@ -106,6 +107,20 @@ function renderOperatorPanels(status) {
   renderChildren("appeals", createElement("h2", "alert", `Open appeals: ${status.open_appeal_count}`), ...status.appeals.map(createAppeal));
 }
 
+function renderBenchmarks(status, marks) {
+  const series = Object.entries(status.benchmarks);
+  if (getElement("benchmarks").children.length !== series.length) {
+    getElement("benchmarks").replaceChildren(...series.map((_, index) => createElement("section", "panel",
+      Object.assign(createElement("h2", ""), { id: `benchmark-heading-${index}` }),
+      Object.assign(createElement("div", "chart"), { id: `benchmark-chart-${index}` }))));
+  }
+  series.forEach(([name, points], index) => {
+    const [step, score] = points.at(-1);
+    renderChildren(`benchmark-heading-${index}`, `${name} `, createElement("span", "muted", `${score.toPrecision(4)} at step ${formatCount(step)}`));
+    renderChart(`benchmark-chart-${index}`, points, { marks });
+  });
+}
+
 function renderCharts(status) {
   const [lossLabel, losses] = selectLosses(status);
   const marks = status.rollbacks.map(([step, source]) => [step, `Step ${step} is a rollback to step ${source}`]);
@@ -113,6 +128,7 @@ function renderCharts(status) {
     createElement("span", "muted", marks.length ? "by step; dashed: rollback" : "nats a token, by step"));
   const isScaled = (x) => !status.rollbacks.some(([step, source]) => source < x && x < step);
   renderChart("loss-chart", losses, { marks, isScaled });
+  renderBenchmarks(status, marks);
   const [times, now] = [new Map(status.step_times), status.unix_time];
   const convertSteps = (points) => points.map(([step, value]) => [times.get(step), value]);
   // The sort is stable, so the line falls after the last save before a stall, and rises at the next one.
@@ -129,7 +145,11 @@ function renderCharts(status) {
 function renderStatus(status) {
   const summary = [`${status.model}, ${status.stages.length} stages`];
   document.body.classList.toggle("operator", !status.is_public);
-  if (!status.is_public) {
+  document.body.classList.toggle("visitor", Boolean(status.is_public));
+  if (status.about.name) renderChildren("name", (document.title = status.about.name));
+  if (status.is_public) {
+    renderAbout(status);
+  } else {
     const leader = status.coordinators.find((coordinator) => coordinator.is_leader);
     summary.push(`learning rate ${status.learning_rate.toPrecision(3)}`, leader ? `leader ${leader.address}` : "no leader");
     renderOperatorPanels(status);

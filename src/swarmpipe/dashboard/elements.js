@@ -14,7 +14,7 @@ const timeFormat = new Intl.DateTimeFormat("en-GB", {
 
 export const formatTime = (unixTime) => timeFormat.format(1000 * Math.min(unixTime, MAX_UNIX_TIME));
 export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
-export const formatBytes = (count) => (count < 1e12 ? `${(count / 1e9).toFixed(1)} GB` : `${(count / 1e12).toFixed(1)} TB`);
+export const formatBytes = (count) => (count > 0 && count < 1e8 ? `${Math.ceil(count / 1e6)} MB` : count < 1e12 ? `${(count / 1e9).toFixed(1)} GB` : `${(count / 1e12).toFixed(1)} TB`);
 
 export function formatDuration(seconds) {
   if (seconds < 1) return `${Math.round(1000 * seconds)} ms`;

@@ -3,7 +3,8 @@
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from swarmpipe.dashboard.status import DiskRow
+from swarmpipe.config.lab import LabSettings
+from swarmpipe.dashboard.status import DiskRow, MachineCosts
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.messages import StageStatus
 
@@ -14,6 +15,8 @@ class Observations:
 
     unix_time: float
     is_live: bool = False
+    lab_settings: LabSettings = field(default_factory=LabSettings)  # unless the log has some
+    machine_costs: MachineCosts | None = None
     coordinators: Sequence[Contact] = ()
     live_indices: Collection[int] = ()  # of the coordinators
     stage_statuses: Mapping[int, StageStatus] = field(default_factory=dict)

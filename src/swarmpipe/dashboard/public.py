@@ -6,6 +6,9 @@ from swarmpipe.dashboard.status import RunStatus
 
 RUN_FIELDS = (
     "model",
+    "about",
+    "public_leaderboard",
+    "benchmarks",
     "is_current",
     "step",
     "seconds_since_save",

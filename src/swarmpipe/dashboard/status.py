@@ -130,6 +130,28 @@ class LeaderboardRow(msgspec.Struct):
     pending: int
 
 
+class PublicRow(msgspec.Struct):
+    name: str
+    final: int
+    pending: int
+
+
+class MachineCosts(msgspec.Struct, kw_only=True):
+    upload_mbps: float
+    monthly_traffic_bytes: float
+    daily_write_bytes: float
+    memory_bytes: float
+    disk_bytes: float
+
+
+class About(msgspec.Struct):
+    name: str
+    description: str
+    contact: str
+    signup_url: str
+    costs: MachineCosts | None
+
+
 class NodeDetails(msgspec.Struct, kw_only=True):
     node_id: int
     stage_index: int
@@ -154,6 +176,7 @@ class AccountMatches(msgspec.Struct):
 
 class RunStatus(msgspec.Struct, kw_only=True):
     model: str
+    about: About
     is_current: bool  # False if the log may have later entries, a stage's figures are old, or the run is stored
     alerts: list[Alert]  # the most urgent first
     notice: str  # why a run without a fault is not training
@@ -196,6 +219,8 @@ class RunStatus(msgspec.Struct, kw_only=True):
     flags: list[FlagRow]  # the latest, newest first
     path_scores: list[PathScoreRow]  # the worst
     leaderboard: list[LeaderboardRow]
+    public_leaderboard: list[PublicRow]
+    benchmarks: dict[str, list[tuple[int, float]]]  # (step, score), by TASK/METRIC
     heldout_losses: list[tuple[int, float]]  # (step, nats a token)
     training_losses: list[tuple[int, float]]
     rollbacks: list[tuple[int, int]]  # (step, the step whose weights it has)

@@ -11,11 +11,16 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from swarmpipe.config.lab import is_loopback
+from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
-from swarmpipe.dashboard.server import PASSWORD_FILE_NAME, is_loopback, serve_dashboard
+from swarmpipe.dashboard.server import PASSWORD_FILE_NAME, serve_dashboard
+from swarmpipe.dashboard.status import MachineCosts
+from swarmpipe.dashboard.webhook import AlertNotifier
 from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
 from swarmpipe.operations.fencing import watch_successors
+from swarmpipe.operations.portal_service import PortalService
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.operations.unlogged_dates import is_date_loggable, read_dates
@@ -26,6 +31,7 @@ from swarmpipe.storage.files import write_durably
 
 STATE_POLL_INTERVAL_S = 1.0
 STATE_LOG_INTERVAL_S = 30.0
+ALERT_POLL_INTERVAL_S = 5.0
 
 
 def log_line(text: str) -> None:
@@ -74,6 +80,7 @@ async def run_coordinator(
     dashboard_address: Address | None,
     public_address: Address | None,
     dataset: str | None,
+    estimate_costs: Callable[[RunConfig], MachineCosts],
 ) -> None:
     lab = LabDirectory.open(directory, "coordinator")
     settings = replace(
@@ -84,6 +91,11 @@ async def run_coordinator(
     coordinator = Coordinator(settings)
     coordinator.on_start += [_log_exported_dates, lambda _: watch_successors(lab, coordinator.store)]
     service = OperatorService(coordinator)
+    service.status.machine_costs = estimate_costs(lab.description.config)
+    coordinator.on_start += [
+        PortalService(coordinator, service).register_handlers,
+        lambda _: _post_alerts(coordinator, service),
+    ]
     host, port = dashboard_address or ("127.0.0.1", lab.get_own_contact().port + DASHBOARD_PORT_OFFSET)
     async with contextlib.AsyncExitStack() as stack:
         password = "" if is_loopback(host) else _store_dashboard_password(lab)
@@ -158,6 +170,15 @@ async def _watch_etcd_start(directory: Path) -> None:
         except OSError as error:
             log_line(f"cannot update etcd/etcd.yaml: {error}")
         await asyncio.sleep(STATE_POLL_INTERVAL_S)
+
+
+async def _post_alerts(coordinator: Coordinator, service: OperatorService) -> None:
+    notifier = AlertNotifier(f"coordinator {coordinator.index}", log_line)
+    while True:
+        await asyncio.sleep(ALERT_POLL_INTERVAL_S)
+        if url := service.status.get_lab_settings().alert_webhook:
+            with contextlib.suppress(UnavailableError):
+                await notifier.post_changes(url, await service.fetch_status(), coordinator.is_leader, time.monotonic())
 
 
 async def _log_state(service: OperatorService) -> None:

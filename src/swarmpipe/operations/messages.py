@@ -62,6 +62,10 @@ class RunSettings(Message, frozen=True):
     referees: list[Contact]
 
 
+class GetLabSettings(Message, frozen=True):
+    """From the operator. Reply: LabSettings."""
+
+
 class CheckDataset(Message, frozen=True):
     """From the operator: can this coordinator train on the dataset at location, with config? Reply: DatasetCheck."""
 

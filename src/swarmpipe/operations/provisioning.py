@@ -26,6 +26,7 @@ from swarmpipe.protocol.contact import (
     FIRST_RELAY_ID,
     FIRST_WORKER_ID,
     MAX_SUPERVISOR_HOST_COUNT,
+    PORTAL_ID,
     Contact,
     Role,
     get_supervisor_host_id,
@@ -33,7 +34,7 @@ from swarmpipe.protocol.contact import (
 from swarmpipe.protocol.encoding import encode_json
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.replication.initial_step import store_initial_weights
-from swarmpipe.runlog.entries import KeyIssued
+from swarmpipe.runlog.entries import KeyIssued, KeysRetired
 from swarmpipe.runlog.lab_directories import (
     ARCHIVE_FILE_NAME,
     AUTHORITY_DIRECTORY_NAME,
@@ -130,6 +131,7 @@ def write_lab(
         key_generation,
         generation,
         run_file.store,
+        run_file.settings,
     )
     contacts = LabDirectory.open(directory / "admin").description.coordinators
     if len(contacts) > 1:
@@ -220,6 +222,17 @@ def add_supervisor_host(
         write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(description)])
         secret = (coordinator_directory / SECRET_FILE_NAME).read_bytes()
         write_durably(directory / SECRET_FILE_NAME, [secret], private=True)
+
+
+def add_portal(coordinator_directory: Path, output_directory: Path) -> None:
+    """Write the directory of the portal, and retire the key of every earlier one."""
+    coordinator = LabDirectory.open(coordinator_directory, "coordinator")
+    with create_output_directory(output_directory) as directory:
+        issue_credentials(coordinator, Contact(PORTAL_ID, "", 0), "portal", directory)
+        write_durably(directory / DESCRIPTION_FILE_NAME, [encode_json(coordinator.description.remove_credentials())])
+        retirement = KeysRetired(PORTAL_ID, Credentials.load(directory).peer.generation)
+        with open_issuer(coordinator) as live:
+            live.execute(lambda client: client.commit_entry(retirement))
 
 
 def replace_coordinator(survivor_directory: Path, index: int, output_directory: Path) -> None:

@@ -5,7 +5,7 @@ import re
 import tomllib
 from collections import Counter
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Any, get_args
 
@@ -14,6 +14,7 @@ import msgspec
 from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.config.changes import CHANGEABLE_KEYS
 from swarmpipe.config.defaults import create_config
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.config.optimizer import LENGTH_KEYS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
@@ -43,6 +44,10 @@ class _LabTable(msgspec.Struct, forbid_unknown_fields=True):
     referee: str | list[str]
     relays: list[str] = []
     store: str = ""
+    name: str = ""
+    description: str = ""
+    contact: str = ""
+    download_url: str = ""
 
 
 class _DatasetTable(msgspec.Struct, forbid_unknown_fields=True):
@@ -54,6 +59,7 @@ class _Document(msgspec.Struct, forbid_unknown_fields=True):
     lab: _LabTable
     run: dict[str, Any]
     datasets: list[_DatasetTable] = []
+    signup: dict[str, Any] | None = None
     format_version: int = RUN_FILE_VERSION
 
 
@@ -67,6 +73,7 @@ class RunFile:
     written_keys: frozenset[str]  # of [run]; the others have this release's defaults
     weights: dict[str, float]  # of the training mix, by location; dataset comes first
     store: str = ""  # an s3:// URL, or none for the coordinators' directories
+    settings: LabSettings = field(default_factory=LabSettings)
 
 
 def read_toml(path: Path) -> dict[str, Any]:
@@ -101,7 +108,7 @@ def parse_run_file(
     except msgspec.ValidationError as error:
         raise UserError(str(error)) from error
     check_format_version("the file", document.format_version, RUN_FILE_VERSION)
-    lab = document.lab
+    lab, settings = document.lab, _take_lab_settings(document, path.parent)
     if lab.store:
         parse_url(lab.store)
     dataset = resolve_dataset(lab.dataset, path.parent)
@@ -128,6 +135,7 @@ def parse_run_file(
         config=config,
         dataset=dataset,
         store=lab.store.rstrip("/"),
+        settings=settings,
         written_keys=frozenset(document.run) - {"initial_weights"},  # which matters only for step 0
         weights=weights,
         coordinators=[parse_address(text) for text in lab.coordinators],
@@ -136,6 +144,22 @@ def parse_run_file(
     )
     _check_addresses(run_file)
     return run_file
+
+
+def _take_lab_settings(document: _Document, base_directory: Path) -> LabSettings:
+    """Remove alert_webhook from the run keys, because every worker receives those."""
+    signup = document.signup
+    if signup and isinstance(signup.get("terms"), str):
+        path = base_directory / Path(signup["terms"]).expanduser()
+        try:
+            signup = signup | {"terms": path.read_text("utf-8-sig").strip()}
+        except (OSError, ValueError) as error:
+            raise UserError(f"[signup] terms must be the path of a UTF-8 text file: {error}") from error
+    values = {"alert_webhook": document.run.pop("alert_webhook", ""), "signup": signup}
+    try:
+        return msgspec.convert(msgspec.structs.asdict(document.lab) | values, LabSettings)
+    except msgspec.ValidationError as error:
+        raise UserError(str(error)) from error
 
 
 def resolve_dataset(location: str, base_directory: Path) -> str:

@@ -155,6 +155,18 @@ def render_run_file(
         "# Saved steps and the log are on a majority of the coordinators' disks, or else in this bucket.",
         "# `init` and the coordinators read AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL.",
         '#   store = "s3://BUCKET/PREFIX"',
+        "# The public page shows these.",
+        '#   name = "An open language model"',
+        '#   description = "What the model is for, and how credit is paid."',
+        '#   contact = "volunteers@example.org"',
+        "",
+        "# Visitors log in at an OpenID Connect provider and get an invite from `swarmpipe portal`.",
+        "#   [signup]",
+        '#   issuer = "https://accounts.google.com"',
+        '#   client_id = "CLIENT_ID"',
+        '#   public_url = "https://run.example.org"',
+        '#   terms = "terms.txt"',
+        "#   daily_limit = 500",
         "",
         "# More training data, with the same tokenizer. The dataset above has weight 1 unless a table names it.",
         "#   [[datasets]]",
@@ -162,6 +174,9 @@ def render_run_file(
         "#   weight = 0.25",
         "",
         "[run]",
+        "# The coordinators post each alert to this URL as JSON. Workers do not receive it.",
+        '#   alert_webhook = "https://hooks.example.org/SECRET"',
+        "",
     ]
     for group, descriptions in KEY_DESCRIPTIONS.items():
         lines += [f"## {group}", ""]

@@ -5,17 +5,19 @@ import contextlib
 import time
 from collections import Counter
 
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.collector import create_status
 from swarmpipe.dashboard.observations import Observations
-from swarmpipe.dashboard.status import DiskRow, RunStatus
+from swarmpipe.dashboard.status import DiskRow, MachineCosts, RunStatus
+from swarmpipe.operations.messages import GetLabSettings
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, REFEREE_IDS, Contact
 from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeReport, RefereeStatus
 from swarmpipe.runlog.lab_directories import get_referee_name
 from swarmpipe.runlog.messages import GetDiskSpace
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.runtime.tasks import TaskSet
+from swarmpipe.runtime.tasks import TaskSet, complete_despite_cancellation
 from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.store.messages import GetStoreFault
 from swarmpipe.transport.endpoint import Connection
@@ -30,6 +32,7 @@ STATUS_CACHE_S = 0.5  # bounds the share of the event loop that dashboard client
 
 class StatusService:
     def __init__(self, coordinator: Coordinator) -> None:
+        self.machine_costs: MachineCosts | None = None
         self._coordinator = coordinator
         self._cached_status: tuple[tuple[int, str], float, RunStatus] | None = None
         self._path_scores: dict[int, float] = {}
@@ -46,11 +49,19 @@ class StatusService:
         coordinator = self._coordinator
         coordinator.endpoint.register(RefereeReport, self._handle_report, ["referee"])
         coordinator.endpoint.register(GetDiskSpace, lambda *_: coordinator.lab.read_disk_space(), COORDINATORS)
+        coordinator.endpoint.register(GetLabSettings, lambda *_: self._read_lab_settings(), ["admin"])
         self._is_serving, self._running_time = True, time.monotonic()
         tasks = TaskSet()
         for coroutine in (self._poll_lab(), *map(self._poll_etcd_member, coordinator.settings.etcd_endpoints)):
             tasks.spawn_service(coroutine)
         await tasks.run()
+
+    def get_lab_settings(self) -> LabSettings:
+        return self._coordinator.state.lab_settings or self._coordinator.lab.description.settings
+
+    async def _read_lab_settings(self) -> LabSettings:
+        await complete_despite_cancellation(self._coordinator.log.catch_up())
+        return self.get_lab_settings()
 
     async def _poll_lab(self) -> None:
         coordinator = self._coordinator
@@ -139,6 +150,8 @@ class StatusService:
         observations = Observations(
             unix_time=unix_time,
             is_live=True,
+            lab_settings=self.get_lab_settings(),
+            machine_costs=self.machine_costs,
             coordinators=coordinator.lab.description.coordinators,
             live_indices=coordinator.live_indices,
             stage_statuses=coordinator.stage_statuses,

@@ -1,20 +1,22 @@
 """Turns an edited run file into one log entry."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from typing import Any
 
 import msgspec
 
 from swarmpipe.config.changes import CHANGEABLE_KEYS, PASS_KEYS, apply_changes
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.locations import redact_location
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.operations.client import AdminClient
-from swarmpipe.operations.messages import CheckDataset, DatasetCheck, GetSettings, RunSettings
+from swarmpipe.operations.messages import CheckDataset, DatasetCheck, GetLabSettings, GetSettings, RunSettings
 from swarmpipe.operations.run_file import RunFile, check_config
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.runlog.entries import SettingsChanged
+from swarmpipe.runlog.entries import LabSettingsChanged, SettingsChanged
 from swarmpipe.runlog.lab_directories import RunDescription, format_address
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import format_bytes
@@ -33,7 +35,7 @@ def find_changes(run_file: RunFile, config: RunConfig, source: str = "run") -> d
     ]:
         raise UserError(
             f"these keys cannot change during a run: {'. '.join(fixed)}. "
-            f"Those that can are {', '.join(CHANGEABLE_KEYS)} and [[datasets]]"
+            f"Those that can are {', '.join(CHANGEABLE_KEYS)}, alert_webhook, [signup] and [[datasets]]"
         )
     return changes
 
@@ -54,6 +56,9 @@ async def update_run(
     """Apply every change or none."""
     settings = await client.query(GetSettings(), RunSettings)
     _check_addresses(lab, run_file, settings.referees)
+    lab_keys = _list_changed_lab_keys(
+        await client.query(GetLabSettings(), LabSettings), run_file.settings, is_confirmed
+    )
     changes = find_changes(run_file, settings.config)
     values = settings.config.get_values()
     config = apply_changes(settings.config, changes)
@@ -64,8 +69,11 @@ async def update_run(
     is_mix_changed = datasets != settings.datasets
     if changes or is_mix_changed:
         await client.commit_entry(SettingsChanged(changes, datasets if is_mix_changed else []), is_confirmed)
-    else:
+    elif not lab_keys:
         report("The file changes nothing.")
+    if lab_keys:
+        await client.commit_entry(LabSettingsChanged(run_file.settings, time.time()))
+        report(f"Changed {', '.join(lab_keys)}.")
     for key, value in changes.items():
         previous = settings.learning_rate if key == "learning_rate" else values[key]
         report(f"{key}: {previous} -> {value}" + (", once the next step is saved" if key in PASS_KEYS else ""))
@@ -74,6 +82,12 @@ async def update_run(
     for record in datasets if is_mix_changed else ():
         share = record.weight / sum(other.weight for other in datasets)
         report(f"{share:6.1%} {redact_location(record.location or lab.dataset)}")
+
+
+def _list_changed_lab_keys(previous: LabSettings, settings: LabSettings, is_confirmed: bool) -> list[str]:
+    if previous.signup and settings.signup and previous.signup.issuer != settings.signup.issuer and not is_confirmed:
+        raise UserError("with another [signup] issuer, each volunteer can get a second account; that needs --yes")
+    return [key for key in settings.__struct_fields__ if getattr(settings, key) != getattr(previous, key)]
 
 
 def check_memory(previous_bytes: float, new_bytes: float) -> None:

@@ -4,13 +4,14 @@ from typing import Literal
 
 import msgspec
 
-Role = Literal["worker", "coordinator", "referee", "relay", "admin", "anonymous"]
+Role = Literal["worker", "coordinator", "referee", "relay", "admin", "portal", "anonymous"]
 WORKERS: tuple[Role, ...] = ("worker",)
 COORDINATORS: tuple[Role, ...] = ("coordinator",)
 
 # Coordinator i has node id FIRST_COORDINATOR_ID + i; relay i has FIRST_RELAY_ID + i.
 ANONYMOUS_ID = 0
 FIRST_COORDINATOR_ID = 1
+PORTAL_ID = 19
 REFEREE_ID = 20
 ADMIN_ID = 21
 REFEREE_IDS = (REFEREE_ID, *range(22, 30))  # by index. Supervisors and the ledger name any of them REFEREE_ID

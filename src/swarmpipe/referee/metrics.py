@@ -37,6 +37,8 @@ class MetricsWriter:
         elif isinstance(entry, entries.HeldoutMeasured):
             scalars = {f"loss/heldout_dataset_{item.dataset_index}": item.loss for item in entry.datasets[1:]}
             self.write_scalars(entry.step, {"loss/heldout": entry.loss, **scalars})
+        elif isinstance(entry, entries.BenchmarksMeasured):
+            self.write_scalars(entry.step, {f"benchmarks/{name}": score for name, score in entry.scores.items()})
 
     def write_scalars(self, step: int, scalars: Mapping[str, float], unix_time: float | None = None) -> None:
         """A full disk loses these scalars, but it stops neither the verdicts nor later scalars."""

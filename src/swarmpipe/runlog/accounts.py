@@ -1,6 +1,7 @@
 """The nodes, credit and flags of each account. Each entry updates only the accounts that it concerns."""
 
 import heapq
+from collections.abc import Iterable
 
 import msgspec
 
@@ -53,6 +54,8 @@ class Accounts(msgspec.Struct):
     spellings: Table[str, list[str]] = msgspec.field(default_factory=Table)  # by canonical name, oldest first
     credit: CreditSum = msgspec.field(default_factory=CreditSum)  # Of all accounts.
     leaders: list[str] = []  # By decreasing final credit. It never decreases, so no unchanged account can enter.
+    public_names: Table[str, str] = msgspec.field(default_factory=Table)  # of the accounts that chose to appear
+    public_leaders: list[str] = []  # the leaders among those accounts
 
     def list_spellings(self, name: str) -> list[str]:
         key = canonicalize_account_name(name)
@@ -87,7 +90,21 @@ class Accounts(msgspec.Struct):
             self.open_account(name).credit.add_change(previous, current)
             self.credit.add_change(previous, current)
         self.leaders = heapq.nlargest(LEADER_COUNT, {*self.leaders, *(name for name, _, _ in changes)}, self._get_rank)
+        self._rank_public_accounts(name for name, _, _ in changes if name in self.public_names)
+
+    def set_public_name(self, name: str, public_name: str) -> None:
+        """An empty public_name hides the account."""
+        if public_name:
+            self.open_account(name)
+            self.public_names[name] = public_name
+            self._rank_public_accounts([name])
+        elif self.public_names.pop(name, "") and name in self.public_leaders:
+            self.public_leaders.remove(name)
+            self._rank_public_accounts(self.public_names)
+
+    def _rank_public_accounts(self, names: Iterable[str]) -> None:
+        self.public_leaders = heapq.nlargest(LEADER_COUNT, {*self.public_leaders, *names}, self._get_rank)
 
     def _get_rank(self, name: str) -> tuple[int, int, str]:
-        credit = self.table[name].credit
+        credit = self.table.read_value(name).credit
         return credit.final, credit.pending, name

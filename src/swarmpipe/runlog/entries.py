@@ -5,6 +5,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.ledger.lots import Lot
@@ -14,6 +15,7 @@ from swarmpipe.ledger.transfers import Transfer
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog.appeals import Appeal
+from swarmpipe.runlog.signups import Signup, SignupQueue
 
 LOG_FORMAT_VERSION = 4
 
@@ -357,6 +359,32 @@ class InvitesImported(BaseEntry, frozen=True):
     invites: list[InviteRecord]
 
 
+class SignupRecorded(BaseEntry, frozen=True):
+    """A visitor's consent, with an invite unless the visitor waits."""
+
+    signup: Signup
+    queue: SignupQueue  # with this signup
+    invite: InviteRecord | None
+    public_name: str  # "" keeps the account's choice
+
+
+class PublicNameChanged(BaseEntry, frozen=True):
+    """The account agrees to appear under name on the leaderboard and in the model card. "" withdraws that."""
+
+    account: str
+    name: str
+
+
+class LabSettingsChanged(BaseEntry, frozen=True):
+    settings: LabSettings
+    unix_time: float
+
+
+class BenchmarksMeasured(BaseEntry, frozen=True):
+    step: int
+    scores: dict[str, float]  # by TASK/METRIC
+
+
 class AppealFiled(BaseEntry, frozen=True):
     appeal: Appeal
 
@@ -521,6 +549,9 @@ OperatorEntry = (
     | PeriodClosed
     | InviteCreated
     | InvitesImported
+    | PublicNameChanged
+    | LabSettingsChanged
+    | BenchmarksMeasured
     | AppealAnswered
     | InviteRevoked
     | PauseChanged
@@ -550,6 +581,7 @@ Entry = (
     | RoundsRepeated
     | NodesConvicted
     | AppealFiled
+    | SignupRecorded
     | RefereeAdded
     | ObjectsReleased
     | HeldoutMeasured

@@ -11,9 +11,18 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.locations import LocationKeyring, redact_location
-from swarmpipe.protocol.contact import ADMIN_ID, FIRST_COORDINATOR_ID, FIRST_RELAY_ID, REFEREE_IDS, Contact, Role
+from swarmpipe.protocol.contact import (
+    ADMIN_ID,
+    FIRST_COORDINATOR_ID,
+    FIRST_RELAY_ID,
+    PORTAL_ID,
+    REFEREE_IDS,
+    Contact,
+    Role,
+)
 from swarmpipe.protocol.encoding import FormatHeader, decode_json, encode_json
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
@@ -47,15 +56,18 @@ class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
     store: str = ""  # an s3:// URL; without one, each coordinator has a directory of the store
     generation: int = 0  # of this lab. The marker of a higher one in the store fences it.
     first_key_generation: int = 0  # of the keys that this lab started with; no former lab has retired it
+    settings: LabSettings = msgspec.field(default_factory=LabSettings)  # until the log has some
 
     @property
     def referees(self) -> list[Contact]:
         return [self.referee, *self.other_referees]
 
     def remove_credentials(self) -> "RunDescription":
-        """Return the description for a directory that reads no dataset."""
+        """Return the description for a directory that reads no dataset and sends no alert."""
         weights = {redact_location(location): weight for location, weight in self.weights.items()}
-        return msgspec.structs.replace(self, dataset=redact_location(self.dataset), weights=weights)
+        return msgspec.structs.replace(
+            self, dataset=redact_location(self.dataset), weights=weights, settings=LabSettings()
+        )
 
 
 @dataclass(frozen=True)
@@ -142,6 +154,7 @@ def create_lab_directories(
     key_generation: int = 0,
     generation: int = 0,
     store: str = "",
+    settings: LabSettings | None = None,
 ) -> None:
     """Write the directory of each process, and admin, under output_directory, each with only the secrets it needs."""
     referee_contacts = [Contact(REFEREE_IDS[index], *address) for index, address in enumerate(referees)]
@@ -156,6 +169,7 @@ def create_lab_directories(
         first_key_generation=key_generation,
         generation=generation,
         store=store,
+        settings=settings or LabSettings(),
     )
     authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}", predecessor, generation)
     run_secret = secrets.token_bytes(32)
@@ -163,13 +177,15 @@ def create_lab_directories(
     members += [(get_referee_name(i), REFEREE_IDS[i], "referee") for i in range(len(referees))]
     members += [(f"coordinator-{i}", FIRST_COORDINATOR_ID + i, "coordinator") for i in range(len(coordinators))]
     members += [(f"relay-{i}", FIRST_RELAY_ID + i, "relay") for i in range(len(relays))]
+    if description.settings.signup:
+        members.append(("portal", PORTAL_ID, "portal"))
     for name, node_id, role in members:
         directory = output_directory / name
         directory.mkdir(mode=0o700, parents=True, exist_ok=name == "coordinator-0")  # which may hold a store
         seed = secrets.token_bytes(32)
         certificate_pem = authority.issue(Signer(node_id, seed).public_key, node_id, role, key_generation)
         Credentials.save(directory, seed, certificate_pem, authority.certificate_pem)
-        content = encode_json(description.remove_credentials() if role == "relay" else description)
+        content = encode_json(description.remove_credentials() if role in ("relay", "portal") else description)
         write_durably(directory / DESCRIPTION_FILE_NAME, [content])
         if role in ("coordinator", "referee"):
             write_durably(directory / SECRET_FILE_NAME, [run_secret], private=True)

@@ -42,6 +42,14 @@ class Progress(msgspec.Struct):
     block_minima: dict[int, LossPoint] = {}
     sequence_count: int = 0  # of the sample of the last of losses
     sample_shifts: dict[int, float] = {}  # by the first step on each new sample: what that sample added to its loss
+    scores: dict[str, list[LossPoint]] = {}  # of each benchmark, by step
+
+    def add_scores(self, step: int, scores: dict[str, float]) -> None:
+        """A score replaces an earlier one of its step."""
+        for name, score in scores.items():
+            points = self.scores[name] = [point for point in self.scores.get(name, []) if point.step != step]
+            append_point(points, LossPoint(step, score))
+            points.sort(key=lambda point: point.step)
 
     def list_comparable_losses(self) -> list[LossPoint]:
         """Return losses, shifted to the latest sample. block_minima are shifted too."""

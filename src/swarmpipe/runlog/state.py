@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from swarmpipe.config.changes import PASS_KEYS, apply_changes
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
@@ -28,6 +29,7 @@ from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
 from swarmpipe.runlog.period_ends import PeriodEnds
 from swarmpipe.runlog.progress import LossPoint, Progress, StepPoint, append_point
+from swarmpipe.runlog.signups import Signup, SignupQueue
 from swarmpipe.runlog.tables import Table
 
 INACTIVITY_S = 24 * 3600  # A node without work in the steps of this duration does not count against a limit.
@@ -80,6 +82,10 @@ class RunState(msgspec.Struct):
     open_appeal_ids: set[int] = set()
     invites: Table[bytes, InviteRecord] = msgspec.field(default_factory=Table)
     revoked_invite_ids: set[bytes] = set()
+    lab_settings: LabSettings | None = None  # Until it is set, those of the lab's description apply.
+    signups: Table[str, Signup] = msgspec.field(default_factory=Table)  # by account
+    signup_queue: SignupQueue = msgspec.field(default_factory=SignupQueue)
+    revoked_signups: set[str] = set()  # The operator has revoked the latest invite that these accounts signed up for.
     removed_node_ids: set[int] = set()
     admission_steps: Table[int, int] = msgspec.field(default_factory=Table)  # by node id
     batches: BatchTable = msgspec.field(default_factory=BatchTable)
@@ -431,6 +437,22 @@ class RunState(msgspec.Struct):
                 )
             case entries.InviteRevoked():
                 self.revoked_invite_ids.add(entry.invite_id)
+                invite = self.invites.get(entry.invite_id)
+                if invite and (signup := self.signups.get(invite.account)) and signup.invite_id == entry.invite_id:
+                    self.revoked_signups.add(invite.account)
+            case entries.SignupRecorded():
+                self.signups[entry.signup.account], self.signup_queue = entry.signup, entry.queue
+                self._add_invites([entry.invite] if entry.invite else [])
+                if entry.public_name:
+                    self.accounts.set_public_name(entry.signup.account, entry.public_name)
+            case entries.PublicNameChanged():
+                self.accounts.set_public_name(self.accounts.resolve_name(entry.account), entry.name)
+            case entries.LabSettingsChanged():
+                self.lab_settings, signup_settings = entry.settings, entry.settings.signup
+                daily_limit = signup_settings.daily_limit if signup_settings else 0
+                self.signup_queue = self.signup_queue.admit_signups(entry.unix_time, daily_limit)
+            case entries.BenchmarksMeasured():
+                self.progress.add_scores(entry.step, entry.scores)
             case entries.PauseChanged():
                 self.is_paused = entry.is_paused
                 self.progress.was_paused |= not entry.is_paused
@@ -517,6 +539,7 @@ class RunState(msgspec.Struct):
     def _add_invites(self, invites: Sequence[InviteRecord]) -> None:
         for invite in invites:
             self.invites[invite.invite_id] = invite
+            self.revoked_signups.discard(invite.account)
             account = self.accounts.open_account(invite.account)
             account.max_node_count = max(account.max_node_count, invite.max_node_count)
 

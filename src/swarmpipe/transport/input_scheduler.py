@@ -175,6 +175,7 @@ class InputScheduler:
 def create_input_schedulers() -> dict[Role, InputScheduler]:
     lab_roles: list[Role] = ["coordinator", "referee", "relay", "admin"]
     schedulers = dict.fromkeys(lab_roles, InputScheduler(LAB_LIMITS))
+    schedulers["portal"] = InputScheduler(ANONYMOUS_LIMITS)  # It faces the internet, so it may be compromised.
     return schedulers | {"worker": InputScheduler(WORKER_LIMITS), "anonymous": InputScheduler(ANONYMOUS_LIMITS)}
 
 

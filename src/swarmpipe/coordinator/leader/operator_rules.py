@@ -3,6 +3,7 @@
 from swarmpipe.config.changes import CHANGEABLE_KEYS, apply_changes
 from swarmpipe.config.run import RunConfig
 from swarmpipe.optimization.schedule import get_rate_factor
+from swarmpipe.protocol.account_names import find_account_name_rejection
 from swarmpipe.protocol.versions import WIRE_VERSION
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import find_answer_rejection
@@ -47,6 +48,12 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             return "" if is_accepted else f"another command has retired the key that node {entry.node_id} runs with"
         case entries.InvitesImported():
             return _find_import_rejection(state, entry)
+        case entries.PublicNameChanged():
+            return find_account_name_rejection(entry.name) if entry.name else ""
+        case entries.BenchmarksMeasured():
+            return "" if 0 <= entry.step <= state.step else f"step {entry.step} is not saved"
+        case entries.LabSettingsChanged():
+            return ""
         case entries.InviteCreated() | entries.PayoutWritten() | entries.BackupStarted() | entries.BackupFinished():
             return ""
     if state.has_training_ended:

@@ -1,0 +1,36 @@
+"""The operator's table of signups, which maps accounts to people."""
+
+import datetime
+from collections.abc import Iterator
+
+import msgspec
+
+from swarmpipe.reports.formats import escape_value
+from swarmpipe.runlog.state import RunState
+
+
+class SignupRow(msgspec.Struct):
+    account: str
+    subject: str
+    email: str
+    state: str
+    consent_time: str
+    terms_hash: str
+    public_name: str
+
+
+def iterate_signups(state: RunState, unix_time: float, is_escaped: bool) -> Iterator[SignupRow]:
+    """With is_escaped, a spreadsheet takes the visitors' values as text."""
+    escape = escape_value if is_escaped else str
+    admitted_count = state.signup_queue.admit_signups(unix_time, state.signup_queue.daily_limit).admitted_count
+    for signup in map(state.signups.read_value, state.signups):
+        condition = "invited" if signup.invite_id else "admitted" if signup.index < admitted_count else "waiting"
+        yield SignupRow(
+            signup.account,
+            escape(signup.subject),
+            escape(signup.email),
+            "revoked" if signup.account in state.revoked_signups else condition,
+            datetime.datetime.fromtimestamp(signup.unix_time, datetime.UTC).isoformat(timespec="seconds"),
+            signup.terms_digest.hex(),
+            escape(state.accounts.public_names.get(signup.account, "")),
+        )

@@ -1,0 +1,62 @@
+"""What the leader does with a signup. It trusts the portal only with the visitor's identity. No I/O."""
+
+from swarmpipe.config.lab import SignupSettings
+from swarmpipe.operations.portal_messages import RequestInvite, SignupResult
+from swarmpipe.protocol.account_names import clean_account_name, find_account_name_rejection
+from swarmpipe.runlog.entries import InviteRecord, SignupRecorded
+from swarmpipe.runlog.signups import SECONDS_PER_DAY, Signup, derive_account, get_day, hash_terms
+from swarmpipe.runlog.state import RunState
+
+MAX_DAILY_ENTRY_COUNT = 3  # of one identity
+
+
+def decide_signup(
+    state: RunState, settings: SignupSettings | None, request: RequestInvite, unix_time: float
+) -> tuple[SignupResult, SignupRecorded | None]:
+    """Return the reply, and the entry that must be committed before it."""
+    if settings is None or state.has_training_ended:
+        return SignupResult("This run accepts no further volunteers."), None
+    if (request.identity.issuer, request.terms_digest) != (settings.issuer, hash_terms(settings.terms)):
+        return SignupResult("The terms have just changed. Please sign up again."), None
+    if request.public_name and find_account_name_rejection(request.public_name):
+        return SignupResult("The public name must have 1 to 64 printable characters."), None
+    account = derive_account(settings.issuer, request.identity.subject)
+    previous = state.signups.get(account)
+    if previous and previous.invite_id == request.invite_id:
+        return SignupResult(account=account), None
+    if account in state.revoked_signups:
+        return SignupResult(f"The operator has revoked the invite of your account, {account}."), None
+    if rejection := state.get_account_rejection(account):
+        return SignupResult(f"Your {rejection}."), None
+    if request.invite_id in state.invites:
+        return SignupResult("This invite exists already. Please sign up again."), None
+
+    queue = state.signup_queue.admit_signups(unix_time, settings.daily_limit, new_count=previous is None)
+    index = previous.index if previous else queue.signup_count - 1
+    position = max(0, index + 1 - queue.admitted_count)
+    if position > settings.waiting_list_size and not previous:
+        return SignupResult("Today's signups are used up, and the waiting list is full. Please try again later."), None
+    day_count = -(-position // settings.daily_limit) if position and settings.daily_limit else None
+    result = SignupResult(
+        account=account,
+        is_returning=bool(previous and previous.invite_id),
+        waiting_position=position,
+        admission_unix_time=day_count and (queue.day + day_count) * SECONDS_PER_DAY,
+    )
+    if position and previous:
+        return result, None
+    entry_count = previous.day_entry_count if previous and get_day(previous.unix_time) >= queue.day else 0
+    if entry_count >= MAX_DAILY_ENTRY_COUNT:
+        return SignupResult(f"You have signed up {entry_count} times today. Please try again tomorrow."), None
+    invite = None if position else InviteRecord(request.invite_id, account, settings.max_nodes)
+    signup = Signup(
+        account,
+        request.identity.subject,
+        request.identity.email,
+        index,
+        request.terms_digest,
+        unix_time,
+        invite.invite_id if invite else b"",
+        entry_count + 1,
+    )
+    return result, SignupRecorded(signup, queue, invite, clean_account_name(request.public_name))

@@ -1,0 +1,31 @@
+"""Runs the portal."""
+
+from pathlib import Path
+
+from aiohttp import web
+
+from swarmpipe.dashboard.server import create_application, serve_application
+from swarmpipe.operations.lab_processes import log_line, run_monitored_service
+from swarmpipe.portal.lab_client import LabClient
+from swarmpipe.portal.signup_pages import SignupPages
+from swarmpipe.runlog.lab_directories import Address, LabDirectory, format_address
+from swarmpipe.transport.endpoint import Endpoint
+
+
+async def run_portal(directory: Path, address: Address, client_secret: str) -> None:
+    lab = LabDirectory.open(directory, "portal")
+    endpoint = Endpoint(lab.credentials)
+    client = LabClient(lab, endpoint)
+
+    async def send_status(_: web.Request) -> web.Response:
+        return web.Response(body=client.get_view().status_json, content_type="application/json")
+
+    application = create_application()
+    application.add_routes([web.get("/status.json", send_status)])
+    application.add_routes(SignupPages(client, client_secret, log_line).list_routes())
+    try:
+        async with serve_application(application, *address, "--listen") as port:
+            log_line(f"public page at http://{format_address(address[0], port)}/")
+            await run_monitored_service(client.poll_view, lambda: client.error)
+    finally:
+        await endpoint.close()

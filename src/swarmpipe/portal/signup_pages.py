@@ -1,0 +1,149 @@
+"""The pages of a signup: login, terms, invite. The portal stores nothing; a visitor's cookie has the session."""
+
+import hmac
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+from importlib.resources import files
+from typing import TypeVar
+from urllib.parse import urlsplit
+
+import jinja2
+import msgspec
+from aiohttp import web
+from cryptography.fernet import Fernet, InvalidToken
+
+from swarmpipe.config.lab import SignupSettings
+from swarmpipe.dashboard.install_commands import list_install_commands
+from swarmpipe.operations.portal_messages import Identity
+from swarmpipe.portal.lab_client import LabClient
+from swarmpipe.portal.login import CALLBACK_PATH, LoginAttempt, LoginError, Provider
+from swarmpipe.protocol.account_names import MAX_ACCOUNT_LENGTH, find_account_name_rejection
+from swarmpipe.runlog.signups import hash_terms
+from swarmpipe.runtime.errors import UnavailableError, UserError
+
+COOKIE_NAME = "swarmpipe-signup"
+SESSION_TIMEOUT_S = 3600
+FORM_PATH = "signup/terms"
+
+T = TypeVar("T")
+Handler = Callable[[web.Request], Awaitable[web.Response]]
+
+
+class Session(msgspec.Struct, frozen=True):
+    identity: Identity
+    form_token: str
+
+
+class SignupPages:
+    def __init__(self, lab: LabClient, client_secret: str, report: Callable[[str], None]) -> None:
+        self._lab = lab
+        self._client_secret = client_secret
+        self._report = report
+        self._provider: Provider | None = None
+        self._cipher = Fernet(Fernet.generate_key())
+        source = files(__package__).joinpath("signup.html").read_text("utf-8")
+        self._template = jinja2.Environment(autoescape=True).from_string(source)
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/signup", self._report_errors(self._start_login)),
+            web.get(f"/{CALLBACK_PATH}", self._report_errors(self._finish_login)),
+            web.get(f"/{FORM_PATH}", self._report_errors(self._send_form)),
+            web.post(f"/{FORM_PATH}", self._report_errors(self._submit_form)),
+        ]
+
+    async def _start_login(self, request: web.Request) -> web.Response:
+        url, attempt = await self._get_provider().start_login()
+        return self._create_redirect(url, attempt)
+
+    async def _finish_login(self, request: web.Request) -> web.Response:
+        attempt = self._read_cookie(request, LoginAttempt)
+        _check_token(request.query.get("state"), attempt.state)
+        identity = await self._get_provider().finish_login(attempt, request.query)
+        return self._create_redirect(
+            self._get_settings().get_url(FORM_PATH), Session(identity, secrets.token_urlsafe())
+        )
+
+    async def _send_form(self, request: web.Request, error: str = "") -> web.Response:
+        session, terms = self._read_cookie(request, Session), self._get_settings().terms
+        values = {"terms": terms, "terms_digest": hash_terms(terms).hex(), "max_name_length": MAX_ACCOUNT_LENGTH}
+        return self._render_page(request, 400 if error else 200, session=session, form_error=error, **values)
+
+    async def _submit_form(self, request: web.Request) -> web.Response:
+        session, digest = self._read_cookie(request, Session), hash_terms(self._get_settings().terms)
+        try:
+            form = await request.post()
+        except (ValueError, LookupError) as error:  # an invalid or unknown encoding
+            raise UserError("The form is damaged.") from error
+        _check_token(form.get("form_token"), session.form_token)
+        public_name = str(form.get("public_name", "")).strip()
+        if form.get("accepted_terms") != digest.hex():
+            return await self._send_form(request, "Please read and accept the current terms.")
+        if public_name and (len(public_name) > MAX_ACCOUNT_LENGTH or find_account_name_rejection(public_name)):
+            return await self._send_form(request, f"A name has 1 to {MAX_ACCOUNT_LENGTH} printable characters.")
+        download_url = self._lab.get_view().download_url
+        result, invite = await self._lab.request_invite(session.identity, digest, public_name)
+        if result.rejection:
+            raise UserError(result.rejection)
+        if result.waiting_position:
+            date = result.admission_unix_time and time.strftime("%Y-%m-%d", time.gmtime(result.admission_unix_time))
+            return self._render_page(request, 200, result=result, admission_date=date)
+        commands = list_install_commands(download_url, invite)
+        return self._render_page(request, 200, result=result, invite=invite, commands=commands)
+
+    def _report_errors(self, handler: Handler) -> Handler:
+        async def handle_request(request: web.Request) -> web.Response:
+            try:
+                return await handler(request)
+            except UserError as error:
+                return self._render_page(request, 403, error=str(error))
+            except LoginError as error:
+                self._report(f"a login failed: {error}")
+                return self._render_page(request, 502, error="The login did not succeed. Please try again.")
+            except UnavailableError:
+                return self._render_page(request, 503, error="The run is busy or down. Please try again in a minute.")
+
+        return handle_request
+
+    def _get_settings(self) -> SignupSettings:
+        if (settings := self._lab.get_view().signup) is None:
+            raise UserError("This run has no signup. Its page names the operator, who sends invites.")
+        return settings
+
+    def _get_provider(self) -> Provider:
+        settings = self._get_settings()
+        if self._provider is None or self._provider.settings != settings:
+            self._provider = Provider(settings, self._client_secret)
+        return self._provider
+
+    def _read_cookie(self, request: web.Request, value_type: type[T]) -> T:
+        try:
+            data = self._cipher.decrypt(request.cookies.get(COOKIE_NAME, ""), SESSION_TIMEOUT_S)
+            return msgspec.json.decode(data, type=value_type)
+        except (InvalidToken, ValueError) as error:
+            raise UserError("Your login has expired, or your browser refuses cookies. Please start again.") from error
+
+    def _create_redirect(self, url: str, value: LoginAttempt | Session) -> web.Response:
+        response, parts = web.Response(status=303), urlsplit(self._get_settings().get_url("signup"))
+        response.headers["Location"] = url
+        response.set_cookie(
+            COOKIE_NAME,
+            self._cipher.encrypt(msgspec.json.encode(value)).decode(),
+            max_age=SESSION_TIMEOUT_S,
+            path=parts.path,
+            secure=parts.scheme == "https",
+            httponly=True,
+            samesite="Lax",
+        )
+        return response
+
+    def _render_page(self, request: web.Request, status: int, **values: object) -> web.Response:
+        """Links are relative, so that they work behind a proxy with a path prefix."""
+        text = self._template.render(root="./" + "../" * (request.path.count("/") - 1), **values)
+        return web.Response(status=status, text=text, content_type="text/html", headers={"Cache-Control": "no-store"})
+
+
+def _check_token(token: object, expected_token: str) -> None:
+    if not (isinstance(token, str) and hmac.compare_digest(token.encode(errors="replace"), expected_token.encode())):
+        raise UserError("This request does not belong to your login. Please start again.")

@@ -1,0 +1,151 @@
+"""Signup in Chromium, through the real portal, coordinator and provider."""
+
+import asyncio
+import csv
+import io
+import time
+
+import pytest
+from playwright.sync_api import expect
+
+from swarmpipe.dashboard.status import GetStatus
+from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from swarmpipe.operations.messages import DescribeRun, GetRoster, RunOffer
+from swarmpipe.operations.portal_messages import GetPublicView, Identity, PublicView, RequestInvite, SignupResult
+from swarmpipe.protocol.invite import parse_invite
+from swarmpipe.runlog.entries import PauseChanged
+from swarmpipe.runlog.lab_directories import LabDirectory
+from swarmpipe.runlog.messages import CountEntries, Operate
+from swarmpipe.runlog.signups import hash_terms
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.transport.anonymous import call_anonymously
+from swarmpipe.transport.endpoint import Endpoint
+from tests.cli.commands import run_command
+from tests.cli.deployment import Deployment
+from tests.portal.provider import TERMS, log_in, open_browser, serve_provider, set_secret, sign_up, start_portal
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    prepare_stdlib_corpus(dataset := tmp_path_factory.mktemp("dataset"))
+    with serve_provider() as issuer, Deployment(tmp_path_factory.mktemp("run"), dataset) as deployment:
+        deployment.start_lab("coordinator-0", "referee")
+        deployment.wait_for_status(lambda status: any(row["is_leader"] for row in status["coordinators"]))
+        text = deployment.path.read_text().replace("[lab]\n", '[lab]\nname = "Open <i>model</i>"\n')
+        deployment.path.write_text(text)
+        deployment.url, deployment.issuer = start_portal(deployment, issuer, daily_limit=1000), issuer
+        yield deployment
+        deployment.check_logs("client-secret")
+
+
+def describe_invite(text):
+    invite = parse_invite(text)
+    contact, request = invite.coordinators[0], DescribeRun(invite.token)
+    call = call_anonymously(contact.host, contact.port, invite.authority_fingerprint, request, RunOffer, 10)
+    return asyncio.run(call)[0]
+
+
+def list_signups(site):
+    return {row["subject"]: row for row in csv.DictReader(io.StringIO(run_command("invite", "signups", site.lab)))}
+
+
+def update_setting(site, previous, current):
+    site.path.write_text(site.path.read_text().replace(previous, current))
+    run_command("admin", "update", site.lab, site.path)
+
+
+def call_coordinator(directory, messages, reply_type=object):
+    """Send all messages at once, and return their replies or errors."""
+
+    async def call():
+        lab = LabDirectory.open(directory)
+        endpoint, contact = Endpoint(lab.credentials), lab.description.coordinators[0]
+        calls = (endpoint.call(contact, message, reply_type, 10) for message in messages)
+        replies = await asyncio.gather(*calls, return_exceptions=True)
+        await endpoint.close()
+        return replies
+
+    return asyncio.run(call())
+
+
+def test_identity_has_one_account_until_the_operator_revokes_it(site):
+    with open_browser() as browser:
+        page = browser.new_page()
+        page.goto(site.url)
+        expect(page.locator("h1")).to_have_text("Open <i>model</i>", timeout=30_000)
+        for text in ("a month", "of writes a day", "see your IP address"):
+            expect(page.locator("#costs")).to_contain_text(text)
+        assert log_in(browser, site.url, "ada").inner_text("#terms") == TERMS
+        pages = [sign_up(browser, site.url, subject, "=Ada") for subject in ("ada", "ada", "bob")]
+        accounts, invites = ([page.inner_text(selector) for page in pages] for selector in ("#account", "#invite"))
+        command = pages[0].inner_text(".command")
+        assert command == f"curl -fsSL {site.url}releases/install.sh | sh -s -- {invites[0]}"
+        assert "signed up before" in pages[1].inner_text("main")
+    assert accounts[0] == accounts[1] != accounts[2] and len(set(invites)) == 3
+    assert [describe_invite(invite).account for invite in invites] == accounts
+    row = list_signups(site)["ada"]
+    assert (row["account"], row["email"], row["public_name"]) == (accounts[0], "ada@example.org", "'=Ada")
+    assert row["terms_hash"] == hash_terms(TERMS).hex() and list_signups(site)["bob"]["email"] == ""
+
+    run_command("invite", "revoke", site.lab, "--account", accounts[0])
+    with open_browser() as browser:
+        assert "revoked" in sign_up(browser, site.url, "ada").inner_text("#error")
+    assert list_signups(site)["ada"]["state"] == "revoked"
+
+
+def test_visitor_beyond_the_daily_limit_waits_and_is_admitted_when_it_rises(site):
+    update_setting(site, "daily_limit = 1000", "daily_limit = 0")
+    with open_browser() as browser:
+        assert "position is 1" in sign_up(browser, site.url, "carol").inner_text("#waiting")
+    assert list_signups(site)["carol"]["state"] == "waiting"
+    update_setting(site, "daily_limit = 0\n", "daily_limit = 1000\n")
+    with open_browser() as browser:
+        assert sign_up(browser, site.url, "carol").inner_text("#invite")
+
+
+def test_requests_without_login_consent_or_form_token_get_no_invite(site):
+    with open_browser() as browser:
+        page, url = log_in(browser, site.url, "dave"), f"{site.url}signup/terms"
+        form = {name: page.get_attribute(f"[name={name}]", "value") for name in ("form_token", "accepted_terms")}
+        stranger = browser.new_page().request
+        responses = [
+            page.request.post(url, form=form | {"form_token": "é"}),
+            page.request.post(url, form=form | {"accepted_terms": "00"}),
+            page.request.post(url, form=form | {"public_name": "a\nb"}),
+            page.request.post(url, data=b"\xff", headers={"Content-Type": "application/x-www-form-urlencoded"}),
+            stranger.post(url, form=form),
+            stranger.get(f"{site.url}signup/callback?code=1&state=2"),
+        ]
+        state = stranger.get(f"{site.url}signup", max_redirects=0).headers["location"].split("state=")[1].split("&")[0]
+        responses += [stranger.get(f"{site.url}signup/callback?code=1&state={value}") for value in ("other", state)]
+        assert [response.status for response in responses] == [403, 400, 400, 403, 403, 403, 403, 502]
+    assert "dave" not in list_signups(site)
+
+
+def test_flood_with_the_key_of_the_portal_reaches_the_log_at_a_bounded_rate(site):
+    requests = [
+        RequestInvite(Identity(site.issuer, f"flood-{index}"), hash_terms(TERMS), b"%32d" % index, "")
+        for index in range(300)
+    ]
+    start_time = time.monotonic()
+    for first_index in range(0, 300, 30):
+        call_coordinator(site.lab / "portal", requests[first_index : first_index + 30], SignupResult)
+    duration_s = time.monotonic() - start_time
+    assert 0 < sum(subject.startswith("flood-") for subject in list_signups(site)) <= 1 + 10 * duration_s
+
+
+def test_key_of_the_portal_can_do_nothing_else_and_is_replaceable(site):
+    portal = site.lab / "portal"
+    assert {path.name for path in portal.iterdir()} == {"authority.pem", "node.key", "node.pem", "run.json"}
+    for message in (GetStatus(), GetRoster(), CountEntries(), Operate(PauseChanged(True), 0)):
+        [error] = call_coordinator(portal, [message])
+        assert isinstance(error, ProtocolError | UnavailableError) and "portal" in str(error)
+    replacement = site.directory / "replacement"
+    run_command("admin", "add-portal", site.lab / "coordinator-0", "--output-directory", replacement)
+    assert isinstance(call_coordinator(portal, [GetPublicView()], PublicView)[0], UnavailableError)
+    assert call_coordinator(replacement, [GetPublicView()], PublicView)[0].signup.issuer == site.issuer
+    site.stop_process("portal")
+    for path in replacement.iterdir():
+        path.replace(portal / path.name)
+    site.start_command("portal", "portal", portal, "--listen", site.url.split("/")[2], prepare=set_secret)
+    site.wait_until(lambda: site.read_log("portal").count("public page at") == 2)

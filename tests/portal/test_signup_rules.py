@@ -1,0 +1,91 @@
+"""The leader's rules for signups, the waiting list and public names."""
+
+import secrets
+
+import pytest
+from msgspec.structs import replace
+
+from swarmpipe.config.lab import LabSettings, SignupSettings
+from swarmpipe.dashboard.public import create_public_status
+from swarmpipe.operations.portal_messages import Identity, RequestInvite
+from swarmpipe.operations.signup_rules import decide_signup
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.signups import SECONDS_PER_DAY, derive_account, hash_terms
+from tests.dashboard.synthetic_run import SyntheticRun
+from tests.ledger.run_log import RunLog
+
+SETTINGS = SignupSettings(
+    issuer="https://id.example.org",
+    client_id="run",
+    public_url="https://run.example.org",
+    terms="terms",
+    daily_limit=2,
+    waiting_list_size=3,
+)
+
+
+@pytest.fixture
+def log(tmp_path):
+    return RunLog(tmp_path, [derive_account(SETTINGS.issuer, "cheater"), "other"])
+
+
+def sign_up(log, subject, day=10, settings=SETTINGS, **values):
+    request = RequestInvite(Identity(SETTINGS.issuer, subject), hash_terms("terms"), secrets.token_bytes(32), "")
+    result, entry = decide_signup(log.state, settings, replace(request, **values), day * SECONDS_PER_DAY + 1)
+    if entry:
+        log.append_entry(entry)
+    return result
+
+
+def test_waiting_list_is_first_in_first_out_and_an_absent_visitor_blocks_nobody(log):
+    results = [sign_up(log, subject) for subject in "abcdef"]
+    assert [result.waiting_position for result in results[:5]] == [0, 0, 1, 2, 3]
+    assert [result.admission_unix_time / SECONDS_PER_DAY for result in results[2:5]] == [11, 11, 12]
+    assert "full" in results[5].rejection and len(log.state.invites) == 2
+    assert [sign_up(log, subject, day=11).waiting_position for subject in "fed"] == [2, 1, 0]
+    assert [sign_up(log, subject, day=12).waiting_position for subject in "gfec"] == [1, 0, 0, 0]
+
+
+def test_higher_limit_does_not_apply_to_past_days(log):
+    for subject in "abc":
+        sign_up(log, subject, settings=replace(SETTINGS, daily_limit=0))
+    log.append_entry(entries.LabSettingsChanged(LabSettings(signup=SETTINGS), 20 * SECONDS_PER_DAY))
+    assert [sign_up(log, subject, day=20).waiting_position for subject in "abc"] == [0, 0, 1]
+
+
+def test_flagged_identity_gets_no_new_account(log):
+    account = sign_up(log, "cheater").account
+    log.flag_node(100)
+    assert f"account {account!r} is suspended" in sign_up(log, "cheater").rejection
+    assert list(log.state.signups) == [account]
+
+
+def test_identity_adds_a_bounded_number_of_entries(log):
+    sign_up(log, "a", invite_id=bytes(32))
+    entry_count = log.state.entry_count
+    assert not sign_up(log, "a", invite_id=bytes(32)).rejection and log.state.entry_count == entry_count
+    assert [bool(sign_up(log, "a", day).rejection) for day in (10, 10, 10, 11)] == [False, False, True, False]
+
+
+def test_portal_cannot_replace_an_invite_or_skip_the_terms(log):
+    log.append_entry(entries.InviteCreated(entries.InviteRecord(bytes(32), "lab", 9, is_trusted=True)))
+    for values in ({"invite_id": bytes(32)}, {"terms_digest": bytes(32)}, {"identity": Identity("https://x", "a")}):
+        assert sign_up(log, "a", **values).rejection
+    assert sign_up(log, "a", settings=None).rejection and not log.state.signups
+
+
+def test_restore_that_revokes_all_invites_lets_only_unrevoked_identities_return(log):
+    accounts = [sign_up(log, subject).account for subject in "ab"]
+    log.append_entry(entries.InviteRevoked(log.state.signups[accounts[0]].invite_id))
+    log.append_entry(entries.RunRestored(1, b"", is_complete=True, revokes_invites=True))
+    assert "revoked" in sign_up(log, "a").rejection and sign_up(log, "b").account == accounts[1]
+
+
+def test_public_leaderboard_has_only_those_who_chose_to_appear(tmp_path):
+    run = SyntheticRun(tmp_path, stage_count=2, replica_count=8)
+    account = run.log.state.nodes[101].account
+    for name, expected in [("Ada", ["Ada"]), ("", [])]:
+        run.log.append_entry(entries.PublicNameChanged(account.upper(), name))
+        run.save_steps(1)
+        status = create_public_status(run.get_status())
+        assert [row.name for row in status["public_leaderboard"]] == expected and account not in repr(status)

@@ -12,7 +12,17 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.upgrade.run_keys import migrate_values
-from swarmpipe.optimization.contribution_format import get_code_size, get_contribution_size, parse_contribution
+from swarmpipe.optimization.contribution_format import (
+    BIT_RATIOS,
+    distribute_bits,
+    find_bit_ratio,
+    get_code_size,
+    get_contribution_size,
+    get_mean_bit_ratio,
+    get_size_ratio,
+    get_tile_contribution_size,
+    parse_contribution,
+)
 from swarmpipe.optimization.contributions import (
     decode_contribution,
     encode_contribution,
@@ -154,3 +164,28 @@ def test_run_stored_without_the_key_keeps_its_contributions_and_encoding():
 def test_unsupported_published_bits_are_rejected(bits):
     with pytest.raises(UserError, match=f"published_bits={bits} must be"):
         create_config({**SETTINGS, "published_bits": bits})
+
+
+@pytest.mark.parametrize("shape", [(1, 16), (16, 176), (176, 64), (128, 2048)])
+@pytest.mark.parametrize("exponent", [0, 1, 30])
+@pytest.mark.parametrize("scale", [0, 1, 1e15])
+def test_each_halving_of_the_bits_shortens_a_contribution_whose_error_stays_below_its_norm(shape, exponent, scale):
+    config = create_config({**SETTINGS, "contribution_bits": 2})
+    tile = dataclasses.replace(create_layout(config, 1).tiles[0], row_count=shape[0], column_count=shape[1])
+    values = create_matrix(*shape, exponent) * np.float32(scale)
+    payloads = [quantize_contribution(config, tile, values, bit_ratio) for bit_ratio in BIT_RATIOS]
+    assert [find_bit_ratio(config, tile, len(payload)) for payload in payloads] == list(BIT_RATIOS)
+    errors = [np.linalg.norm(decode_contribution(config, tile, item) - values.astype(np.float64)) for item in payloads]
+    max_ratio = 0.93 if shape[0] > 1 else 1.0001
+    assert max(errors) <= max_ratio * np.linalg.norm(values.astype(np.float64))
+
+
+@pytest.mark.parametrize("mean_bit_ratio", [1 / 8, 0.15, 0.3, 0.5, 0.99, 1])
+def test_bits_of_the_tiles_of_20b_fill_the_requested_size(mean_bit_ratio):
+    layout = create_layout(create_config({"model": "20b", "stage_count": 24}), 1)
+    bit_ratios = distribute_bits(layout.tiles, mean_bit_ratio)
+    assert set(bit_ratios.values()) <= set(BIT_RATIOS) and len(set(bit_ratios.values())) <= 2
+    size = sum(get_tile_contribution_size(layout.config, tile, bit_ratios[tile.index]) for tile in layout.tiles)
+    size_ratio = get_size_ratio(mean_bit_ratio)
+    assert size_ratio - 0.02 < size / get_contribution_size(layout) <= size_ratio
+    assert get_mean_bit_ratio(size_ratio) == pytest.approx(mean_bit_ratio)

@@ -11,20 +11,22 @@ from swarmpipe.native.kernels import get_kernels
 from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
+MIN_COMPONENT_BITS = 0.25
 
-def get_components_size(row_count: int, column_count: int, bits: int) -> int:
+
+def get_components_size(row_count: int, column_count: int, bits: float) -> int:
     """Return the size of a tile of the same bits, plus the coder's four states."""
     return get_tile_size(row_count, column_count, bits) + 16
 
 
-def encode_components(values: Floats, bits: int) -> bytes:
+def encode_components(values: Floats, bits: float) -> bytes:
     """Raises FloatingPointError if a value is non-finite or huge."""
     payload = bytearray(get_components_size(values.shape[0], values.shape[1], bits))
     get_kernels().encode_components(values, payload)
     return bytes(payload)
 
 
-def decode_components(payload: Payload, row_count: int, column_count: int, bits: int) -> Floats:
+def decode_components(payload: Payload, row_count: int, column_count: int, bits: float) -> Floats:
     """Raises ProtocolError if payload has the wrong size, or a scale that is non-finite or above 2**60."""
     if len(payload) != (expected_size := get_components_size(row_count, column_count, bits)):
         raise ProtocolError(f"components payload has size={len(payload)}; expected {expected_size}")

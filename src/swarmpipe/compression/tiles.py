@@ -15,6 +15,9 @@ from swarmpipe.runtime.buffer_pool import POOL
 from swarmpipe.runtime.errors import ProtocolError
 
 MIN_COLUMN_COUNT = 16
+MIN_TILE_BITS = 0.5
+# encode_tile preserves the projection onto its input. By bits, this factor gives the least squared error instead.
+LEAST_SQUARES_SCALES = {0.5: 0.396, 1: 0.637, 2: 0.883, 4: 0.99, 8: 1.0}
 STEPS_PER_RMS = {1: 1.596, 2: 0.9957, 4: 0.3352}  # by bits, as in native/tile_codec.h
 INVALID_SCALE_MESSAGE = "tile payload has a scale that is not finite or exceeds 2**60"
 

@@ -102,7 +102,7 @@ static float estimate_component_step(Array values, float bits, float *variances)
 
 INLINE bool is_component_payload(Array values, Array payload) {
     return values.row_count && values.column_count && values.column_count % 16 == 0 && payload.row_count == 1 &&
-           payload.column_count >= 4 * (values.row_count + CODER_COUNT) + values.row_count * values.column_count / 8;
+           payload.column_count >= 4 * (values.row_count + CODER_COUNT) + values.row_count * (values.column_count / 32);
 }
 
 /* encode_components(values, payload) chooses a step at which the codes nearly fill the payload, which is zero. */

@@ -15,7 +15,7 @@ import numpy as np
 from swarmpipe.compression.components import encode_components
 from swarmpipe.compression.factors import decode_factor, encode_factor, find_principal_axes
 from swarmpipe.compression.norms import measure_rms
-from swarmpipe.compression.tiles import encode_tile
+from swarmpipe.compression.tiles import LEAST_SQUARES_SCALES, encode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import get_contribution_bits, is_whitened, parse_contribution
@@ -27,15 +27,19 @@ GRAM_RIDGE = 0.01  # of the mean eigenvalue, so that a Gram matrix is positive d
 MIN_FACTORED_RMS = 1e-15  # the squares of smaller values are inexact
 
 
-def encode_contribution(config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int]) -> bytes:
+def encode_contribution(
+    config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_counts: Sequence[int], bit_ratio: float = 1
+) -> bytes:
     """payloads are one tile of several local updates. Raises ProtocolError if one is malformed."""
-    return quantize_contribution(config, tile, sum_updates(config, tile, payloads, hop_counts))
+    return quantize_contribution(config, tile, sum_updates(config, tile, payloads, hop_counts), bit_ratio)
 
 
-def quantize_contribution(config: RunConfig, tile: Tile, values: Floats) -> bytes:
-    bits = get_contribution_bits(config, tile)
+def quantize_contribution(config: RunConfig, tile: Tile, values: Floats, bit_ratio: float = 1) -> bytes:
+    """bit_ratio is one of BIT_RATIOS. With least-squares scales, a noisier contribution has less weight in the sum."""
+    bits = get_contribution_bits(config, tile, bit_ratio)
     if not is_whitened(config, tile):
-        return encode_tile(values, bits)
+        factor = LEAST_SQUARES_SCALES[bits] / LEAST_SQUARES_SCALES[get_contribution_bits(config, tile)]
+        return encode_tile(values, bits, factor)
     factor_payload = encode_gram_factor(values)
     axes = find_principal_axes(decode_factor(factor_payload, tile.row_count))
     return encode_components(multiply_matrices(axes, values), bits) + factor_payload

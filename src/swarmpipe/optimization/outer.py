@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 
 from swarmpipe.compression.norms import measure_rms
-from swarmpipe.compression.tiles import decode_tile, encode_tile
+from swarmpipe.compression.tiles import LEAST_SQUARES_SCALES, decode_tile, encode_tile
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile, get_published_bits
 from swarmpipe.optimization.contributions import decode_contribution
@@ -34,8 +34,6 @@ SECOND_MOMENT_DECAY = 0.93
 RESTART_WARMUP_STEPS = 3  # A state that a flag has discarded takes its first full step at this step_count.
 # An honest contribution exceeds the sum of its update weights only by quantization noise and uneven rows.
 CONTRIBUTION_RMS_MARGIN = 1.5
-# encode_tile preserves the projection onto its input. Error feedback needs the least-squares scale, which is smaller.
-LEAST_SQUARES_SCALES = {0.5: 0.396, 1: 0.637, 2: 0.883, 4: 0.99, 8: 1.0}
 # In steps. A published update of few bits applies only part of its direction at once, and the rest later.
 LOOKAHEADS = {0.5: 0.6, 1: 0.5}
 MAX_TARGET_RMS = 0.8 * MAX_PUBLISHED_RMS

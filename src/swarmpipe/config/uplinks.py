@@ -1,0 +1,32 @@
+"""A replica's duties in a round, from its stage's uplinks. Supervisors apply these rules, and `plan` models them.
+
+Rates are bytes a second. journal/thin-uplinks.md has the alternatives.
+"""
+
+import statistics
+from collections.abc import Sequence
+from typing import NamedTuple
+
+SHORT_UPLOAD_FRACTION = 0.1  # of step_interval_s; a contribution that leaves sooner does not delay a step
+MAX_HOP_SHARE = 0.8  # This bounds the effect of a false report on the others' pace.
+
+
+class Uplink(NamedTuple):
+    rate: float
+    hop_share: float = 0.0  # of rate; activations and gradients overtake a round's messages
+
+    @property
+    def spare_rate(self) -> float:
+        return self.rate * (1 - min(self.hop_share, MAX_HOP_SHARE))
+
+
+def get_full_rate(rates: Sequence[float], contribution_bytes: float, step_interval_s: float) -> float:
+    """Return the rate from which a replica sends all bits: the median, or less if contributions are short."""
+    return min(statistics.median_low(rates), contribution_bytes / (SHORT_UPLOAD_FRACTION * step_interval_s))
+
+
+def list_size_ratios(uplinks: Sequence[Uplink], full_rate: float) -> list[float]:
+    """Return the share of a full contribution that each uplink delivers while most faster ones deliver all of it."""
+    spare_rates = sorted(uplink.spare_rate for uplink in uplinks if uplink.rate >= full_rate)
+    pace = min(full_rate, spare_rates[len(spare_rates) // 4])
+    return [1.0 if uplink.rate >= full_rate else min(1.0, uplink.spare_rate / pace) for uplink in uplinks]

@@ -8,6 +8,8 @@ from swarmpipe.coordinator.supervisor.recent_senders import RecentSenders
 from swarmpipe.coordinator.supervisor.training_loss import REPORT_LIFETIME_STEPS, TrainingLoss
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.hop_rules import sign_path_link
+from swarmpipe.protocol.secret import RunSecret
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Lease
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 from tests.worker.pipeline_network import SECRET, Network
@@ -24,13 +26,13 @@ class LastStage:
         self.path_check = PathCheck(self.context)
         self.batch_ids = itertools.count()
 
-    def create_claim(self, batch_id, node_ids, forged_path=()):
+    def create_claim(self, batch_id, node_ids, forged_path=(), secret=SECRET):
         """The last node of forged_path replaces the path that it received."""
         ticket, signatures, path = SECRET.sign_ticket(Lease(batch_id, 0, 100, b"")), b"", []
         for node_id, successor_id in itertools.pairwise(node_ids):
             path = list(forged_path) if node_id in forged_path[-1:] else [*path, node_id]
-            signer = self.network.nodes[node_id].signer
-            signatures = sign_path_link(signer, ticket, pack_ids([*path, successor_id]), signatures)
+            signer, tag_key = self.network.nodes[node_id].signer, secret.derive_tag_key(node_id)
+            signatures = sign_path_link(signer, tag_key, ticket, pack_ids([*path, successor_id]), signatures)
         return SignedPath(ticket, pack_ids([*path, node_ids[-1]]), signatures)
 
     def claim_batch(self, sender_id, successor_ids):
@@ -66,6 +68,14 @@ def test_path_with_another_replica_of_the_right_stage_never_gets_a_grant(stage):
     claims = (stage.create_claim(batch_id, [100, 200, 300, 400, 500], [100, 201, 300]) for batch_id in range(40))
     assert not any(stage.path_check.check_claim(claim, None) for claim in claims)
     assert stage.list_offenses() == {(300, "proven")}
+
+
+@pytest.mark.parametrize(("secret", "expected_count"), [(SECRET, 0), (RunSecret(bytes(range(32))), 4)])
+def test_supervisor_verifies_only_the_signatures_of_links_with_another_tag(stage, monkeypatch, secret, expected_count):
+    signer_ids, verify = [], Signed.verify
+    monkeypatch.setattr(Signed, "verify", lambda self, *args: signer_ids.append(self.signer_id) or verify(self, *args))
+    assert stage.path_check.check_claim(stage.create_claim(0, [100, 200, 300, 400, 500], secret=secret), None)
+    assert len(signer_ids) == expected_count and stage.list_offenses() == set()
 
 
 def test_node_that_the_supervisor_does_not_know_yet_is_no_offense(stage):

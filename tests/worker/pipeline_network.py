@@ -215,7 +215,8 @@ class Network:
     def wire_node(self, node, successors):
         successor_ids = pack_ids([successor.node_id for successor in successors])
         permit = SECRET.grant_signer.sign(WiringPermit(node.contact, node.layout.stage_index, successor_ids, 0))
-        node.receive(node, messages.Wiring([successor.contact for successor in successors], permit))
+        tag_key = SECRET.derive_tag_key(node.contact.node_id)
+        node.receive(node, messages.Wiring([successor.contact for successor in successors], permit, tag_key))
 
     def kill_node(self, node):
         node.is_alive = False

@@ -237,7 +237,7 @@ def test_sender_of_an_invalid_message_is_refused_for_some_steps(tmp_path):
     cheater, receiver = network.nodes[100], network.nodes[200]
     cheater.intercept = lambda _, message: forwards.append(message) if isinstance(message, Forward) else message
     network.run_until(lambda: forwards)
-    receiver.receive(cheater, replace(forwards[0], path_signatures=bytes(64)))
+    receiver.receive(cheater, replace(forwards[0], path_signatures=bytes(72)))
     for receiver.saved_step in (REFUSAL_STEPS - 1, REFUSAL_STEPS):
         receiver.receive(cheater, GetLoad(), acks.append)
     assert [ack.is_accepted for ack in acks] == [False, True]

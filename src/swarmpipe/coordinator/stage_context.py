@@ -48,6 +48,7 @@ class Member:
     holder_account: str  # empty if the operator vouches for the host
     incarnation: int
     heard_time: float
+    node_id: int = field(init=False)
     step: int = -1  # the saved step that it holds
     is_accepting: bool = False
     is_audit_only: bool = False
@@ -70,9 +71,8 @@ class Member:
     state_roots: set[bytes] = field(default_factory=set)  # the optimizer states that it says it holds
     state_sizes: dict[bytes, int] = field(default_factory=dict)  # in bytes, by root
 
-    @property
-    def node_id(self) -> int:
-        return self.contact.node_id
+    def __post_init__(self) -> None:
+        self.node_id = self.contact.node_id
 
     @property
     def is_reachable(self) -> bool:

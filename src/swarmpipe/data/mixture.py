@@ -121,6 +121,7 @@ class Mixture:
         self._cache_directory = cache_directory
         self._datasets = {("", first.digest): first}  # by location and digest
         self._starts: dict[tuple[int, int], _PhaseStart] = {}
+        self._configs: dict[tuple[int, int], RunConfig] = {}  # by sequence_length and microbatch_size
 
     def read_batch(self, batch_id: int) -> NDArray[np.uint32]:
         dataset, config, start, offset = self._resolve_batch(batch_id)
@@ -172,8 +173,10 @@ class Mixture:
 
     def _get_config(self, phase: DataPhase) -> RunConfig:
         """A reader uses only the shape and the seed. The run's sequence_chunk_count may not suit the phase."""
-        shape = {"sequence_length": phase.sequence_length, "microbatch_size": phase.microbatch_size}
-        return self._config.replace_values(**shape, sequence_chunk_count=1)
+        if (key := (phase.sequence_length, phase.microbatch_size)) not in self._configs:
+            shape = {"sequence_length": phase.sequence_length, "microbatch_size": phase.microbatch_size}
+            self._configs[key] = self._config.replace_values(**shape, sequence_chunk_count=1)
+        return self._configs[key]
 
     def open_dataset(self, index: int) -> Dataset:
         if index >= len(self._phases[-1].datasets):

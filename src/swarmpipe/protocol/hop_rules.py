@@ -4,7 +4,10 @@ A receiver calls them before it acts, and the verifier calls them to convict. Wh
 an honest hop that passes its audit. Each raises ProtocolError, which no statement of a correct node causes.
 """
 
+import hmac
 from collections.abc import Iterable, Sequence
+
+from blake3 import blake3
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.blobs import DIGEST_SIZE
@@ -14,6 +17,8 @@ from swarmpipe.protocol.work import Grant, Lease, PathLink, Receipt, Ticket
 from swarmpipe.runtime.errors import ProtocolError
 
 SIGNATURE_SIZE = 64
+TAG_SIZE = 8
+LINK_SIZE = SIGNATURE_SIZE + TAG_SIZE
 
 
 class AttemptMismatchError(ProtocolError):
@@ -24,18 +29,26 @@ def extend_path(path: bytes, node_id: int) -> bytes:
     return path + pack_ids([node_id])
 
 
-def sign_path_link(signer: Signer, ticket: Ticket, path: bytes, signatures: bytes) -> bytes:
-    """Return signatures, extended by the signer's. path ends in the signer and its successor."""
-    return signatures + signer.sign(PathLink(ticket.batch_id, ticket.lease_step, path, signatures)).signature
+def sign_path_link(signer: Signer, tag_key: bytes, ticket: Ticket, path: bytes, signatures: bytes) -> bytes:
+    """Return signatures, extended by the signer's signature and tag. path ends in the signer and its successor."""
+    signed = signer.sign(PathLink(ticket.batch_id, ticket.lease_step, path, signatures))
+    return signatures + signed.signature + blake3(signed.body, key=tag_key).digest(TAG_SIZE)
 
 
-def verify_path_link(ticket: Ticket, path: bytes, signatures: bytes, index: int, public_key: bytes) -> None:
-    """Check that the node at index of path signed for its successor, and for the path and signatures before."""
-    node_ids, start = unpack_ids(path), index * SIGNATURE_SIZE
-    if len(signatures) != (len(node_ids) - 1) * SIGNATURE_SIZE:
+def verify_path_link(
+    ticket: Ticket, path: bytes, signatures: bytes, index: int, public_key: bytes, tag_key: bytes = b""
+) -> None:
+    """Check that the node at index of path signed for its successor, and for the path and signatures before.
+
+    The lab knows that node's tag_key. A valid tag proves to it what the signature does, in a tenth of the time.
+    """
+    node_ids, start = unpack_ids(path), index * LINK_SIZE
+    if len(signatures) != (len(node_ids) - 1) * LINK_SIZE:
         raise ProtocolError(f"the path of batch {ticket.batch_id} does not have one signature for each sender")
-    link = PathLink(ticket.batch_id, ticket.lease_step, pack_ids(node_ids[: index + 2]), signatures[:start])
-    Signed(node_ids[index], encode(link), signatures[start : start + SIGNATURE_SIZE]).verify(PathLink, public_key)
+    body = encode(PathLink(ticket.batch_id, ticket.lease_step, pack_ids(node_ids[: index + 2]), signatures[:start]))
+    signature, tag = signatures[start : start + SIGNATURE_SIZE], signatures[start + SIGNATURE_SIZE : start + LINK_SIZE]
+    if not (tag_key and hmac.compare_digest(tag, blake3(body, key=tag_key).digest(TAG_SIZE))):
+        Signed(node_ids[index], body, signature).verify(PathLink, public_key)
 
 
 def is_receipt_possible(signed: Signed, stage_count: int) -> bool:

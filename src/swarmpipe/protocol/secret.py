@@ -34,6 +34,10 @@ class RunSecret:
     def sign_ticket(self, lease: Lease) -> Ticket:
         return Ticket(lease.batch_id, lease.lease_step, self.grant_signer.sign(lease).signature)
 
+    def derive_tag_key(self, node_id: int) -> bytes:
+        """Return the key of the tags on a worker's PathLinks, which only that worker and the lab know."""
+        return self.derive("path tag key", node_id)
+
     def sign_grant(self, grant: Grant) -> Signed:
         return self.grant_signer.sign(msgspec.structs.replace(grant, tag=self.derive_grant_tag(grant)))
 

@@ -155,6 +155,7 @@ class Leave(Message, frozen=True):
 class Wiring(Message, frozen=True):
     successors: list[Contact]
     permit: Signed  # WiringPermit
+    tag_key: bytes  # for the recipient's PathLinks
 
 
 class FlowControl(Message, frozen=True):

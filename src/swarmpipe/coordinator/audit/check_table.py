@@ -102,7 +102,7 @@ class CheckTable:
         self.barred_ids: set[int] = set()  # Paused nodes, and the accusers in open disputes, get no tasks.
         self._stage = stage
         self._checks_by_node: defaultdict[int, list[Check]] = defaultdict(list)
-        self._task_counts: Counter[tuple[int, str]] = Counter()  # by verifier id and Check.kind
+        self._task_counts: defaultdict[str, Counter[int]] = defaultdict(Counter)  # by Check.kind and verifier id
         self._proxied_ids: set[int] = set()  # The referee reaches these nodes through this supervisor.
 
     def list_checks(self, node_id: int) -> Sequence[Check]:
@@ -180,7 +180,10 @@ class CheckTable:
 
     def end_attempt(self, check: Check) -> None:
         if check.verifier_id:
-            self._task_counts[check.verifier_id, check.kind] -= 1
+            counts = self._task_counts[check.kind]
+            counts[check.verifier_id] -= 1
+            if not counts[check.verifier_id]:
+                del counts[check.verifier_id]
             check.verifier_id, check.due_s = 0, 0.0
 
     def retry_referee_tasks(self, running_ids: Collection[bytes]) -> None:
@@ -214,15 +217,16 @@ class CheckTable:
         assignment = self._create_assignment(check, verifier_id, source)
         for message in check.complete_assignment(assignment, verifier_id):
             stage.send(verifier_id, message)
-        self._task_counts[verifier_id, check.kind] += 1
+        self._task_counts[check.kind][verifier_id] += 1
         check.verifier_id, check.source_id = verifier_id, source.node_id if source else check.node_id
         check.is_proxied = bool(assignment.proxy_id)
         check.start_s, check.due_s = stage.now, stage.now + assignment.timeout_s + REPORT_DELAY_S
         return None
 
     def _list_free_peers(self, check: Check) -> list[Member]:
-        peers = (peer for peer in check.list_peers(self._stage) if peer.node_id not in self.barred_ids)
-        return [peer for peer in peers if self._task_counts[peer.node_id, check.kind] < check.max_task_count]
+        busy_ids = {key for key, count in self._task_counts[check.kind].items() if count >= check.max_task_count}
+        busy_ids |= self.barred_ids
+        return [peer for peer in check.list_peers(self._stage) if peer.node_id not in busy_ids]
 
     def _create_assignment(self, check: Check, verifier_id: int, source: Contact | None) -> AuditAssignment:
         stage, state, is_referee = self._stage, self._stage.state, verifier_id == REFEREE_ID

@@ -16,10 +16,10 @@ def select_peer(stage: StageContext, subject: Member, peers: Sequence[Member], k
     """
     state = stage.state
     subject_account = canonicalize_account_name(state.nodes[subject.node_id].account)
+    min_step, is_duty = max(state.step - 1, 0), kind == "tile" or bool(state.stop_reason)
 
     def is_active(member: Member) -> bool:
-        is_willing = member.is_accepting or kind == "tile" or bool(state.stop_reason)
-        return is_willing and not member.is_isolated and member.step >= max(state.step - 1, 0)
+        return (member.is_accepting or is_duty) and not member.is_isolated and member.step >= min_step
 
     def is_eligible(member: Member) -> bool:
         # The operator vouches for these hosts. They may be a whole stage, whose states need their auditors' copies.
@@ -36,10 +36,11 @@ def select_peer(stage: StageContext, subject: Member, peers: Sequence[Member], k
 
     # If most replicas are inactive, the few colluders can be all of the others. A screen's pass pays nobody.
     replicas = [member for member in stage.members.values() if member.step >= 0 or member.is_isolated]
-    active_count = sum(is_active(member) if kind == "check" else not member.is_isolated for member in replicas)
+    active_count = sum(map(is_active, replicas) if kind == "check" else [not item.is_isolated for item in replicas])
     is_reachable = subject.node_id in stage.members and not subject.is_isolated  # Workers refuse a revoked node.
     if not (peers and is_reachable) or 2 * active_count < len(replicas):
         return 0
-    if sampled := list(filter(is_eligible, stage.random.choices(peers, k=RANDOM_ATTEMPT_COUNT))):
-        return min(sampled, key=is_slow).node_id
+    sampled = sorted(stage.random.choices(peers, k=RANDOM_ATTEMPT_COUNT), key=is_slow)
+    if peer := next(filter(is_eligible, sampled), None):
+        return peer.node_id
     return stage.random.choice([member.node_id for member in filter(is_eligible, peers)] or [0])

@@ -146,13 +146,13 @@ class HolderTally:
 
     def _list_proven(self) -> list[Member]:
         """A proof lapses when its sender leaves the round, since it may never return. Flagged nodes are removed too."""
-        members = self._list_reporters()
-        return sorted((item for item in members if item.node_id in self._proven_ids), key=lambda item: item.node_id)
+        return self._list_reporters(sorted(self._proven_ids))
 
-    def _list_reporters(self) -> list[Member]:
+    def _list_reporters(self, node_ids: Iterable[int] | None = None) -> list[Member]:
         """Return the replicas that have reported weights_root, or any root while that is unknown."""
-        node_ids = (key for key, root in self._reported_roots.items() if root and self.weights_root in (root, b""))
-        return [self._replicas[node_id] for node_id in node_ids if node_id in self._replicas]
+        roots, expected_root, replicas = self._reported_roots, self.weights_root, self._replicas
+        node_ids = [key for key in (roots if node_ids is None else node_ids) if roots[key] and key in replicas]
+        return [replicas[key] for key in node_ids if expected_root in (roots[key], b"")]
 
     def _list_overdue_ids(self) -> set[int]:
         return {

@@ -82,7 +82,8 @@ class PathCheck:
             try:
                 if node is None:
                     raise ProtocolError(f"the path of batch {claim.ticket.batch_id} has unknown node {node_ids[index]}")
-                hop_rules.verify_path_link(claim.ticket, claim.path, claim.signatures, index, node.public_key)
+                keys = node.public_key, stage.secret.derive_tag_key(node.node_id)
+                hop_rules.verify_path_link(claim.ticket, claim.path, claim.signatures, index, *keys)
             except ProtocolError as error:
                 stage.offenses.penalize_node(node_ids[index + 1], str(error))
                 return False

@@ -61,7 +61,8 @@ class StageWiring:
             step = self._permit_steps[node_id] = max(0, stage.state.step)
             successor_ids = pack_ids([contact.node_id for contact in contacts])
             permit = WiringPermit(stage.members[node_id].contact, stage.stage_index, successor_ids, step)
-            stage.send(node_id, messages.Wiring(contacts, stage.secret.grant_signer.sign(permit)))
+            signed, tag_key = stage.secret.grant_signer.sign(permit), stage.secret.derive_tag_key(node_id)
+            stage.send(node_id, messages.Wiring(contacts, signed, tag_key))
 
     def handle_report(self, reporter_id: int, report: messages.PipelineReport) -> None:
         stage = self._stage

@@ -87,7 +87,8 @@ class DuplicateForward(Interceptor):
         if open_hop and result and result.output and self.try_cheat(step=context.saved_step):
             for successor in (item.contact for item in state.router.successors.values() if item.contact != contact):
                 path = extend_path(result.receipt.path, successor.node_id)
-                signatures = sign_path_link(context.signer, open_hop.ticket, path, open_hop.hop.path_signatures)
+                tag_key, signatures = bytes(32), open_hop.hop.path_signatures  # The signature suffices.
+                signatures = sign_path_link(context.signer, tag_key, open_hop.ticket, path, signatures)
                 chunks = list(map(bytes, result.output.chunks))
                 copy = msgspec.structs.replace(message, chunks=chunks, segment_index=0, path_signatures=signatures)
                 context.tasks.spawn(self.call(successor, copy, ForwardAck, CALL_TIMEOUT_S, Priority.TENSOR))

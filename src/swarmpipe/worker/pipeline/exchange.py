@@ -43,6 +43,7 @@ class Exchange:
         self._failures: list[HopFailure] = []  # The next heartbeat reports these.
         self._returned: deque[tuple[list[Contact], Backward]] = deque(maxlen=RETAINED_GRADIENT_COUNT)
         self._permit: Signed | None = None
+        self._tag_key = b""  # It arrives with the successors.
         self._routing_times: dict[OpenHop, float] = {}  # of the hops that wait for a successor, oldest first
         self._return_latency = DurationAverage(state.initial_latency_s)
 
@@ -50,7 +51,7 @@ class Exchange:
         added = [contact for contact in message.successors if contact.node_id not in self._router.successors]
         self._state.effects += map(Connect, added)
         self._router.set_successors(message.successors)
-        self._permit = message.permit
+        self._permit, self._tag_key = message.permit, message.tag_key
 
     def take_failures(self) -> list[HopFailure]:
         for open_hop in self._state.open_hops.values():
@@ -244,7 +245,8 @@ class Exchange:
         index = config.pipeline.sequence_chunk_count - 1 if open_hop.stream_permit else 0
         chunks = list(map(bytes, get_segment(config, result.output.chunks, index) if index else result.output.chunks))
         path = hop_rules.extend_path(result.receipt.path, open_hop.successors[-1].contact.node_id)
-        signatures = hop_rules.sign_path_link(self._state.replica.signer, open_hop.ticket, path, hop.path_signatures)
+        signer = self._state.replica.signer
+        signatures = hop_rules.sign_path_link(signer, self._tag_key, open_hop.ticket, path, hop.path_signatures)
         permits = self._list_permits(open_hop)
         return Forward(open_hop.ticket, hop.tokens, result.signed_receipt, chunks, permits, index, signatures)
 

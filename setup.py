@@ -1,7 +1,13 @@
-"""Builds the C extension modules in src/swarmpipe/native. All other metadata is in pyproject.toml."""
+"""Builds the C extension modules in src/swarmpipe/native and, with nvcc, the GPU's kernels.
+
+All other metadata is in pyproject.toml.
+"""
 
 import copy
 import platform
+import re
+import shutil
+import subprocess
 from pathlib import Path
 
 from setuptools import Extension, setup
@@ -26,9 +32,31 @@ COMMON_FLAGS = ["-O3", "-g0", "-ffp-contract=off", "-fno-math-errno", "-fno-trap
 IS_WINDOWS = platform.system() == "Windows"
 if IS_WINDOWS:  # mingw does not align the stack for AVX
     COMMON_FLAGS.append("-Wa,-muse-unaligned-vector-move")
+# The GPU keeps subnormals, and divides and takes roots exactly, by default. compute_80 is the RTX 30 series and later.
+NVCC_FLAGS = ["-std=c++17", "-arch=compute_80", "--fmad=false", "-ptx"]
+PTX_VERSION = "7.8"  # of driver 520. The kernels use nothing newer, and a driver refuses a version above its own.
+
+
+def build_gpu_kernels(path: Path) -> None:
+    """Without them, the package works only on a CPU. PTX is the same on every platform, so an sdist may carry it."""
+    if not shutil.which("nvcc"):
+        return
+    try:
+        subprocess.run(["nvcc", *NVCC_FLAGS, SOURCE_DIRECTORY / "gpu/kernels.cu", "-o", path], check=True)
+    except subprocess.CalledProcessError as error:  # such as an nvcc that is older than this machine's compiler
+        path.unlink(missing_ok=True)
+        print(f"warning: this build has no GPU kernels: {error}")
+        return
+    text = re.sub(r'\.pragma "used_bytes_mask \w+";', "", path.read_text())  # a hint that later versions added
+    path.write_text(re.sub(r"(?m)^\.version .*", f".version {PTX_VERSION}", text))
 
 
 class BuildExtensions(build_ext):
+    def run(self) -> None:
+        super().run()
+        directory = SOURCE_DIRECTORY if self.inplace else Path(self.build_lib, "swarmpipe/native")
+        build_gpu_kernels(directory / "kernels.ptx")
+
     def build_extension(self, extension: Extension) -> None:
         """Every extension compiles kernels.c, so a parallel build needs a separate object directory for each."""
         command = copy.copy(self)

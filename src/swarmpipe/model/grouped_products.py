@@ -7,7 +7,7 @@ from typing import Any, cast
 from swarmpipe.config.model import ModelConfig
 from swarmpipe.model.expert_matrix import ExpertMatrix
 from swarmpipe.model.integer_linear import Direction, IntegerLinear
-from swarmpipe.model.integer_operands import COLUMN_ALIGNMENT, INDEX_ALIGNMENT, QUANTIZATION_WORK
+from swarmpipe.model.integer_operands import COLUMN_ALIGNMENT, INDEX_ALIGNMENT, QUANTIZATION_WORK, IntegerOperand
 from swarmpipe.model.layout import Matrix
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.operations import Indices, Operations
@@ -61,7 +61,7 @@ class GroupedMatrix(ExpertMatrix):
         yield functools.partial(self._run_products, kernel, get_arguments, self.config.expert_count, groups)
 
     def _list_weights(self, direction: Direction) -> list[Any]:
-        return [cast(IntegerLinear, expert).get_weights(direction).data for expert in self._experts]
+        return [cast(IntegerOperand, cast(IntegerLinear, item).get_weights(direction)).data for item in self._experts]
 
     def _quantize_rows(self, rows: Floats, groups: ExpertGroups, indices: Indices) -> Any:
         operations, expert_count = self._operations, self.config.expert_count

@@ -2,7 +2,7 @@
 
 import ctypes
 import platform
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Literal, cast
 
 from swarmpipe.config.types import Arithmetic, Precision
 from swarmpipe.model.native_operations import NativeOperations
@@ -35,12 +35,12 @@ def select_precision(device: str = "cpu", arithmetic: Arithmetic = "inexact") ->
     return _import_torch_operations(device).select_precision(device)
 
 
-def create_operations(precision: Precision | Literal["fp64"], device: str) -> Operations:
+def create_operations(precision: Precision | Literal["fp64"], device: str = "cpu") -> Operations:
     """device is "cpu", a CUDA device, or "torch": torch on the CPU, which stands in for a GPU in tests."""
     if device == "cpu" and precision != "fp64":
         names = [name for name in list_instruction_sets() if precision != "fp32" or name != "avx512_bf16"]
         return NativeOperations(precision, names[0], SETTINGS.thread_count)
-    return _import_torch_operations(device)(precision, device, SETTINGS.thread_count)
+    return cast(Operations, _import_torch_operations(device)(precision, device, SETTINGS.thread_count))
 
 
 def _import_torch_operations(device: str) -> "type[TorchOperations]":

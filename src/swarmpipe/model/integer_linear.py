@@ -5,13 +5,10 @@ import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Literal
 
-import numpy as np
-
-from swarmpipe.model.integer_operands import BLOCK_DEPTH, IntegerOperand
+from swarmpipe.model.integer_operands import BLOCK_DEPTH
 from swarmpipe.model.layers import FloatLinear, list_row_ranges
 from swarmpipe.model.layout import Matrix
-from swarmpipe.model.native_operations import NativeOperations
-from swarmpipe.model.operations import Chunk, Operations
+from swarmpipe.model.operations import Array, Chunk, Operand, Operations
 from swarmpipe.model.weight_gradients import GradientSlice, GradientTerms, split_rows
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.buffer_pool import POOL
@@ -23,12 +20,13 @@ DIRECTIONS: tuple[Direction, ...] = ("forward", "backward")
 class _RowBlocks:
     """Collects row_count rows in any order, and calls store(first_row, rows) for each complete BLOCK_DEPTH of them."""
 
-    def __init__(self, row_count: int, store: Callable[[int, Floats], None]) -> None:
+    def __init__(self, operations: Operations, row_count: int, store: Callable[[int, Array], None]) -> None:
+        self._operations = operations
         self._row_count = row_count
         self._store = store
-        self._parts: dict[int, dict[int, Floats]] = {}  # by the first row of the block, then of the part
+        self._parts: dict[int, dict[int, Array]] = {}  # by the first row of the block, then of the part
 
-    def add_rows(self, first_row: int, rows: Floats) -> None:
+    def add_rows(self, first_row: int, rows: Array) -> None:
         """Keeps a view of the rows of incomplete blocks."""
         end_row = first_row + len(rows)
         if first_row % BLOCK_DEPTH == 0 and (end_row % BLOCK_DEPTH == 0 or end_row == self._row_count):
@@ -40,33 +38,37 @@ class _RowBlocks:
             parts[start] = rows[start - first_row : block_stop - first_row]
             if sum(map(len, parts.values())) == block_stop - block_start:
                 del self._parts[block_start]
-                self._store(block_start, np.concatenate([parts[row] for row in sorted(parts)]))
+                self._store(block_start, self._operations.join_chunks([parts[row] for row in sorted(parts)], 1))
 
 
 class _IntegerTerms:
     """Quantizes the operands as their rows arrive, so a deferred gradient holds one byte a value."""
 
-    def __init__(self, operations: NativeOperations, row_ranges: dict[Matrix, slice], row_count: int) -> None:
+    def __init__(self, operations: Operations, row_ranges: dict[Matrix, slice], row_count: int) -> None:
         inputs = operations.create_operand(next(iter(row_ranges)).column_count, row_count, "right")
         gradients = {matrix: operations.create_operand(matrix.row_count, row_count) for matrix in row_ranges}
 
-        def store_gradients(first_row: int, rows: Floats) -> None:
+        def store_gradients(first_row: int, rows: Array) -> None:
             for matrix, columns in row_ranges.items():
                 gradients[matrix].store_values(rows[:, columns].T, first_depth=first_row)
 
         self._inputs, self._gradients = inputs, gradients
         self._blocks = (
-            _RowBlocks(row_count, store_gradients),
-            _RowBlocks(row_count, lambda first_row, rows: inputs.store_values(rows.T, first_depth=first_row)),
+            _RowBlocks(operations, row_count, store_gradients),
+            _RowBlocks(
+                operations, row_count, lambda first_row, rows: inputs.store_values(rows.T, first_depth=first_row)
+            ),
         )
 
-    def add_chunk(self, chunk: Chunk, *operands: Floats) -> None:
+    def add_chunk(self, chunk: Chunk, *operands: Array) -> None:
         """The operands are the gradient of the outputs, and the inputs."""
         for blocks, rows in zip(self._blocks, operands, strict=True):
-            for index, part in enumerate([rows] if chunk.is_whole else np.split(rows, chunk.sequence_count)):
+            for index, part in enumerate(
+                [rows] if chunk.is_whole else rows.reshape(chunk.sequence_count, -1, rows.shape[1])
+            ):
                 blocks.add_rows(index * chunk.token_count + chunk.start, part)
 
-    def create_slices(self, matrix: Matrix, target: Floats) -> Iterator[GradientSlice]:
+    def create_slices(self, matrix: Matrix, target: Array) -> Iterator[GradientSlice]:
         for row, rows in split_rows(target):
             yield functools.partial(self._gradients[matrix].multiply_into, rows, self._inputs, row, accumulate=True)
 
@@ -77,12 +79,12 @@ class IntegerLinear:
     Quantization couples BLOCK_DEPTH rows, so every load must replace all of its matrices.
     """
 
-    def __init__(self, operations: NativeOperations, matrices: Sequence[Matrix]) -> None:
+    def __init__(self, operations: Operations, matrices: Sequence[Matrix]) -> None:
         self.matrices = matrices
         self._operations = operations
         self._row_ranges = list_row_ranges(matrices)
         self._row_count = self._row_ranges[matrices[-1]].stop
-        self._weights: dict[Direction, IntegerOperand] = {}
+        self._weights: dict[Direction, Operand] = {}
         self._lock = threading.Lock()
         self._unloaded_starts = set(range(0, self._row_count, BLOCK_DEPTH))  # the first rows of blocks
         self._open_blocks: dict[int, tuple[Floats, dict[int, int]]] = {}  # values, and row counts by first row
@@ -107,6 +109,7 @@ class IntegerLinear:
             start = max(block_start, first_row)
             part = values[start - first_row : block_start + BLOCK_DEPTH - first_row]
             if (block := self._collect_block(block_start, start - block_start, part)) is not None:
+                block = self._operations.import_array(block)
                 if rows := self._weights.get("forward"):
                     rows.store_values(block, first_index=block_start)
                 if columns := self._weights.get("backward"):
@@ -128,24 +131,24 @@ class IntegerLinear:
             row_counts[offset] = len(part)
             return self._open_blocks.pop(block_start)[0] if sum(row_counts.values()) == row_count else None
 
-    def forward(self, inputs: Floats) -> Floats:
+    def forward(self, inputs: Array) -> Array:
         return self._multiply(inputs, "forward")
 
-    def compute_input_gradient(self, gradient: Floats) -> Floats:
+    def compute_input_gradient(self, gradient: Array) -> Array:
         return self._multiply(gradient, "backward")
 
     def create_terms(self, matrices: Sequence[Matrix], row_count: int) -> GradientTerms:
         return _IntegerTerms(self._operations, {matrix: self._row_ranges[matrix] for matrix in matrices}, row_count)
 
-    def get_weights(self, direction: Direction) -> IntegerOperand:
+    def get_weights(self, direction: Direction) -> Operand:
         if self._unloaded_starts:
             raise ValueError(f"first_row={min(self._unloaded_starts)} from {self.matrices[0].name} on is not loaded")
         return self._weights[direction]
 
-    def _multiply(self, values: Floats, direction: Direction) -> Floats:
+    def _multiply(self, values: Array, direction: Direction) -> Array:
         left, weights = self._operations.create_operand(*values.shape), self.get_weights(direction)
         left.store_values(values)
-        product = POOL.allocate_floats(len(values), weights.index_count)
+        product = self._operations.allocate_floats(len(values), weights.index_count)
         left.multiply_into(product, weights, accumulate=False)
         return product
 
@@ -154,6 +157,6 @@ Linear = FloatLinear | IntegerLinear
 
 
 def create_linear(operations: Operations, matrices: Sequence[Matrix]) -> Linear:
-    if isinstance(operations, NativeOperations) and operations.arithmetic == "int8":
+    if operations.arithmetic == "int8":
         return IntegerLinear(operations, matrices)
     return FloatLinear(operations, matrices)

@@ -8,25 +8,26 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmpipe.config.types import Arithmetic, Precision
-from swarmpipe.model.integer_operands import IntegerOperand, Role
-from swarmpipe.model.operations import Chunk, Indices
+from swarmpipe.config.types import Arithmetic
+from swarmpipe.model.accumulator import get_sum_type
+from swarmpipe.model.integer_operands import IntegerOperand
+from swarmpipe.model.operations import Array, Chunk, Indices, Role
 from swarmpipe.model.threads import GetArguments, run_ranges
 from swarmpipe.native.kernels import load_kernels
-from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.arrays import Floats, Sums
 from swarmpipe.runtime.buffer_pool import POOL
 from swarmpipe.runtime.stopwatch import count_time
 
 Weights = NDArray[np.float32 | np.uint16]  # uint16 holds bfloat16
 
-GAIN_SUM_ROWS = 32  # as in native/layers.h
+GAIN_SUM_ROWS = 32  # as in native/formulas.h
 TRACE_ROWS, TRACE_BYTES = 32, 28  # the bytes of one column of that many rows, as in native/traces.h
 VALUE_WORK = 64  # the multiply-adds that take as long as one value of a kernel that memory bandwidth limits
 MIN_BAND_SIZE = 128  # each band of a product packs the other operand again
 
 
 class PackedTrace(NamedTuple):
-    data: NDArray[np.uint8]  # one row for every TRACE_ROWS rows of values
+    data: Array  # one row for every TRACE_ROWS rows of values
     shape: tuple[int, ...]  # of the values
 
 
@@ -46,17 +47,17 @@ class _CallRecorder(list[KernelCall]):
 
 
 class NativeOperations:
-    """Implements Operations. Results depend on precision alone, not on instruction_set or thread_count.
+    """Implements Operations. Results depend on arithmetic alone, not on instruction_set or thread_count.
 
     With "int8", linear layers use create_operand, and attention and the embedding remain in bfloat16.
     """
 
-    def __init__(self, precision: Precision, instruction_set: str, thread_count: int = 1) -> None:
-        self.arithmetic: Arithmetic = precision
+    def __init__(self, arithmetic: Arithmetic, instruction_set: str, thread_count: int = 1) -> None:
+        self.arithmetic = arithmetic
         self.thread_count = thread_count
         self.kernels = load_kernels(instruction_set)
-        self._is_bfloat16 = precision != "fp32"
-        self.is_recordable = precision != "int8" and thread_count == 1  # int8 passes also compute with numpy.
+        self._is_bfloat16 = arithmetic != "fp32"
+        self.is_recordable = arithmetic != "int8" and thread_count == 1  # int8 passes also compute with numpy.
 
     @contextlib.contextmanager
     def record_calls(self) -> Iterator[list[KernelCall]]:
@@ -69,6 +70,15 @@ class NativeOperations:
 
     def create_weights(self, row_count: int, column_count: int) -> Weights:
         return np.zeros((row_count, column_count), np.uint16 if self._is_bfloat16 else np.float32)
+
+    def create_sums(self, parameter_count: int) -> Sums:
+        return np.zeros(parameter_count, get_sum_type(self.arithmetic))
+
+    def clear_sums(self, sums: Sums) -> None:
+        self._map_rows(self.kernels.clear_values, sums.view(np.float32).reshape(-1, 8))  # Widths divide by 16.
+
+    def allocate_floats(self, *shape: int) -> Floats:
+        return POOL.allocate_floats(*shape)
 
     def import_array(self, values: NDArray[np.floating[Any]]) -> Floats:
         return np.ascontiguousarray(values, np.float32)

@@ -1,7 +1,7 @@
-"""The array operations that a stage is composed of. native_operations.py and torch_operations.py implement them."""
+"""The array operations that a stage is composed of. native_operations.py and gpu/operations.py implement them."""
 
 from collections.abc import Sequence
-from typing import Any, NamedTuple, Protocol, TypeAlias
+from typing import Any, Literal, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,9 +9,11 @@ from numpy.typing import NDArray
 from swarmpipe.config.types import Arithmetic
 from swarmpipe.runtime.arrays import Floats
 
-# A numpy array or a torch tensor. Callers use only shape, slices, assignment to slices, reshape, .T and nbytes.
+# A numpy array or a GPU's. Callers use only len, shape, dtype, nbytes, slices without a step, reshape, .T and, to
+# read the values, numpy.asarray.
 Array: TypeAlias = Any
 Indices = NDArray[np.int64]
+Role = Literal["left", "right", "weights"]  # weights are a right operand that outlasts the pass
 
 
 class Chunk(NamedTuple):
@@ -31,12 +33,34 @@ class Chunk(NamedTuple):
         return self.stop - self.start == self.token_count
 
 
+class Operand(Protocol):
+    """[index_count, depth] values in int8, as the left or the right operand of left @ right.T."""
+
+    index_count: int
+
+    def swap_axes(self) -> "Operand":
+        """Give up the memory of weights for their transpose, whose values must then be stored."""
+
+    def store_values(self, values: Array, first_index: int = 0, first_depth: int = 0) -> None:
+        """values[index, depth] must end at the operand's depth or at a multiple of BLOCK_DEPTH."""
+
+    def multiply_into(self, target: Array, right: Any, first_row: int = 0, *, accumulate: bool) -> None:
+        """target (+)= self[first_row : first_row + len(target)] @ right.T"""
+
+
 class Operations(Protocol):
-    """Activations are [rows, columns] in float32 (float64 for "fp64"). Only the operands of products are rounded."""
+    """Activations are [rows, columns] in float32. Only the operands of products are rounded."""
 
     arithmetic: Arithmetic
 
     def create_weights(self, row_count: int, column_count: int) -> Array: ...
+
+    def create_sums(self, parameter_count: int) -> Array:
+        """Return a flat accumulator of zeros. The operations also accept one in the host's memory."""
+
+    def clear_sums(self, sums: Array) -> None: ...
+
+    def allocate_floats(self, *shape: int) -> Array: ...
 
     def import_array(self, values: NDArray[np.floating[Any]]) -> Array:
         """The result may share memory with values."""
@@ -66,13 +90,15 @@ class Operations(Protocol):
 
     def gather_rows(self, weights: Array, indices: Indices) -> Array: ...
 
-    def accumulate_rows(self, accumulator: Floats, indices: Indices, rows: Array) -> None:
+    def accumulate_rows(self, accumulator: Array, indices: Indices, rows: Array) -> None:
         """accumulator[indices[i]] += rows[i]"""
 
     def multiply(self, left: Array, right: Array) -> Array: ...
 
-    def accumulate_product(self, accumulator: Floats, left: Array, right: Array) -> None:
+    def accumulate_product(self, accumulator: Array, left: Array, right: Array) -> None:
         """accumulator += left @ right"""
+
+    def create_operand(self, index_count: int, depth: int, role: Role = "left") -> Operand: ...
 
     def normalize(self, inputs: Array, gains: Array, epsilon: float, outputs: Array | None = None) -> Array:
         """Return the RMSNorm of each segment of len(gains) columns, in outputs if given, which may be inputs."""

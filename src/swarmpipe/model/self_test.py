@@ -1,6 +1,7 @@
 """Checks that this machine computes the bits that every other one does. Its audits would otherwise convict it."""
 
 import functools
+import math
 
 import numpy as np
 from blake3 import blake3
@@ -15,13 +16,14 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.hardware import create_operations
-from swarmpipe.model.layout import create_layout
+from swarmpipe.model.layout import StageLayout, Tile, create_layout
+from swarmpipe.model.operations import Operations
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.native.kernels import SETTINGS, list_instruction_sets
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UserError
 
-EXPECTED_DIGEST = "4f601bce4b4371cf"
+EXPECTED_DIGEST = "6346d31e0214ca21"
 RUN_VALUES = {
     "model": "tiny",
     "stage_count": 2,
@@ -37,6 +39,7 @@ RUN_VALUES = {
     "gradient_bits": 4.5,
     "noise_gradient_gain": 1,
 }
+EXPERT_VALUES = {"expert_count": 5, "active_expert_count": 2}
 
 
 @functools.cache
@@ -56,25 +59,61 @@ def verify_kernels() -> None:
 
 def compute_digest() -> str:
     """Return a hash of the results of every kernel of the selected build."""
-    results = [*_run_hop("int8"), *_run_hop("bf16"), *_run_tile_codecs()]
+    results = [*_run_hop("int8"), *_run_hop("bf16"), *_run_hop("int8", **EXPERT_VALUES), *_run_tile_codecs()]
     # The exact sum is just above a tie, so a multiply-add that rounds twice gives the lower neighbour.
     left, right = (np.array([[first, 1 + 2**-12]], np.float32) for first in (1, 2**-80))
-    results.append(create_operations("fp32", "cpu").multiply(left, right.T).tobytes())
+    results.append(create_operations("fp32").multiply(left, right.T).tobytes())
     return blake3(b"".join(results)).hexdigest(8)
 
 
-def _create_values(*shape: int) -> Floats:
+def create_test_values(*shape: int) -> Floats:
     integers = np.frombuffer(blake3(b"self-test").digest(2 * int(np.prod(shape))), "<i2")
     values: Floats = integers / np.float32(77_777)
     return values.reshape(shape)
 
 
-def _run_hop(precision: Precision) -> list[bytes]:
-    config = create_config(RUN_VALUES)
+def compute_hop_digests(layout: StageLayout, operations: Operations) -> dict[str, bytes]:
+    """Return by name the hashes of the results of one hop, in the run's shapes and sequence chunks."""
+    config, executor = layout.config, StageExecutor(layout, "int8", operations=operations)
+    model, chunk_count = config.model, config.pipeline.sequence_chunk_count
+    shape = config.pipeline.microbatch_size, model.sequence_length, model.width
+    noise = create_test_values(max(math.prod(shape), *(tile.size for tile in layout.tiles)) + len(layout.tiles))
+
+    def read_tile(tile: Tile) -> Floats:
+        return noise[tile.index :][: tile.size] * np.float32(4 / math.sqrt(tile.column_count))
+
+    values, sums = noise[: math.prod(shape)].reshape(shape).copy(), operations.create_sums(layout.parameter_count)
+    values[:, 1::8] *= np.float32(1e-38)  # A flush of subnormals would change the results.
+    tokens = np.arange(math.prod(shape[:2])).reshape(shape[:2]) ** 2 % model.vocabulary_size
+    executor.load_tiles(read_tile)
+    stage_pass = executor.start_pass(model.sequence_length, keeps_traces=True)
+    chunks = list(zip(np.split(values, chunk_count, 1), np.split(tokens, chunk_count, 1), strict=True))
+    hashes = {name: blake3() for name in ("output", "input gradient", "weight gradient")}
+    for rows, indices in chunks:
+        if layout.is_last:
+            stage_pass.forward_loss(rows, indices)
+        outputs = (
+            stage_pass.get_token_losses()
+            if layout.is_last
+            else stage_pass.forward(indices if layout.is_first else rows)
+        )
+        hashes["output"].update(outputs.tobytes())
+    for rows, _ in chunks:
+        if (gradient := stage_pass.backward(None if layout.is_last else rows)) is not None:
+            hashes["input gradient"].update(gradient.tobytes())
+    for add_slice in stage_pass.list_gradient_slices(sums):
+        add_slice()
+    for tile in layout.tiles:
+        hashes["weight gradient"].update(np.asarray(sums[tile.start : tile.stop]).tobytes())
+    return {name: item.digest() for name, item in hashes.items()}
+
+
+def _run_hop(precision: Precision, **values: int) -> list[bytes]:
+    config = create_config(RUN_VALUES | values)
     layout, shape = create_layout(config, 1), (1, config.model.sequence_length, config.model.width)
     executor, sums = StageExecutor(layout, precision), np.zeros(layout.parameter_count, get_sum_type(precision))
-    executor.load_weights(_create_values(layout.parameter_count))
-    chunks = encode_tensor(config, _create_values(*shape).cumsum(1), is_gradient=False)
+    executor.load_weights(create_test_values(layout.parameter_count))
+    chunks = encode_tensor(config, create_test_values(*shape).cumsum(1), is_gradient=False)
     inputs, targets = decode_tensor(config, chunks).reshape(shape), np.arange(shape[1]) % config.model.vocabulary_size
     gradient, loss = executor.backward_loss(inputs, targets[None], sums)
     GradientScaler().scale_segment(gradient)
@@ -83,12 +122,12 @@ def _run_hop(precision: Precision) -> list[bytes]:
 
 
 def _run_tile_codecs() -> list[bytes]:
-    values, results = _create_values(3, 272), []
+    values, results = create_test_values(3, 272), []
     for bits in (0.5, 1, 2, 4, 8):
         payload = encode_tile(values, bits)
         sums = sum_tiles((3, 272), values, [Term(payload, -0.3, 0.99), Term(payload, 0.7)], bits)
         results += [payload, sums.tobytes(), decode_tile(payload, 3, 272, bits).tobytes()]
-    gram = _create_values(24, 24) / np.float32(20) + np.eye(24, dtype=np.float32)
+    gram = create_test_values(24, 24) / np.float32(20) + np.eye(24, dtype=np.float32)
     factor, components = decode_factor(encode_factor(gram), 24), encode_components(values, 2)
     arrays = [invert_factor(factor), find_principal_axes(factor), decode_components(components, 3, 272, 2)]
     return [*results, components, *(array.tobytes() for array in arrays)]

@@ -103,6 +103,12 @@ class StageExecutor:
         losses: Floats = stage_pass.get_token_losses().mean(1)
         return losses
 
+    def compute_logits(self, outputs: Floats) -> Floats:
+        """Return [n, vocabulary_size] for n rows of the result of the last stage's forward."""
+        assert self._model.head is not None, "only the last stage has a head"
+        (norm, head), operations = self._model.head, self._model.operations
+        return operations.export_array(head.forward(norm.forward(operations.import_array(outputs))))
+
     def backward(self, inputs: Floats | Tokens, output_gradient: Floats, accumulator: Accumulator) -> Floats | None:
         """Recompute, add the weight gradient to accumulator and return the input gradient (None on the first stage)."""
         chunks = self._split_tokens(inputs)

@@ -2,8 +2,6 @@
 #pragma once
 #include "words.h"
 
-#define GAIN_SUM_ROWS 32
-
 /* count is a multiple of SUM_LANES. */
 INLINE float compute_mean_product(const float *a, const float *b, Size count) {
     Vector sums[SUM_LANES / LANES] = {{0}};
@@ -13,8 +11,6 @@ INLINE float compute_mean_product(const float *a, const float *b, Size count) {
                                       sums[part]);
     return sum_lanes(sums) / count;
 }
-
-INLINE Vector compute_sigmoid(Vector x) { return 1 / (1 + compute_exp(-x)); }
 
 /* normalize(inputs, gains, outputs, epsilon): RMSNorm of each segment of len(gains) columns. */
 KERNEL(normalize, "rfRn") {
@@ -82,11 +78,9 @@ KERNEL(differentiate_gate, "FF") {
     for (Size row = 0; row < hidden.row_count; row++)
         for (Size column = 0; column < width; column += LANES) {
             float *pair = get_row(projections, row) + column, *output = get_row(hidden, row) + column;
-            Vector gate = VECTOR_AT(pair), up = VECTOR_AT(pair + width), gradient = VECTOR_AT(output);
-            Vector sigmoid = compute_sigmoid(gate), silu = gate * sigmoid;
-            VECTOR_AT(output) = silu * up;
-            VECTOR_AT(pair) = gradient * up * (sigmoid + silu * (1 - sigmoid));
-            VECTOR_AT(pair + width) = gradient * silu;
+            GateTerms terms = compute_gate_terms(VECTOR_AT(pair), VECTOR_AT(pair + width), VECTOR_AT(output));
+            VECTOR_AT(output) = terms.hidden;
+            VECTOR_AT(pair) = terms.gate_gradient, VECTOR_AT(pair + width) = terms.up_gradient;
         }
     return NULL;
 }

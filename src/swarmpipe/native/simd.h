@@ -19,7 +19,6 @@
 #define LANES 8
 #endif
 
-#define SUM_LANES 16
 #define UNROLL _Pragma("GCC unroll 16")
 
 typedef float Vector __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
@@ -33,6 +32,9 @@ INLINE Integers get_lane_indices(void) {
     for (int lane = 0; lane < LANES; lane++) indices[lane] = lane;
     return indices;
 }
+
+INLINE Bits view_bits(Vector values) { return (Bits)values; }
+INLINE Vector view_vector(Bits bits) { return (Vector)bits; }
 
 INLINE Vector select_lanes(Integers mask, Vector if_set, Vector if_clear) {
     return (Vector)((mask & (Integers)if_set) | (~mask & (Integers)if_clear));
@@ -76,6 +78,8 @@ INLINE Vector multiply_add(Vector a, Vector b, Vector addend) {
 #endif
 #endif
 
+#include "formulas.h"
+
 /* Returns LANES consecutive bytes, one in each lane. */
 INLINE Integers load_bytes(const uint8_t *bytes) {
 #ifdef __AVX512F__
@@ -88,7 +92,7 @@ INLINE Integers load_bytes(const uint8_t *bytes) {
 }
 
 /* Rounds magnitudes below 2^22 to the nearest integer. */
-INLINE Vector round_to_integers(Vector values) { return (values + 0x1.8p23f) - 0x1.8p23f; }
+INLINE Vector round_to_integers(Vector values) { return (values + ROUNDING_BIAS) - ROUNDING_BIAS; }
 
 /* Returns the sum of the SUM_LANES values in `parts`. */
 INLINE float sum_lanes(const Vector *parts) {
@@ -168,25 +172,4 @@ INLINE void transpose_block(Vector *rows) {
 #pragma GCC unroll 16
         for (int row = 0; row < LANES; row++) rows[row] = shuffled[row];
     }
-}
-
-/* exp(x) within 2e-7. It saturates above x = 60 and is 0 below -60, which avoids subnormal products. NaN propagates. */
-INLINE Vector compute_exp(Vector x) {
-    const float coefficients[] = {4.189794e-2f, 0.16667636f, 0.4999915f, 0.9999997f, 1}, rounding_bias = 0x1.8p23f;
-    Vector clamped = get_minimum(broadcast(60), x);
-    Vector biased = multiply_add(clamped, broadcast(1.44269504f), broadcast(rounding_bias));
-    Vector exponent = biased - rounding_bias, series = broadcast(8.29031e-3f);
-    Vector remainder = multiply_add(exponent, broadcast(-0.693359375f), clamped);
-    remainder = multiply_add(exponent, broadcast(2.12194440e-4f), remainder);
-    UNROLL for (int index = 0; index < 5; index++)
-        series = multiply_add(series, remainder, broadcast(coefficients[index]));
-    return select_lanes(x < -60, broadcast(0), series * (Vector)(((Bits)biased + 127) << 23));
-}
-
-/* log(x) within 1e-10 for x > 0. The C library's result differs between platforms. */
-static double compute_log(double x) {
-    int exponent = 0;
-    double mantissa = frexp(x, &exponent), ratio = (mantissa - 1) / (mantissa + 1), series = 0;
-    for (int order = 19; order > 0; order -= 2) series = series * ratio * ratio + 1.0 / order;
-    return 2 * ratio * series + exponent * 0.6931471805599453;
 }

@@ -6,9 +6,6 @@
 #pragma once
 #include "layers.h"
 
-#define TRACE_ROWS 32
-#define TRACE_PLANES 7
-#define MAX_TRACE_LEVEL 31.5f
 #define BITS_AT(pointer) (*(Bits *)(pointer))
 
 typedef struct {
@@ -38,19 +35,15 @@ INLINE void choose_trace_cells(Array values, Array trace, Size first_row, Size e
     float *minima = (float *)first.low_bits, *maxima = minima + width;
     for (Size index = first_row; index < end_row; index++) {
         TraceRow row = get_trace_row(values, trace, index);
-        float inverse = 1 / (*row.scale = sqrtf(compute_mean_product(row.values, row.values, width) + 0x1p-100f));
+        float inverse = 1 / (*row.scale = compute_trace_scale(compute_mean_product(row.values, row.values, width)));
         for (Size column = 0; column < width; column += LANES) {
             Vector unit = VECTOR_AT(row.values + column) * inverse;
             VECTOR_AT(minima + column) = index == first_row ? unit : get_minimum(VECTOR_AT(minima + column), unit);
             VECTOR_AT(maxima + column) = index == first_row ? unit : get_maximum(VECTOR_AT(maxima + column), unit);
         }
     }
-    for (Size column = 0; column < width; column += LANES) {
-        Vector minimum = VECTOR_AT(minima + column), maximum = VECTOR_AT(maxima + column);
-        Vector center = (Vector)((Bits)((minimum + maximum) * 0.5f) & 0xffff0000);
-        Vector step = get_maximum(maximum - center, center - minimum) * (1 / MAX_TRACE_LEVEL) + 0x1p-40f;
-        BITS_AT(first.cells + column) = (Bits)center | (((Bits)step >> 16) + 1); /* rounds the step up */
-    }
+    for (Size column = 0; column < width; column += LANES)
+        BITS_AT(first.cells + column) = choose_trace_cell(VECTOR_AT(minima + column), VECTOR_AT(maxima + column));
     memset(first.low_bits, 0, 4 * (TRACE_PLANES - 1) * width);
 }
 
@@ -63,9 +56,7 @@ KERNEL(pack_trace, "fB") {
         TraceRow row = get_trace_row(values, trace, index);
         float inverse = 1 / *row.scale;
         for (Size column = 0; column < values.column_count; column += LANES) {
-            Bits cell = BITS_AT(row.cells + column);
-            Vector deviation = VECTOR_AT(row.values + column) * inverse - (Vector)(cell & 0xffff0000);
-            Bits code = (Bits)((deviation / (Vector)(cell << 16) + MAX_TRACE_LEVEL) + 0x1.8p23f);
+            Bits code = encode_trace_value(VECTOR_AT(row.values + column) * inverse, BITS_AT(row.cells + column));
             BITS_AT(row.low_bits + column) |= (code & 15) << row.low_shift;
             BITS_AT(row.high_bits + column) |= (code >> 4 & 3) << row.high_shift;
         }
@@ -83,8 +74,8 @@ KERNEL(unpack_trace, "Fb") {
         for (Size column = 0; column < values.column_count; column += LANES) {
             Bits cell = BITS_AT(row.cells + column), code = BITS_AT(row.low_bits + column) >> row.low_shift & 15;
             code |= (BITS_AT(row.high_bits + column) >> row.high_shift & 3) << 4;
-            Vector level = __builtin_convertvector((Integers)code, Vector) - MAX_TRACE_LEVEL;
-            VECTOR_AT(row.values + column) = (level * (Vector)(cell << 16) + (Vector)(cell & 0xffff0000)) * scale;
+            Vector unit = decode_trace_value(__builtin_convertvector((Integers)code, Vector), cell);
+            VECTOR_AT(row.values + column) = unit * scale;
         }
     }
     return NULL;

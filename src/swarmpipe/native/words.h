@@ -7,8 +7,6 @@
 #pragma once
 #include "simd.h"
 
-#define MIN_BFLOAT16_BITS ((127 - 50) << 7)
-
 typedef enum { FLOAT32, ROUNDED_FLOAT32, BFLOAT16 } Format; /* of the source of an operand */
 
 INLINE Size get_item_size(Format format) { return format == BFLOAT16 ? 2 : 4; }
@@ -64,12 +62,7 @@ INLINE Vector load_words(const char *source, Format format, Size count) {
         return (Vector)(__builtin_convertvector(halves, Bits) << 16);
     }
     Vector values = load_prefix((const float *)source, count);
-    if (format == FLOAT32) return values;
-    /* As in vcvtne2ps2bf16, a NaN is made quiet and truncated. A carry would turn it into zero or infinity. */
-    Bits bits = (Bits)values, incremented = bits + 0x7fff + (bits >> 16 & 1);
-    Integers rounded = (Integers)select_lanes(values != values, (Vector)(bits | 0x400000), (Vector)incremented);
-    rounded &= -0x10000;
-    return (Vector)(rounded & ((rounded & 0x7fffffff) > (MIN_BFLOAT16_BITS << 16) - 1));
+    return format == FLOAT32 ? values : round_words(values);
 }
 
 INLINE void load_word_row(const char *source, Format format, Size stride, Size count, Size depth, Vector *words) {

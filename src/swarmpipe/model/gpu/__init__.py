@@ -1,0 +1,1 @@
+"""A stage on an NVIDIA GPU, with the bits of every CPU."""

@@ -7,7 +7,7 @@ from swarmpipe.model.layout import create_layout, get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.planning.lab_requirements import estimate_lab_requirements
 from swarmpipe.planning.report import estimate_worker_requirements
-from swarmpipe.planning.roofline import Machine, Swarm, _Stage
+from swarmpipe.planning.roofline import Machine, Swarm, StageModel
 from tests.testbed.local_runs import read_report, run_command
 
 pytestmark = pytest.mark.swarm
@@ -41,7 +41,7 @@ def test_estimates_of_traffic_memory_and_disk_hold(tmp_path):
     run_command("local", "--scenario", tmp_path / "scenario.toml", "--output-directory", tmp_path / "run")
     report = read_report(tmp_path / "run")
     config, uploads, step_count = RunConfig(report["config"]), report["upload_bytes"], report["saved_step_count"]
-    stages = [_Stage(create_layout(config, index), REPLICA_COUNT, SWARM) for index in range(2)]
+    stages = [StageModel(create_layout(config, index), REPLICA_COUNT, SWARM) for index in range(2)]
     batch_count = report["microbatch_latency_s"]["count"]
 
     hop_bytes = batch_count * sum(stage.hop_bytes for stage in stages)

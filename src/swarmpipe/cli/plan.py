@@ -13,7 +13,6 @@ if TYPE_CHECKING:
     from swarmpipe.planning.roofline import Swarm
 
 GPU_GFLOPS = 25_000.0
-TESTBED_GFLOPS = 200.0  # `local` gives a worker one core
 DEFAULT_REPLICA_COUNT = 167
 DEFAULT_UPLOAD_MBPS = 40.0
 DEFAULT_RTT_S = 0.125
@@ -121,35 +120,15 @@ def create_desktop_swarms(config: "RunConfig", arguments: argparse.Namespace) ->
 
 
 def read_scenario_swarm(arguments: argparse.Namespace) -> tuple["RunConfig", dict[str, "Swarm"]]:
-    from swarmpipe.data.dataset import Dataset
-    from swarmpipe.planning.roofline import Machine, Swarm
-    from swarmpipe.testbed.emulation.costs import describe_emulated_machine
+    from dataclasses import replace
+
+    from swarmpipe.testbed.projection import describe_scenario
     from swarmpipe.testbed.scenario import read_scenario
 
-    scenario = read_scenario(arguments.path)
-    config = scenario.create_run_config(Dataset.open(scenario.dataset).vocabulary_size if scenario.dataset else 256)
-    operation_rate, overhead_factor = 1e9 * (arguments.gflops or TESTBED_GFLOPS), 1.0
-    if scenario.emulation:
-        config, operation_rate, overhead_factor = describe_emulated_machine(scenario)
-    machines = [
-        Machine(
-            fraction=profile.fraction,
-            operation_rate=operation_rate,
-            overhead_factor=overhead_factor,
-            thread_count=1 if scenario.emulation else scenario.swarm.thread_count,
-            upload_mbps=arguments.upload_mbps or profile.upload_mbps,
-            rtt_s=sum(profile.rtt_ms) / 2000,
-            slowdown=profile.slowdown,
-        )
-        for profile in scenario.profiles
-    ]
-    replica_counts = [arguments.replicas or count for count in scenario.get_replica_counts()]
-    cheater_count = sum(group.count for group in scenario.cheaters if group.start_s < scenario.duration_s)
-    swarm = Swarm(
-        replica_counts=replica_counts,
-        machines=machines,
-        churn_per_hour=scenario.swarm.churn_per_hour / scenario.time_scale,
-        flags_per_hour=3600 * cheater_count / scenario.duration_s / scenario.time_scale,
-        newcomer_s=scenario.duration_s * scenario.time_scale,
+    config, swarm = describe_scenario(scenario := read_scenario(arguments.path), arguments.gflops)
+    swarm = replace(
+        swarm,
+        replica_counts=[arguments.replicas or count for count in swarm.replica_counts],
+        machines=[replace(item, upload_mbps=arguments.upload_mbps or item.upload_mbps) for item in swarm.machines],
     )
     return config, {"emulated run" if scenario.emulation else "scenario": swarm}

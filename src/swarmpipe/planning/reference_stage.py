@@ -36,9 +36,13 @@ class StageMeasurement(msgspec.Struct, frozen=True):
         return self.get_parameter_core_s("forward") / self.microbatch_tokens
 
     @property
+    def hop_codec_core_s(self) -> float:
+        return self.core_s_per_step["codecs"] / self.hops_per_step
+
+    @property
     def codec_value_core_s(self) -> float:
         """The time of one core for each value that a hop exchanges with one neighbour, in both directions."""
-        return self.core_s_per_step["codecs"] / self.hops_per_step / 2 / self.activation_value_count
+        return self.hop_codec_core_s / 2 / self.activation_value_count
 
     def get_parameter_core_s(self, operation: str) -> float:
         return self.thread_count * self.mean_s[operation] / self.parameter_count

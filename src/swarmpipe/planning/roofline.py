@@ -140,7 +140,7 @@ def estimate_step_overhead_s(layout: StageLayout, replica_count: float) -> float
 
 
 @dataclass
-class _Stage:
+class StageModel:
     layout: StageLayout
     replica_count: int
     swarm: Swarm
@@ -281,7 +281,7 @@ class _Stage:
         )
 
 
-def _get_shared_capacity(stages: Sequence[_Stage], swarm: Swarm, interval_s: float) -> float:
+def _get_shared_capacity(stages: Sequence[StageModel], swarm: Swarm, interval_s: float) -> float:
     """Return the microbatches a second that all the workers' cores allow. A slowdown uses no CPU time."""
     free_cores, batch_s = swarm.core_share * sum(swarm.replica_counts), 0.0
     for stage, machine in itertools.product(stages, swarm.machines):
@@ -293,7 +293,7 @@ def _get_shared_capacity(stages: Sequence[_Stage], swarm: Swarm, interval_s: flo
     return max(0.0, free_cores) / batch_s
 
 
-def _find_bottleneck(stages: Sequence[_Stage], swarm: Swarm, interval_s: float) -> tuple[_Stage, str, float]:
+def _find_bottleneck(stages: Sequence[StageModel], swarm: Swarm, interval_s: float) -> tuple[StageModel, str, float]:
     """Return the slowest stage, the resource that limits the swarm, and the microbatches a second that it allows."""
     stage = min(stages, key=lambda stage: stage.get_capacity(interval_s))
     hop_rates, capacity = stage.get_hop_rates(swarm.main_machine, interval_s), stage.get_capacity(interval_s)
@@ -302,7 +302,7 @@ def _find_bottleneck(stages: Sequence[_Stage], swarm: Swarm, interval_s: float) 
     return stage, f"{min(hop_rates, key=hop_rates.__getitem__)}, stage {stage.layout.stage_index}", capacity
 
 
-def _get_balance(stage: _Stage, interval_s: float) -> float:
+def _get_balance(stage: StageModel, interval_s: float) -> float:
     """Return the weakest stage's share of the mean capacity. A few unequal machines cannot be divided evenly."""
     weights = [machine.fraction for machine in stage.swarm.machines]
     rates = [min(stage.get_hop_rates(machine, interval_s).values()) for machine in stage.swarm.machines]
@@ -321,7 +321,7 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     """The kept traces depend on the hops in flight, which depend on them, so this iterates."""
     layouts = _list_layouts(config)
     trace_counts = list(map(estimate_trace_count, layouts[:-1]))
-    stages = [_Stage(*item, swarm) for item in zip(layouts, swarm.replica_counts, strict=True)]
+    stages = [StageModel(*item, swarm) for item in zip(layouts, swarm.replica_counts, strict=True)]
     for _ in range(KEPT_FRACTION_ITERATION_COUNT):
         estimate = _estimate_stages(config, swarm, stages)
         batch_count = estimate.goodput_tokens_per_s * estimate.round_trip_s / config.microbatch_tokens
@@ -334,7 +334,7 @@ def estimate_run(config: RunConfig, swarm: Swarm) -> Estimate:
     return estimate
 
 
-def _estimate_stages(config: RunConfig, swarm: Swarm, stages: Sequence[_Stage]) -> Estimate:
+def _estimate_stages(config: RunConfig, swarm: Swarm, stages: Sequence[StageModel]) -> Estimate:
     times = [stage.get_path_times() for stage in stages]
     path_s = sum(item.stage_s for item in times) + max(item.trailing_s for item in times)
     save_s = max(stage.get_save_s() for stage in stages)

@@ -28,6 +28,7 @@ class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
     upload_mbps: float | None = None
     download_mbps: float | None = None
     slowdown: float = 1.0
+    gflops: float | None = None
     kernels: str = "native"
     stage_index: int | None = None  # None leaves the choice to the leader
     is_initial: bool = True
@@ -121,6 +122,7 @@ def create_plan(scenario: Scenario, machine_count: int = 1) -> Plan:
             upload_mbps=profile.upload_mbps,
             download_mbps=profile.download_mbps,
             slowdown=profile.slowdown,
+            gflops=profile.gflops,
             kernels=profile.kernels,
             stage_index=stage_index,
             is_initial=index < initial_count,

@@ -119,6 +119,7 @@ class Profile(Table, frozen=True, kw_only=True):
     download_mbps: Positive = 200.0
     rtt_ms: tuple[NonNegative, NonNegative] = (50.0, 200.0)
     slowdown: Annotated[float, Meta(ge=1, le=1000)] = 1.0
+    gflops: Positive | None = None  # of the passes, for `plan` and in an emulation, where it replaces hop_s
     kernels: Kernels = "native"
 
     def __post_init__(self) -> None:

@@ -14,7 +14,7 @@ from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.model.weight_gradients import GradientSlice
 from swarmpipe.runtime.arrays import Floats
-from swarmpipe.testbed.emulation.costs import StageCosts, compute_stage_costs
+from swarmpipe.testbed.emulation.costs import StageCosts, compute_stage_costs, get_pass_factor
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.worker.compute import ComputeThread, Job, JobTimes
 from swarmpipe.worker.memory import estimate_trace_count
@@ -32,12 +32,13 @@ class CostMeter(threading.local):
     """The emulated seconds that the current thread's operations have cost, and the kind of its current job."""
 
     total_s = 0.0
+    pass_s = 0.0  # the part of total_s that follows a profile's gflops
     kind = ""
 
 
-def create_emulated_thread_class(scenario: Scenario, slowdown: float) -> type[ComputeThread]:
+def create_emulated_thread_class(scenario: Scenario, slowdown: float, gflops: float | None) -> type[ComputeThread]:
     """Also makes the operations of this process charge their costs, so call it once."""
-    meter = CostMeter()
+    meter, pass_factor = CostMeter(), get_pass_factor(scenario, gflops)
     _meter_operations(scenario, meter)
 
     class EmulatedComputeThread(ComputeThread):
@@ -65,7 +66,7 @@ def create_emulated_thread_class(scenario: Scenario, slowdown: float) -> type[Co
             return result
 
         def get_cpu_time(self) -> float:
-            return slowdown * meter.total_s
+            return slowdown * (meter.total_s + (pass_factor - 1) * meter.pass_s)
 
         def _call_accounted(self, kind: str, function: Callable[..., T], *arguments: Any) -> T:
             meter.kind, start_s = kind, self.get_cpu_time()
@@ -88,7 +89,9 @@ def _meter_operations(scenario: Scenario, meter: CostMeter) -> None:
         method = getattr(owner, method_name)
 
         def call_method(self: StageExecutor | StagePass | Trainer, *arguments: Any, **keywords: Any) -> Any:
-            meter.total_s += get_cost_s(get_costs(self.layout.stage_index), self, *arguments, **keywords)
+            cost_s = get_cost_s(get_costs(self.layout.stage_index), self, *arguments, **keywords)
+            meter.total_s += cost_s
+            meter.pass_s += cost_s * (owner is StagePass)
             return method(self, *arguments, **keywords)
 
         setattr(owner, method_name, call_method)
@@ -113,6 +116,7 @@ def _meter_operations(scenario: Scenario, meter: CostMeter) -> None:
 
         def run_slice(add_slice: GradientSlice) -> None:
             meter.total_s += gradient_s / len(slices)
+            meter.pass_s += gradient_s / len(slices)
             add_slice()
 
         return [functools.partial(run_slice, add_slice) for add_slice in slices]

@@ -54,6 +54,15 @@ def describe_emulated_machine(scenario: Scenario) -> tuple[RunConfig, float, flo
     config = emulated.replace_values(step_interval_s=run.optimizer.step_interval_s * emulation.time_scale, **settings)
     overhead_factor = get_overhead_scale(emulation) / REFERENCE_STAGE.thread_count
     middle = create_layout(emulation.create_config(max(3, run.model.stage_count)), 1)
-    codec_core_s = REFERENCE_STAGE.core_s_per_step["codecs"] / REFERENCE_STAGE.hops_per_step
-    passes_s = emulation.hop_s - overhead_factor * codec_core_s
+    passes_s = emulation.hop_s - overhead_factor * REFERENCE_STAGE.hop_codec_core_s
     return config, RECOMPUTED_PASS_COUNT * count_pass_operations(middle) / passes_s, overhead_factor
+
+
+def get_pass_factor(scenario: Scenario, gflops: float | None) -> float:
+    """Return a hop's duration at gflops over hop_s. Its codecs take the same time at any rate."""
+    if gflops is None:
+        return 1.0
+    assert scenario.emulation is not None
+    _, operation_rate, overhead_factor = describe_emulated_machine(scenario)
+    codec_share = overhead_factor * REFERENCE_STAGE.hop_codec_core_s / scenario.emulation.hop_s
+    return codec_share + (1 - codec_share) * operation_rate / (1e9 * gflops)

@@ -112,7 +112,8 @@ def create_worker_class(plan: Plan, name: str, injector: Injector, link: ShapedL
     node = plan.nodes[name]
     worker_class = Worker
     if plan.scenario.emulation:
-        worker_class = create_slow_worker_class(create_emulated_thread_class(plan.scenario, node.slowdown), link)
+        thread_class = create_emulated_thread_class(plan.scenario, node.slowdown, node.gflops)
+        worker_class = create_slow_worker_class(thread_class, link)
     elif node.slowdown != 1:
         worker_class = create_slow_worker_class(create_slow_thread_class(node.slowdown), link)
     if (cheat := node.cheat) is None:

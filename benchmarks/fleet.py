@@ -48,7 +48,7 @@ def run_variant(task):
             steps.append((simulation.world.scheduler.now * scenario.time_scale, stage_counts, counts, stages))
             if arguments.verbose:
                 sizes = [count for _, count in sorted(Counter(stages.values()).items())]
-                print(f"{steps[-1][0]:.0f} s: hops {stage_counts}, replicas {sizes}, {time.process_time():.0f} s of CPU")
+                print(f"{steps[-1][0]:.0f} s: hops {stage_counts}, replicas {sizes}, cpu_s {time.process_time():.0f}")
 
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as directory:

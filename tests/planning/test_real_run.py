@@ -7,7 +7,7 @@ from swarmpipe.model.layout import create_layout, get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.planning.lab_requirements import estimate_lab_requirements
 from swarmpipe.planning.report import estimate_worker_requirements
-from swarmpipe.planning.roofline import Machine, Swarm, StageModel
+from swarmpipe.planning.roofline import Machine, StageModel, Swarm
 from tests.testbed.local_runs import read_report, run_command
 
 pytestmark = pytest.mark.swarm

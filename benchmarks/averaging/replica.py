@@ -64,7 +64,7 @@ def create_update(layout: StageLayout, signer: Signer, sequence: int) -> LocalUp
     tiles = Blob([payloads[shape] for shape in shapes])
     header = UpdateHeader(STAGE_INDEX, sequence, 0, list(range(HOPS_PER_UPDATE)), b"", tiles.root, b"")
     signed_header = signer.sign(header)
-    return LocalUpdate(header, signed_header, encode_blob(signed_header), tiles, Blob([]))
+    return LocalUpdate(header, signed_header, encode_blob(signed_header), tiles, Blob([]), Blob([]))
 
 
 class MeteredAverager(Averager):

@@ -10,7 +10,7 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import Tile, create_layout
 from swarmpipe.model.stage import configure_process
 from swarmpipe.optimization.contributions import encode_contribution
-from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
+from swarmpipe.optimization.local import compute_local_tile, encode_local_update, encode_offset
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile, validate_published_tile
 
@@ -27,19 +27,19 @@ def main() -> None:
     updates = list(encode_local_update(layout, values))
     hop_counts = [1] * config.optimizer.local_steps
 
-    def combine_tile(tile: Tile) -> bytes:
-        return combine_updates(config, tile, [updates[tile.index]] * len(hop_counts))
+    def encode_offset_tile(tile: Tile) -> bytes:
+        return encode_offset(config, tile, updates[tile.index])
 
     def contribute_tile(tile: Tile) -> bytes:
         return encode_contribution(config, tile, [updates[tile.index]] * len(hop_counts), hop_counts)
 
-    sums = {tile: combine_tile(tile) for tile in layout.tiles}
+    offsets = {tile: [encode_offset_tile(tile)] * len(hop_counts) for tile in layout.tiles}
     contributions = {tile: (contribute_tile(tile), hop_counts) for tile in layout.tiles}
     results = {tile: aggregate_tile(config, tile, [contributions[tile]], None) for tile in layout.tiles}
     operations: dict[str, Callable[[Tile], object]] = {
-        "combine_updates": combine_tile,
+        "encode_offset": encode_offset_tile,
         "encode_contribution": contribute_tile,
-        "compute_local_tile": lambda tile: compute_local_tile(config, tile, values[: tile.size], sums[tile], 1.0),
+        "compute_local_tile": lambda tile: compute_local_tile(config, tile, values[: tile.size], offsets[tile], 1.0),
         "aggregate_tile": lambda tile: aggregate_tile(
             config, tile, [contributions[tile]] * REPLICA_COUNT, results[tile][1]
         ),

@@ -12,7 +12,7 @@ from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.layout import StageLayout, create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor, select_precision
 from swarmpipe.optimization.contributions import quantize_contribution
-from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update, sum_updates
+from swarmpipe.optimization.local import compute_local_tile, encode_local_update, encode_offset, sum_updates
 from swarmpipe.optimization.outer import Contribution, aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile, validate_published_tile
 from swarmpipe.optimization.schedule import get_rate_factor
@@ -25,6 +25,7 @@ class Update(NamedTuple):
     step: int
     hop_count: int
     payloads: list[bytes]  # by matrix
+    offset: list[bytes]
 
 
 class Replica:
@@ -39,7 +40,8 @@ class Replica:
     def submit_update(self, step: int) -> None:
         if self.hop_count:
             payloads = list(encode_local_update(self._layout, self.accumulator))
-            self._updates.append(Update(step, self.hop_count, payloads))
+            offset = [encode_offset(self._layout.config, tile, payloads[tile.index]) for tile in self._layout.tiles]
+            self._updates.append(Update(step, self.hop_count, payloads, offset))
             self.accumulator.fill(0)
             self.hop_count, self._is_loaded = 0, False
 
@@ -51,10 +53,8 @@ class Replica:
         if not self._is_loaded:
             config = self._layout.config
             for matrix in self._layout.tiles:
-                offset = None
-                if payloads := [update.payloads[matrix.index] for update in self._updates]:
-                    offset = combine_updates(config, matrix, payloads)
-                values = compute_local_tile(config, matrix, saved[matrix.start : matrix.stop], offset, rate_factor)
+                offsets = [update.offset[matrix.index] for update in self._updates]
+                values = compute_local_tile(config, matrix, saved[matrix.start : matrix.stop], offsets, rate_factor)
                 self._executor.load_tile(matrix, values)
             self._is_loaded = True
         return self._executor

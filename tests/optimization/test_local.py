@@ -8,6 +8,7 @@ from swarmpipe.optimization.local import (
     combine_updates,
     compute_local_tile,
     encode_local_update,
+    encode_offset,
     get_update_weight,
     sum_updates,
 )
@@ -56,8 +57,8 @@ def test_non_finite_accumulator_fails_before_the_first_payload(value):
 
 def test_local_weights_subtract_the_sum_of_updates():
     first, second, saved = create_values(1), create_values(2), create_values(3).ravel()
-    offset = combine_updates(CONFIG, BLOCK_TILE, [encode_tile(first, 8), encode_tile(second, 8)])
-    actual = (saved - compute_local_tile(CONFIG, BLOCK_TILE, saved, offset, 0.25)) / (
+    offsets = [encode_offset(CONFIG, BLOCK_TILE, encode_tile(values, 8)) for values in (first, second)]
+    actual = (saved - compute_local_tile(CONFIG, BLOCK_TILE, saved, offsets, 0.25)) / (
         0.5 * CONFIG.optimizer.local_learning_rate / CONFIG.optimizer.local_steps
     )
     expected = (2 * first + 2 * second).ravel()
@@ -66,7 +67,7 @@ def test_local_weights_subtract_the_sum_of_updates():
 
 def test_local_weights_without_an_offset_are_a_copy_of_the_saved_weights():
     saved = create_values(0).ravel()
-    values = compute_local_tile(CONFIG, BLOCK_TILE, saved, None, 1.0)
+    values = compute_local_tile(CONFIG, BLOCK_TILE, saved, [], 1.0)
     np.testing.assert_array_equal(values, saved)
     assert not np.shares_memory(values, saved)
 

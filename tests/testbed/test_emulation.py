@@ -60,9 +60,7 @@ def test_tensor_is_charged_at_the_emulated_size(scenario):
     assert get_charged_size(scenario, REPLY, b"", message) == pytest.approx(expected_size, rel=0.1)
 
 
-@pytest.mark.parametrize(
-    ("key", "share"), [("update_bits", (32 / 960) / (1 / 7)), ("offset_bits", 1), ("published_bits", 1)]
-)
+@pytest.mark.parametrize(("key", "share"), [("update_bits", 7 / 960), ("offset_bits", 1), ("published_bits", 1)])
 def test_tiles_are_charged_at_the_emulated_size(scenario, key, share):
     real, emulated = scenario.create_run_config(), scenario.emulation.create_config(24)
     charged_size = 0

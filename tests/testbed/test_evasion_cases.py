@@ -61,7 +61,12 @@ def test_open_check_does_not_excuse_unserved_screens(tmp_path, monkeypatch, is_f
 def test_decoy_that_serves_no_screen_is_never_paid(tmp_path, monkeypatch):
     async def withhold_screens(self, connection, request):
         is_screen = self.plan.is_active() and not request.is_bulk
-        return Chunks([]) if is_screen else await handle_fetch(self, connection, request)
+        if is_screen:
+            return Chunks([])
+        reply = await handle_fetch(self, connection, request)
+        if request.root in self._honest_roots:  # It is paused during a decoy, and may have no hop to forge then.
+            self.trainer.is_deferred = False
+        return reply
 
     handle_fetch = DecoyCheck.handle_fetch
     monkeypatch.setattr(DecoyCheck, "handle_fetch", withhold_screens)

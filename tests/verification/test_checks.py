@@ -155,7 +155,7 @@ def start_tile_replay(harness, round_ids=(b"round",)):
 def open_contribution_check(harness, round_ids=(b"round",), delay_steps=1):
     """Pass the replay of a tile to which SUBJECT_ID has contributed, and save delay_steps."""
     harness.report("passed", contributions=start_tile_replay(harness, round_ids))
-    assert list(harness.get_retention().checked_tiles.values()) == [0]
+    assert len(harness.get_retention().contributed_ids) == 1
     harness.save_step(delay_steps)
 
 
@@ -175,7 +175,7 @@ def test_lazy_pass_of_any_other_statement_reaches_the_referee_after_a_second_rep
 def test_sampled_contribution_is_checked_after_a_failover(harness, delay_steps):
     open_contribution_check(harness, delay_steps=delay_steps)
     harness.start_scheduler()
-    assert list(harness.get_retention().checked_tiles.values()) == [0]
+    assert len(harness.get_retention().contributed_ids) == 1
     assert [type(harness.pop_task()[1].task) for _ in range(harness.count_tasks())] == [ContributionTask]
 
 

@@ -142,11 +142,9 @@ def test_pass_that_enters_no_update_is_kept_while_a_supervisor_can_select_it(swa
     assert swarm.verify(task).outcome == expected
 
 
-def test_open_hop_keeps_every_tile_of_a_saved_term(swarm):
+def test_open_hop_keeps_the_offset_of_a_saved_update(swarm):
     swarm.run_microbatch()
-    term = swarm.close_updates(is_sampled=False)[1].tiles
-    root, hops = term.root, swarm.run_forward()
-    del term
+    root, hops = swarm.close_updates(is_sampled=False)[1].offset.root, swarm.run_forward()
     swarm.trainers[1].rebase(0, 0)
     apply_retention(get_store(swarm), resolved_sequence=0)
     assert all(get_store(swarm).get(root).chunks)
@@ -159,16 +157,17 @@ def test_new_update_that_equals_a_stored_term_keeps_all_its_tiles(swarm):
     assert list(restart_store(swarm).register(Blob(chunks)).chunks) == chunks
 
 
-def test_saved_update_keeps_a_checked_tile_for_as_long_as_it_is_listed(swarm):
+def test_saved_update_keeps_its_tiles_for_as_long_as_a_contribution_is_checked(swarm):
     swarm.run_microbatch()
     update, store = swarm.close_updates(is_sampled=False)[1], get_store(swarm)
-    update_id, root, expected = update.update_id, update.tiles.root, bytes(update.tiles.chunks[3])
+    update_id, root, expected = update.update_id, update.tiles.root, list(update.tiles.chunks)
     del update
     swarm.trainers[1].rebase(0, 0)
     for step in (1, LATE_STEP):
-        apply_retention(store, step, 0, checked_tiles={b"terms": 3})
-    assert store.get(update_id) and list(filter(None, store.get(root).chunks)) == [expected]
-    apply_retention(store, LATE_STEP, 0)
+        apply_retention(store, step, 0, contributed_ids=[update_id])
+    assert store.get(update_id) and list(store.get(root).chunks) == expected
+    for step in (LATE_STEP, 2 * LATE_STEP):
+        apply_retention(store, step, 0)
     assert store.get(root) is None
 
 
@@ -181,14 +180,14 @@ def test_terms_of_a_contribution_survive_a_power_cut(swarm, is_large, monkeypatc
         if phase == "full disk":
             fill_disk(patch)
         for step in () if phase == "unlisted" else (1, 2):
-            apply_retention(store, step, 0, checked_tiles={b"terms": 3})
+            apply_retention(store, step, 0, contributed_ids=[update.update_id])
     assert count_files(swarm) == 1
     drop_unsynced_writes(swarm.directory)
     store = restart_store(swarm)
     for step in (LATE_STEP, 2 * LATE_STEP, 3 * LATE_STEP):
-        apply_retention(store, step, 0, checked_tiles={b"terms": 3})
-    assert store.get(update.update_id) and store.list_evidence_ids() == [b"terms"]
-    assert [bytes(chunk) for chunk in store.get(update.tiles.root).chunks if chunk] == [bytes(update.tiles.chunks[3])]
+        apply_retention(store, step, 0, contributed_ids=[update.update_id])
+    assert store.list_evidence_ids() == [update.update_id]
+    assert list(map(bytes, store.get(update.tiles.root).chunks)) == list(update.tiles.chunks)
 
 
 def test_aggregate_is_kept_until_its_step_is_saved_unless_it_is_checked(tmp_path):

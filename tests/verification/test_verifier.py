@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
-from swarmpipe.compression.tiles import decode_tile, encode_tile
 from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.protocol.audit_messages import (
@@ -130,35 +129,6 @@ def test_one_forged_tile_fails_every_check_of_its_update(tmp_path):
         chunks[tile.index] = negate_tile(tile, chunks[tile.index], swarm.config.optimizer.update_bits)
         verdict = verify_forged_header(swarm, replace(update.header, tiles_root=Blob(chunks).root))
         assert verdict.reason == "update 2 differs from its replay"
-
-
-@pytest.mark.parametrize("forged_indices", [range(1000), *([index] for index in range(0, 40, 8))], ids=str)
-def test_offset_that_is_forged_in_most_tiles_or_greatly_in_one_is_convicted(tmp_path, monkeypatch, forged_indices):
-    for module in ("sums", "offset_tiles"):
-        monkeypatch.setattr(f"swarmpipe.verification.{module}.OFFSET_TILE_COUNT", 2)
-    swarm = Miniature(tmp_path, tile_rows=16)
-    encode_honest_tile, bits = swarm.trainers[1].encode_offset_tile, swarm.config.optimizer.offset_bits
-
-    def encode_offset_tile(tile, updates):
-        if tile.index not in forged_indices:
-            return encode_honest_tile(tile, updates)
-        values = decode_tile(encode_honest_tile(tile, updates), tile.row_count, tile.column_count, bits)
-        return encode_tile(values * (100 if len(forged_indices) == 1 else -1), bits)
-
-    swarm.trainers[1].encode_offset_tile = encode_offset_tile
-    assert "of the offset" in swarm.verify_update(1, swarm.create_updates()[1]).reason
-
-
-def test_offset_is_bounded_in_the_tiles_that_are_not_compared(swarm, monkeypatch):
-    monkeypatch.setattr("swarmpipe.verification.sums._draw_tiles", lambda *arguments: [0])
-    encode_honest_tile, bits = swarm.trainers[1].encode_offset_tile, swarm.config.optimizer.offset_bits
-
-    def encode_offset_tile(tile, updates):
-        values = np.full((tile.row_count, tile.column_count), 20, np.float32)
-        return encode_tile(values, bits) if tile.index == 1 else encode_honest_tile(tile, updates)
-
-    swarm.trainers[1].encode_offset_tile = encode_offset_tile
-    assert "tile 1 of the offset of step 0 exceeds" in swarm.verify_update(1, swarm.create_updates()[1]).reason
 
 
 @pytest.mark.parametrize("is_honest", [True, False])

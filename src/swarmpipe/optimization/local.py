@@ -59,8 +59,13 @@ def sum_updates(config: RunConfig, tile: Tile, payloads: Sequence[Payload], hop_
     return sum_tiles((tile.row_count, tile.column_count), None, terms, config.optimizer.update_bits)
 
 
+def encode_offset(config: RunConfig, tile: Tile, payload: Payload) -> bytes:
+    """Return one tile of an update's offset, the coarse copy that local weights subtract and checks download."""
+    return combine_updates(config, tile, [payload])
+
+
 def combine_updates(config: RunConfig, tile: Tile, payloads: Sequence[Payload]) -> bytes:
-    """Quantize the sum of one tile of several local updates, giving an offset.
+    """Quantize the sum of one tile of local updates to offset_bits.
 
     It is clipped, or one forged update that escapes sampling would justify any local weights.
     """
@@ -83,9 +88,9 @@ def compute_local_tile(
     config: RunConfig,
     tile: Tile,
     saved: Floats,
-    offset_payload: Payload | None,
+    offset_payloads: Sequence[Payload],
     rate_factor: float,
 ) -> Floats:
-    """Return the flat local weights of `tile`, as a new array: `saved` minus the local rate times the offset."""
-    terms = [] if offset_payload is None else [Term(offset_payload, -get_local_rate(config, tile, rate_factor))]
+    """Return the flat local weights of `tile`, as a new array: `saved` minus the local rate times the offsets."""
+    terms = [Term(payload, -get_local_rate(config, tile, rate_factor)) for payload in offset_payloads]
     return sum_tiles((tile.row_count, tile.column_count), saved, terms, config.optimizer.offset_bits).reshape(-1)

@@ -32,8 +32,7 @@ from swarmpipe.planning.requirements import (
 from swarmpipe.protocol.work import get_token_dtype
 from swarmpipe.replication.catch_up import JOIN_SOURCE_COUNT
 from swarmpipe.transport.scheduler import BULK_SHARE_DURING_AVERAGING
-from swarmpipe.verification.offset_tiles import count_compared_tiles
-from swarmpipe.worker.memory import UPDATE_LIFETIME_STEPS, estimate_trace_count
+from swarmpipe.worker.memory import estimate_trace_count
 
 # Fitted in journal/planning.md.
 SAVE_UPLOAD_RATIO = 1.4  # averaging's duration over that of its upload
@@ -43,7 +42,8 @@ RETURN_ROUND_TRIPS = 1.5  # after a commit, until the gradients of the previous 
 
 # One core's time for the signatures, TLS and event loop of a message. A hop sends and receives one a neighbour.
 MESSAGE_S = 0.6e-3
-AUDITED_OFFSET_COUNT = 4  # the local weights that the passes of one update name
+AUDITED_OFFSET_COUNT = 5  # that the passes of one update subtract
+PASS_OFFSET_COUNT = 2  # that one pass subtracts
 
 WIRE_EFFICIENCY = 0.95  # TCP/IP and TLS headers
 ENTROPY_CODED_FRACTION = 0.88  # of the nominal size; the middle of the range that get_nominal_size states
@@ -171,12 +171,7 @@ class StageModel:
 
     @cached_property
     def offset_bytes(self) -> float:
-        """An offset, and the compared tiles of the unsaved updates that it sums. Tiles are drawn by their size."""
-        layout, optimizer = self.layout, self.layout.config.optimizer
-        tile_sizes = [tile.size for tile in layout.tiles]
-        tile_bytes = statistics.fmean(tile_sizes, tile_sizes) * optimizer.update_bits / 8
-        term_bytes = UPDATE_LIFETIME_STEPS * optimizer.local_steps * count_compared_tiles(layout) * tile_bytes
-        return get_quantized_size(layout, optimizer.offset_bits) + term_bytes
+        return get_quantized_size(self.layout, self.layout.config.optimizer.offset_bits)
 
     @cached_property
     def audit_bytes(self) -> float:
@@ -186,7 +181,8 @@ class StageModel:
     def audited_hop_bytes(self) -> float:
         """A hop, and its share of the inputs of audited updates and of the inputs and offsets of sampled passes."""
         pass_rate = RECEIPT_RATE_SHARE * self.layout.config.verification.audit_rate
-        return (1 + self.audit_rate) * self.hop_bytes + pass_rate * (self.offset_bytes + self.hop_bytes / 2)
+        pass_bytes = PASS_OFFSET_COUNT * self.offset_bytes + self.hop_bytes / 2
+        return (1 + self.audit_rate) * self.hop_bytes + pass_rate * pass_bytes
 
     @cached_property
     def audit_rate(self) -> float:

@@ -49,7 +49,9 @@ class ContributionTask(BaseTask, frozen=True):
     """A ContributionStatement that an aggregator has used."""
 
     def get_evidence_id(self) -> bytes:
-        return get_terms_id(self.statement.read(ContributionStatement))
+        """Only a worker from before 0.6.0 kept tiles under this key; see RetainEvidence.contributed_ids."""
+        statement = self.statement.read(ContributionStatement)
+        return hash_bytes(encode((statement.round_id, statement.tile_index)))
 
 
 class TileTask(BaseTask, frozen=True):
@@ -76,11 +78,6 @@ class ScreenTask(BaseTask, frozen=True):
 
 CheckTask = UpdateTask | ReceiptTask | ContributionTask | TileTask
 Task = CheckTask | ScreenTask
-
-
-def get_terms_id(statement: ContributionStatement | AggregateStatement) -> bytes:
-    """Return the key under which each contributor keeps the update tiles that it summed for this tile and round."""
-    return hash_bytes(encode((statement.round_id, statement.tile_index)))
 
 
 def get_replay_id(statement: Signed) -> bytes:
@@ -175,10 +172,9 @@ class RetainEvidence(Message, frozen=True):
     resolved_sequence: int
     checked_ids: list[bytes] = []  # The evidence of these open checks belongs on disk.
     screened_ids: list[bytes] = []
-    checked_tiles: dict[bytes, int] = {}  # The contributions to these tile indices may be checked; see get_terms_id.
+    contributed_ids: list[bytes] = []  # The open checks of contributions read the tiles of these updates.
     admissions: list[Signed] = []  # Each is the Admission of one of the receiver's updates.
     source_ids: list[bytes] = []  # The receiver used these receipts in passes that it never submitted.
     unserved_ids: dict[bytes, bytes] = {}  # By check id, the evidence that the receiver's reply to the referee lacked.
-    checked_round_ids: dict[bytes, bytes] = {}  # This has the round id for each key of checked_tiles.
-    abandoned_round_ids: list[bytes] = []  # No further check of a tile or a contribution of these rounds can open.
+    abandoned_round_ids: list[bytes] = []  # No further check of a tile of these rounds can open.
     required_ids: list[bytes] = []  # Of checked_ids, the updates. The latest copy of the receiver's directory has them.

@@ -118,6 +118,7 @@ class UpdateHeader(Statement, frozen=True):
     tiles_root: Digest  # one chunk a tile
     hops_root: Digest  # one encoded HopRecord a batch, in the order of batch_ids, which is that of accumulation
     arithmetic: Arithmetic = "inexact"  # of all its passes
+    offset_root: Digest = b""  # one chunk a tile. An update from before 0.6.0 has none.
 
 
 class Admission(Statement, frozen=True):
@@ -125,15 +126,15 @@ class Admission(Statement, frozen=True):
 
     update_id: Digest
     is_sampled: bool
-    keeps_all_tiles: bool = False  # A check of an offset with this term can read any tile. Stored admissions lack it.
+    keeps_all_tiles: bool = False  # False only before 0.5.0; see verification/summed_offsets.py.
 
 
 class WeightsManifest(msgspec.Struct, frozen=True, array_like=True):
-    """Local weights: the saved step minus the offset, which is the quantized sum of the listed updates."""
+    """Local weights: the saved step minus the offsets of the listed updates."""
 
     step: Count
-    admissions: list[Signed]  # These are the Admission statements of the summed updates.
-    offset_root: Digest  # one chunk a tile; none without updates
+    admissions: list[Signed]  # These are the Admission statements of those updates.
+    summed_offset_root: Digest  # Before 0.6.0, one offset stood for all of them.
     rate_factor: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0  # of the local learning rate
     arithmetic: Arithmetic = "inexact"  # of every pass that names these weights
 

@@ -68,6 +68,10 @@ class Checkpoints:
         """Make get_blob return this step, if it has tile_roots. Without a snapshot, it must follow the previous one."""
         self._served_steps.append(([summary] if has_snapshot else [*self._served_steps[-1][0], summary], tile_roots))
 
+    def find_history(self, step: int) -> list[StepSummary] | None:
+        """Return the argument of rebuild_step for a recent step of serve_step, whose files are on this disk."""
+        return next((history for history, _ in reversed(self._served_steps.copy()) if history[-1].step == step), None)
+
     def holds_served_step(self) -> bool:
         """Return whether intact files rebuild the step of the latest serve_step."""
         history, _ = self._served_steps[-1]

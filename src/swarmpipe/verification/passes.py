@@ -10,8 +10,7 @@ from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Arithmetic, Precision
-from swarmpipe.model.layout import StageLayout, Tile
-from swarmpipe.optimization.local import compute_local_tile
+from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.audit_messages import ReceiptTask
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, hash_bytes
 from swarmpipe.protocol.encoding import decode
@@ -22,8 +21,8 @@ from swarmpipe.runtime.arrays import Floats, Payload, Sums, Tokens
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.verification.materials import ReplayWeights, TileReader, UnsavedStepError, WithheldError, gather_in_order
 from swarmpipe.verification.memory import estimate_replay_bytes
+from swarmpipe.verification.offsets import create_replay_weights, fetch_offsets
 from swarmpipe.verification.replay import PassInputs, PassResult, replay_passes
-from swarmpipe.verification.sums import check_offset
 from swarmpipe.verification.task_context import TaskContext
 from swarmpipe.verification.tolerances import MAX_ERROR, Errors, measure_output_errors
 
@@ -125,28 +124,13 @@ async def fetch_manifests(context: TaskContext, receipt: Receipt) -> list[tuple[
     return list(zip(ids, manifests, strict=True))
 
 
-async def fetch_weights(context: TaskContext, weights_id: bytes, manifest: WeightsManifest) -> ReplayWeights:
-    """Return the local weights that a receipt names, once their offset has been checked against its terms."""
-    config, name = context.config, weights_id.hex()[:16]
-    read_saved_tile = await open_saved_step(context, manifest.step)
-    if bool(manifest.admissions) != bool(manifest.offset_root):
-        raise ProtocolError(f"the weights manifest {name} contradicts itself")
-    if len(manifest.admissions) > config.max_unsaved_updates:
-        raise ProtocolError(f"the weights {name} have update_count={len(manifest.admissions)}")
+async def fetch_weights(context: TaskContext, manifest: WeightsManifest) -> ReplayWeights:
+    """Return the local weights that a receipt names."""
+    config, read_saved_tile = context.config, await open_saved_step(context, manifest.step)
     is_exact = manifest.arithmetic != "inexact"
     if not (context.materials.is_referee or (is_exact and is_arithmetic_allowed(config, manifest.arithmetic, ""))):
         raise UnavailableError(f"only the referee replays arithmetic={manifest.arithmetic}")
-    offset = None
-    if manifest.offset_root:
-        offset = await context.fetch_tiles(manifest.offset_root, config.optimizer.offset_bits)
-        await check_offset(context, manifest, offset)
-
-    def read_tile(tile: Tile) -> Floats:
-        payload = None if offset is None else offset[tile.index]
-        return compute_local_tile(config, tile, read_saved_tile(tile), payload, manifest.rate_factor)
-
-    key = (manifest.step, manifest.offset_root, manifest.rate_factor)
-    return ReplayWeights(key, read_tile)
+    return create_replay_weights(config, manifest, read_saved_tile, await fetch_offsets(context, manifest))
 
 
 async def fetch_tokens(context: TaskContext, receipt: Receipt) -> Tokens:
@@ -172,7 +156,7 @@ async def open_passes(context: TaskContext, receipts: Sequence[Receipt]) -> list
     for root in filter(None, (root for item in receipts for root in (item.input_root, item.gradient_root))):
         context.fetcher.fetch_range(root, chunk_count)  # These downloads overlap the round trips for the weights.
     distinct = dict(item for manifests in manifest_lists for item in manifests)
-    fetched = await gather_in_order(fetch_weights(context, *item) for item in distinct.items())
+    fetched = await gather_in_order(fetch_weights(context, manifest) for manifest in distinct.values())
     weights = dict(zip(distinct, fetched, strict=True))
     return await gather_in_order(map(open_pass, receipts, manifest_lists))
 

@@ -142,7 +142,7 @@ class Screen:
         with contextlib.suppress(OSError, ProtocolError, UnavailableError, UnansweredError, MissingWeightsError):
             async with asyncio.timeout(OFFSET_TIMEOUT_STEPS * context.config.optimizer.step_interval_s):
                 if receipt.weights_step == self._select_step(receipt):
-                    return await fetch_weights(context, *(await fetch_manifests(context, receipt))[0])
+                    return await fetch_weights(context, (await fetch_manifests(context, receipt))[0][1])
         return None
 
     async def _check_forward(self) -> None:

@@ -7,9 +7,9 @@ import numpy as np
 from swarmpipe.compression.tiles import decode_tile
 from swarmpipe.config.types import Arithmetic
 from swarmpipe.model.accumulator import get_sum_type
-from swarmpipe.optimization.local import encode_local_update
+from swarmpipe.optimization.local import encode_local_update, encode_offset
 from swarmpipe.protocol.audit_messages import UpdateTask
-from swarmpipe.protocol.blobs import Chunk, hash_bytes, hash_chunks
+from swarmpipe.protocol.blobs import Chunk, hash_bytes
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.hop_rules import has_too_many_weights
 from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES
@@ -64,12 +64,17 @@ def _create_sums(context: TaskContext, arithmetic: Arithmetic) -> Sums:
 
 def _compare_root(context: TaskContext, header: UpdateHeader, accumulator: Sums) -> None:
     context.witness.update(accumulator.view(np.uint8).data)
+    tile_digests, offset_digests = [], []
     try:
-        root = hash_bytes(hash_chunks(encode_local_update(context.layout, accumulator)))
+        for tile, payload in zip(context.layout.tiles, encode_local_update(context.layout, accumulator), strict=True):
+            tile_digests.append(hash_bytes(payload))
+            offset_digests.append(hash_bytes(encode_offset(context.config, tile, payload)))
     except FloatingPointError as error:
         raise ProtocolError(f"update {header.sequence} is signed, but its gradient is not finite") from error
-    if root != header.tiles_root:
+    if hash_bytes(b"".join(tile_digests)) != header.tiles_root:
         raise ProtocolError(f"update {header.sequence} differs from its replay")
+    if header.offset_root not in (b"", hash_bytes(b"".join(offset_digests))):
+        raise ProtocolError(f"the offset of update {header.sequence} differs from its replay")
 
 
 async def _compare_inexact_tiles(

@@ -63,11 +63,7 @@ MAX_REPLAYED_TILE_COUNT = 16
 class WorkerReplayer:
     """Replays on the compute thread. A screen borrows the trainer's executor, and restores it."""
 
-    def __init__(
-        self, context: ReplicaContext, trainer: Trainer, is_screen: bool, replay_lock: asyncio.Lock | None = None
-    ) -> None:
-        """The replayers of one worker share replay_lock."""
-        self._replay_lock = replay_lock or asyncio.Lock()
+    def __init__(self, context: ReplicaContext, trainer: Trainer, is_screen: bool) -> None:
         self._context = context
         self._trainer = trainer
         self._copies: dict[int, TileReader] = {}
@@ -106,8 +102,8 @@ class WorkerReplayer:
             lambda: budget.count_free_bytes() >= byte_count or self._trainer.base_step > step,
             context.config.optimizer.step_interval_s,
         )
-        is_exclusive = MAX_OPEN_TASKS * byte_count > budget.max_bytes
-        async with self._replay_lock if is_exclusive else contextlib.nullcontext(), context.announce_other_job():
+        is_exclusive, lock = MAX_OPEN_TASKS * byte_count > budget.max_bytes, context.evidence.replay_lock
+        async with lock if is_exclusive else contextlib.nullcontext(), context.announce_other_job():
             try:
                 with self._trainer.kept_passes.protect_traces(budget.max_bytes - byte_count) as trace_bytes:
                     await self.compute(lambda: budget.reserve_bytes(self, byte_count + trace_bytes))
@@ -128,8 +124,7 @@ class WorkerReplayer:
             return function(trainer.executor)
         finally:
             if local_weights is not None:
-                offset = local_weights.offset.chunks if local_weights.offset else ()
-                trainer.load_executor(local_weights.step, offset, local_weights.rate_factor)
+                trainer.load_executor(local_weights.step, local_weights.offsets, local_weights.rate_factor)
                 trainer.weights = local_weights
 
 
@@ -153,7 +148,7 @@ class Auditor:
         ]
         self._trainer = trainer
         self._has_new_pins = asyncio.Event()
-        self._replay_lock = asyncio.Lock()
+        context.evidence.find_history = checkpoints.find_history
         self._accusations: deque[AccusationRepeated] = deque(maxlen=MAX_OPEN_TASKS)
         self._pin_steps()
         self.handlers: Handlers = {
@@ -251,7 +246,7 @@ class Auditor:
             return select_chunks(state, request) if state else await requester(request)
 
         replayer_class = TileReplayer if isinstance(assignment.task, TileTask) else WorkerReplayer
-        replayer = replayer_class(context, self._trainer, is_screen, self._replay_lock)
+        replayer = replayer_class(context, self._trainer, is_screen)
         materials = Materials(
             context.layout,
             ChunkFetcher(request_chunks, context.config, context.spill_directory, not assignment.is_urgent, budget),

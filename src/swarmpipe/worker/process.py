@@ -38,6 +38,7 @@ from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.audit.evidence_files import has_stored_bundles
+from swarmpipe.worker.audit.recomputation import Recomputation
 from swarmpipe.worker.contact_discovery import ContactDiscovery
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.identity import open_identity, wait_for_restore
@@ -193,6 +194,7 @@ class Worker:
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
         self._compute = self.replica_class.compute_class()
         self._evidence = EvidenceStore(settings.evidence_directory)
+        self._recomputation = Recomputation(settings.directory, self._evidence, self._compute, self.events, self._tasks)
         self.session.get_last_update = self._evidence.get_last_update
         roles: list[Role] = ["worker", "referee", "coordinator"]
         self.endpoint.register(FetchChunks, self._serve_evidence, roles, REPLY_PRIORITIES[FetchChunks])
@@ -216,6 +218,7 @@ class Worker:
 
     async def _serve_evidence(self, connection: Connection, request: FetchChunks) -> Chunks:
         """Answer until the first replica does. An audit can overtake the Welcome, and a revoked node gets none."""
+        await self._recomputation.restore_tiles(request.root)
         blob = self._evidence.get(request.root)
         if blob is None and connection.peer.role != "worker":  # The referee may have missed a step that an audit needs.
             directory = self.settings.directory
@@ -331,9 +334,15 @@ class Worker:
             self._receipts.store_receipt(message.save_receipt)
         if isinstance(message, RetainEvidence) and (message.unserved_ids or message.required_ids):
             self._handle_unserved_checks(message)
+        if isinstance(message, FetchChunks) and self._evidence.find_recomputable(message.root):
+            return self._serve_recomputed_tiles(connection, message)
         if peer.role == "worker" and type(message) in REPLY_PRIORITIES:
             return self.replica.serve_peer(connection, message)
         return self.replica.handlers[type(message)][0](connection, message)
+
+    async def _serve_recomputed_tiles(self, connection: Connection, request: FetchChunks) -> Any:
+        await self._recomputation.restore_tiles(request.root)
+        return await self._dispatch(connection, request)
 
     def _handle_unserved_checks(self, message: RetainEvidence) -> None:
         """Only the owner may decide to forfeit a check. An older copy must not work, or no copy has all evidence."""

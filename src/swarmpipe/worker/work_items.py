@@ -24,6 +24,7 @@ class LocalUpdate:
     header_blob: Blob
     tiles: Blob
     hop_records: Blob
+    offset: Blob
 
     @property
     def update_id(self) -> bytes:
@@ -37,13 +38,12 @@ class LocalUpdate:
 class LocalWeights:
     step: int
     manifest: Blob  # an encoded WeightsManifest, whose root is the weights id
-    offset: Blob | None
     rate_factor: float
-    update_ids: list[bytes]  # These updates are the terms of offset.
-    terms: list[Blob]  # These are the parts of them that a check reads.
+    headers: list[Blob]  # of the updates whose offsets are subtracted
+    offsets: list[Blob]
 
     def list_blobs(self) -> list[Blob]:
-        return [blob for blob in (self.manifest, self.offset, *self.terms) if blob]
+        return [self.manifest, *self.headers, *self.offsets]
 
 
 @dataclass(slots=True)

@@ -364,21 +364,16 @@ class AuditScheduler:
         state, checks = self._stage.state, self._log.list_retained_checks(node_id)
         header = process.unchecked_header if (process := self._processes.get(node_id)) else None
         self._log.changed_ids.discard(node_id)
-        contributions = {
-            check.evidence_id: check.task.statement.read(ContributionStatement)
-            for check in checks
-            if isinstance(check.task, ContributionTask)
-        }
+        tasks = [check.task for check in checks if isinstance(check.task, ContributionTask)]
         message = RetainEvidence(
             state.step,
             state.get_resolved_sequence(node_id),
             [check.evidence_id for check in checks],
             self._screens.list_evidence_ids(node_id) + ([header.compute_id()] if header else []),
-            {terms_id: statement.tile_index for terms_id, statement in contributions.items()},
+            [update_id for task in tasks for update_id in task.statement.read(ContributionStatement).update_ids],
             list(admissions),
             self._edges.list_requested_ids(node_id),
             {check.task_id: check.evidence_id for check in self._log.list_checks(node_id) if check.is_unserved},
-            checked_round_ids={terms_id: statement.round_id for terms_id, statement in contributions.items()},
             abandoned_round_ids=list(self._abandoned_round_ids),
             required_ids=[
                 check.evidence_id

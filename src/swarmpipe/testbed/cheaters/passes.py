@@ -9,7 +9,7 @@ import numpy as np
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.model.weight_gradients import GradientSlice
-from swarmpipe.protocol.blobs import Chunk
+from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.testbed.cheaters.base import Dishonest
@@ -211,11 +211,11 @@ class StaleWeights(Dishonest, Trainer):
     _loaded_step = -1
     _has_other_weights = False  # A step without work leaves the weights unchanged, so a pass with its parent is honest.
 
-    def load_executor(self, step: int, offset: Sequence[Chunk], rate_factor: float) -> None:
+    def load_executor(self, step: int, offsets: Sequence[Blob], rate_factor: float) -> None:
         if self._loaded_step in (-1, step) or not self.sample_cheat():
             self._loaded_step = step
         self._loaded_step = max(self._loaded_step, self.saved.oldest_step)
-        super().load_executor(self._loaded_step, offset, rate_factor)
+        super().load_executor(self._loaded_step, offsets, rate_factor)
         self._has_other_weights = step < self.saved.oldest_step or not all(
             np.array_equal(self.saved.read_tile(tile, self._loaded_step), self.saved.read_tile(tile, step))
             for tile in self.saved.layout.tiles

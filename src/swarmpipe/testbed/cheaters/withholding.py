@@ -72,7 +72,7 @@ class RestartWhenChecked(FalseRestart):
     _tiles_roots: frozenset[bytes] = frozenset()
 
     def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:
-        ids = message.checked_tiles.keys() & message.checked_ids if isinstance(message, RetainEvidence) else set()
+        ids = set(message.contributed_ids) if isinstance(message, RetainEvidence) else set()
         if ids - self._excused_ids and self.plan.is_active():
             self._excused_ids |= ids
             self.restart(RESTART_S)

@@ -17,7 +17,6 @@ from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.transport.frames import FRAME_HEADER
-from swarmpipe.verification.offset_tiles import count_compared_tiles
 
 TENSOR_FIELDS = frozenset({"chunks"})
 PARAMETER_FIELDS = frozenset({"payload", "state"})
@@ -46,9 +45,7 @@ class EmulatedLink(ShapedLink):
         # Row scales are a larger share of a narrow tile, so each format has its own weight. A size identifies it.
         real_sizes = _list_tile_sizes(real)
         weights = [sum(large) / sum(small) for small, large in zip(real_sizes, _list_tile_sizes(emulated), strict=True)]
-        # Updates are sent only as the terms of an offset, of which a check reads a smaller share in a larger model.
-        real_share, emulated_share = (count_compared_tiles(layout) / len(layout.tiles) for layout in (real, emulated))
-        weights[0] *= emulated_share / real_share
+        weights[0] *= len(real.tiles) / len(emulated.tiles)  # A check reads one tile of an update, in any model.
         self._contribution_weight, real_sizes = weights.pop(), real_sizes[:-1]  # Its size can be that of an update.
         self.contribution_weight = weights[-1]
         self._tile_weights = {size: weight for sizes, weight in zip(real_sizes, weights, strict=True) for size in sizes}

@@ -25,7 +25,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
 from swarmpipe.optimization.contributions import encode_contribution
-from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
+from swarmpipe.optimization.local import compute_local_tile, encode_local_update, encode_offset
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import apply_published_tile
 from swarmpipe.protocol.encoding import merge_ids
@@ -67,8 +67,8 @@ def warm_libraries(config: RunConfig) -> None:
             executor.backward_loss(activations, tokens, accumulator)
         for tile, update in zip(layout.tiles, encode_local_update(layout, accumulator), strict=True):
             values = weights[tile.start : tile.stop]
-            offset = combine_updates(config, tile, [update])
-            executor.load_tile(tile, compute_local_tile(config, tile, values, offset, 1.0))
+            offset = encode_offset(config, tile, update)
+            executor.load_tile(tile, compute_local_tile(config, tile, values, [offset], 1.0))
             contribution = encode_contribution(config, tile, [update], [1])
             published, _ = aggregate_tile(config, tile, [(contribution, [1])], None)
             apply_published_tile(config, tile, values, published, config.optimizer.learning_rate)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import threading
 import weakref
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,12 +12,14 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.audit_messages import RetainEvidence
 from swarmpipe.protocol.blobs import Blob, Chunk, hash_bytes, merge_partial_blobs
-from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Admission, UpdateHeader
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.storage.spill import HeapBudget, collect_blob
-from swarmpipe.worker.audit.evidence_files import Bundle, BundleKey, EvidenceFiles, has_all_chunks
+from swarmpipe.verification.memory import estimate_check_bytes
+from swarmpipe.worker.audit.evidence_files import Bundle, BundleKey, EvidenceFiles, Recipe, has_all_chunks
 from swarmpipe.worker.work_items import Hop, LocalUpdate, Pass, encode_receipt
 
 FAILOVER_STEPS = 2  # A new supervisor may learn of an open check this many steps after it started.
@@ -42,6 +44,8 @@ class EvidenceStore:
 
     def __init__(self, directory: Path) -> None:
         self.heap_budget = HeapBudget(0, directory)  # Each replica sets it for its stage.
+        self.find_history: Callable[[int], list[StepSummary] | None] = lambda step: None  # and this, to Checkpoints'
+        self.replay_lock = asyncio.Lock()  # Large replays run one at a time.
         self.admission_count = 0
         self._directory = directory
         self._files = EvidenceFiles(directory)
@@ -51,7 +55,7 @@ class EvidenceStore:
         self._partial_blobs: weakref.WeakSet[Blob] = weakref.WeakSet()
         self._updates: dict[bytes, UnsavedUpdate] = {}  # by update id
         self._bundles = {bundle.key.evidence_id: bundle for bundle in self._files.load_bundles(self._register_stored)}
-        self._round_ids: dict[bytes, bytes] = {}  # by the evidence id of a tile or a contribution
+        self._round_ids: dict[bytes, bytes] = {}  # by the evidence id of a tile
         self._released: list[Bundle] = []  # These may have files, which the next flush deletes.
         self._failed_pass_id = b""  # the evidence id of the latest pass that sync_pass could not store
         self._syncing_passes: set[Bundle] = set()  # sync_pass is writing these, so they are not released
@@ -165,13 +169,17 @@ class EvidenceStore:
             last_step = header.version + config.pipeline.max_staleness
             self._updates[update.update_id] = UnsavedUpdate(update, receipt_ids, last_step)
         pass_blobs = (blob for item in passes for blob in item.blobs)
-        blobs = dict.fromkeys([update.header_blob, update.hop_records, update.tiles, *pass_blobs])
+        blobs = dict.fromkeys([update.header_blob, update.hop_records, update.offset, *pass_blobs])
         if header.arithmetic != "inexact":  # An exact check compares hashes, so it reads no output of a pass.
             inputs = {blob for hop in hops for blob in (hop.input, hop.gradient)}
             outputs = {result.output for hop in hops for result in hop.list_passes()} - inputs
             blobs = dict.fromkeys(blob for blob in blobs if blob not in outputs)
         key = BundleKey(update.update_id, header.version, layout.stage_index, header.tiles_root)
         bundle = Bundle(key, list(blobs), header.version + config.revertible_step_count, needs_sync=True)
+        if recipe := self._create_recipe(layout, update, hops):
+            bundle.recipe, bundle.tiles = encode(recipe), update.tiles
+        elif update.tiles not in blobs:
+            bundle.blobs.append(update.tiles)
         try:
             self._files.write_bundle(bundle)
         except OSError:
@@ -179,6 +187,21 @@ class EvidenceStore:
                 self._updates.pop(update.update_id, None)
             raise
         self._add_bundle(bundle)
+
+    def _create_recipe(self, layout: StageLayout, update: LocalUpdate, hops: Sequence[Hop]) -> Recipe | None:
+        """Return None unless a later process can recompute the tiles from this disk, within the heap budget."""
+        steps = {weights.step for hop in hops for result in hop.list_passes() for weights in result.weights}
+        histories = list(filter(None, map(self.find_history, sorted(steps))))
+        has_memory = estimate_check_bytes(layout) + update.tiles.byte_count <= self.heap_budget.max_bytes
+        is_replayable = update.header.arithmetic != "inexact" and len(histories) == len(steps)
+        return Recipe(layout.config, histories) if has_memory and is_replayable else None
+
+    def find_recomputable(self, tiles_root: bytes) -> Bundle | None:
+        """Return the update with these tiles, if a check may read them and only its recipe is left."""
+        if self.get(tiles_root):
+            return None
+        bundles = (bundle for bundle in self._list_bundles() if bundle.key.tiles_root == tiles_root)
+        return next((bundle for bundle in bundles if bundle.recipe and bundle.needs_tiles and bundle.is_complete), None)
 
     def get_last_update(self) -> Signed | None:
         """Return the header of the latest update, if it was not sampled and its evidence is still here."""
@@ -195,25 +218,20 @@ class EvidenceStore:
         with self._lock:
             for signed in message.admissions:
                 self._apply_admission(signed)
-            keys = [bundle.key for bundle in self._bundles.values() if bundle.key.tiles_root]
-            for terms_id in message.checked_tiles.keys() - self._bundles.keys():
-                terms = ((self._index.get(key.evidence_id), self._index.get(key.tiles_root)) for key in keys)
-                blobs = self._select_tiles(
-                    ((header, tiles) for header, tiles in terms if header and tiles), [message.checked_tiles[terms_id]]
-                )
-                self._add_bundle(Bundle(BundleKey(terms_id, message.step), blobs, -1, needs_sync=bool(blobs)))
             self._remove_resolved_updates(message)
-            self._round_ids.update(message.checked_round_ids)
             abandoned_ids = set(message.abandoned_round_ids)
-            listed_ids = {*message.checked_ids, *message.screened_ids, *message.checked_tiles}
+            checked_ids = {*message.checked_ids, *message.contributed_ids}
             for evidence_id, bundle in list(self._bundles.items()):
                 if bundle.is_checked:
                     bundle.last_step = max(bundle.last_step, message.step + FAILOVER_STEPS)
-                bundle.is_checked = evidence_id in message.checked_ids
+                bundle.is_checked = evidence_id in checked_ids
+                bundle.needs_tiles = evidence_id in message.contributed_ids
+                if not (bundle.needs_tiles or evidence_id in self._updates or evidence_id in message.screened_ids):
+                    bundle.tiles = None
                 if bundle.is_checked:
                     bundle.needs_sync = True
                 elif (
-                    evidence_id not in listed_ids
+                    evidence_id not in message.screened_ids
                     and message.step > self._held_steps.get(evidence_id, -2)
                     and bundle not in self._syncing_passes
                     and (message.step > bundle.last_step or self._round_ids.get(evidence_id) in abandoned_ids)
@@ -233,11 +251,8 @@ class EvidenceStore:
                 await self._delete_released_files()
 
     async def _delete_released_files(self) -> None:
-        """The file of an update stays until the tiles that were selected from it have files of their own."""
-        unsynced_roots = {blob.root for bundle in self._list_unsynced_bundles() for blob in bundle.blobs}
-        stored = [bundle for bundle in self._released if bundle.path]
-        self._released = [bundle for bundle in stored if bundle.key.tiles_root in unsynced_roots]
-        if released := [bundle for bundle in stored if bundle not in self._released]:
+        released, self._released = [bundle for bundle in self._released if bundle.path], []
+        if released:
             await asyncio.to_thread(lambda: list(map(self._files.release_bundle, released)))
 
     async def sync_update(self, update_id: bytes) -> bool:
@@ -292,15 +307,6 @@ class EvidenceStore:
         self._round_ids.pop(bundle.key.evidence_id, None)
         if bundle.path or self._files_lock.locked():
             self._released.append(bundle)
-
-    def _select_tiles(self, terms: Iterable[tuple[Blob, Blob]], indices: Sequence[int]) -> list[Blob]:
-        """Each term has the header and the tiles of an update. Return the headers, and the tiles at indices."""
-        blobs = []
-        with self._lock:
-            for header, all_tiles in terms:
-                self._partial_blobs.add(tiles := all_tiles.select_chunks(set(indices)))
-                blobs += [header, tiles]
-        return blobs
 
     def _register_stored(self, blob: Blob) -> Blob:
         if has_all_chunks(blob):

@@ -9,8 +9,10 @@ from pathlib import Path
 
 import msgspec
 
+from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.blobs import Blob, hash_chunks
 from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.storage import files
 from swarmpipe.storage.blob_directory import BlobDirectory
@@ -24,6 +26,13 @@ class BundleKey(msgspec.Struct, frozen=True, array_like=True):
     step: int  # This is the oldest saved step that the statement names.
     stage_index: int | None = None  # It is set if a replay needs the saved weights of this stage.
     tiles_root: bytes = b""  # It is set for an update.
+
+
+class Recipe(msgspec.Struct, frozen=True, array_like=True):
+    """What the replay of an update needs besides the blobs of its bundle."""
+
+    config: RunConfig  # The run's settings can change before a check.
+    histories: list[list[StepSummary]]  # for Checkpoints.rebuild_step, of each step that its passes name
 
 
 @dataclass(eq=False)
@@ -41,6 +50,9 @@ class Bundle:
     shared_paths: dict[bytes, Path] = field(default_factory=dict)  # By root, the other files that have its blobs.
     unstored_blob: Blob | None = None  # No check reads this member of blobs, so the file omits it.
     is_complete: bool = True  # False if an earlier process wrote it, and one of its shared blobs is in no file.
+    recipe: bytes = b""  # If an update has this encoded Recipe, no file has its tiles.
+    tiles: Blob | None = None  # of such an update, while a round, a screen or a check can read them
+    needs_tiles: bool = False  # A contribution that sums this update is checked, or may be.
 
     def list_paths(self) -> list[Path]:
         return [self.path, *self.shared_paths.values()] if self.path else []
@@ -57,6 +69,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True):
     blobs: list[tuple[bytes, int]]  # These are the digests and the chunk count of each blob.
     last_step: int = -1  # of the bundle
     shared_roots: list[bytes] = []  # Other files have these blobs of the bundle.
+    recipe: bytes = b""
 
 
 def has_stored_bundles(directory: Path) -> bool:
@@ -86,7 +99,7 @@ class EvidenceFiles:
             self._reference_counts.update(shared_paths.values())
         blobs = bundle.list_stored_blobs(shared_paths)
         table = [(blob.digests, len(blob.chunks)) for blob in blobs]
-        index = encode(FileIndex(bundle.key, table, bundle.last_step, list(shared_paths)))
+        index = encode(FileIndex(bundle.key, table, bundle.last_step, list(shared_paths), bundle.recipe))
         digests = [blob.digests if has_all_chunks(blob) else hash_chunks(blob.chunks) for blob in blobs]
         chunks = [index, *(chunk for blob in blobs for chunk in blob.chunks)]
         packed = Blob(chunks, hash_chunks([index]) + b"".join(digests))
@@ -156,11 +169,7 @@ class EvidenceFiles:
                 return
             blobs = bundle.list_stored_blobs(bundle.shared_paths)
             for blob in blobs:
-                is_shared = bundle.key.tiles_root in (
-                    b"",
-                    blob.root,
-                )  # A shared header would keep all tiles of its update.
-                if is_shared and blob.root not in self._synced_paths and has_all_chunks(blob):
+                if blob.root not in self._synced_paths and has_all_chunks(blob):
                     self._synced_paths[blob.root] = path
                     self._synced_roots.setdefault(path, []).append(blob.root)
         # A check can stay open for days, so a large bundle moves off the heap.
@@ -183,6 +192,7 @@ class EvidenceFiles:
             blobs = list(map(register, _unpack_blobs(packed)))
             sources.update({blob.root: (blob, path) for blob in blobs if has_all_chunks(blob)})
             bundle = Bundle(index.key, blobs, index.last_step, needs_sync=True, is_checked=True, path=path)
+            bundle.recipe, bundle.needs_tiles = index.recipe, True
             shared_roots[bundle] = index.shared_roots
         for bundle, roots in shared_roots.items():
             for root in filter(sources.__contains__, roots):

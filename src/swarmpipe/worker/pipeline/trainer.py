@@ -1,11 +1,11 @@
 """The passes and local updates of one replica. Every method runs on the compute thread."""
 
-import functools
 from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import cast
 
 import numpy as np
+from msgspec.structs import replace
 
 from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.compression.dither import add_gradient_dither
@@ -15,10 +15,10 @@ from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.layout import Tile, get_quantized_size
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
-from swarmpipe.model.tile_threads import visit_tiles
+from swarmpipe.model.tile_threads import map_tiles, visit_tiles
 from swarmpipe.model.weight_gradients import GradientSlice, group_slices
-from swarmpipe.optimization.local import combine_updates, compute_local_tile, encode_local_update
-from swarmpipe.protocol.blobs import Blob, Chunk
+from swarmpipe.optimization.local import compute_local_tile, encode_local_update, encode_offset
+from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
 from swarmpipe.protocol.hop_rules import has_too_many_weights
 from swarmpipe.protocol.work import (
@@ -33,7 +33,6 @@ from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.arrays import Floats, Sums, Tokens
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.stopwatch import count_time
-from swarmpipe.storage.computed_chunks import ComputedChunks
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.memory import BASE_HOP_COUNT, get_hop_bytes
 from swarmpipe.worker.pipeline.effects import JobKind
@@ -44,7 +43,7 @@ Chunks = list[bytes] | None
 
 
 class Trainer:
-    """Local weights are always the saved step minus the offset of those `updates` that are admitted.
+    """Local weights are always the saved step minus the offsets of those `updates` that are admitted.
 
     They may change between any two jobs. Each segment of a pass uses the current ones, which its receipt names.
     """
@@ -203,6 +202,9 @@ class Trainer:
     def encode_update(self) -> Iterator[bytes]:
         return encode_local_update(self.layout, self.accumulator)
 
+    def encode_offset(self, tiles: Blob) -> Iterator[bytes]:
+        return map_tiles(lambda tile: encode_offset(self.config, tile, tiles.chunks[tile.index]), self.layout.tiles)
+
     def close_update(self) -> tuple[LocalUpdate, list[Hop]] | None:
         """Turn the accumulator into a local update. The caller submits it, and loads the weights after its admission.
 
@@ -219,11 +221,11 @@ class Trainer:
         except FloatingPointError:
             self._drop_accumulator("not_finite")
             return None
-        hops = self.hops
+        hops, offset = self.hops, register(budget.create_blob(self.encode_offset(tiles)))
         hop_records = register(Blob([encode(hop.get_record()) for hop in hops]))
-        header = self.create_header(hops, tiles, hop_records)
+        header = replace(self.create_header(hops, tiles, hop_records), offset_root=offset.root)
         signed_header = self.context.signer.sign(header)
-        update = LocalUpdate(header, signed_header, register(encode_blob(signed_header)), tiles, hop_records)
+        update = LocalUpdate(header, signed_header, register(encode_blob(signed_header)), tiles, hop_records, offset)
         self.context.evidence.write_update(self.layout, update, hops)
         self.hops = []
         self._clear_accumulator()
@@ -277,39 +279,24 @@ class Trainer:
         self.base_step = step
 
     def load_local_weights(self, step: int | None = None) -> None:
-        """Load the saved step minus the offset. Without step, keep the current base step."""
+        """Load the saved step minus the offsets. Without step, keep the current base step."""
         if step is None:
             step = self._get_weights().step
-        evidence = self.context.evidence
-        admissions = {
-            item.update_id: signed for item in self.updates if (signed := evidence.get_admission(item.update_id))
-        }
-        if self.weights and (self.weights.step, self.weights.update_ids) == (step, list(admissions)):
+        evidence, rate_factor = self.context.evidence, self.context.view.rate_factor
+        admitted = [(item, signed) for item in self.updates if (signed := evidence.get_admission(item.update_id))]
+        headers, offsets = [item.header_blob for item, _ in admitted], [item.offset for item, _ in admitted]
+        if self.weights and (self.weights.step, self.weights.headers) == (step, headers):
             return
-        updates = [update for update in self.updates if update.update_id in admissions]
         self.weights = None  # a failure below leaves the executor between two versions
-        register, budget = self.context.evidence.register, self.context.evidence.heap_budget
-        tiles, rate_factor = self.layout.tiles, self.context.view.rate_factor
-        encode_chunk = functools.cache(lambda index: self.encode_offset_tile(tiles[index], updates))
-        chunks = ComputedChunks(len(tiles) if updates else 0, encode_chunk)
-        self.load_executor(step, chunks, rate_factor)
-        offset = register(budget.create_blob(chunks, is_long_lived=True)) if updates else None
-        budget.spill_excess()
-        offset_root = offset.root if offset else b""
-        terms = [blob for update in updates for blob in (update.header_blob, update.tiles)]
-        manifest = WeightsManifest(step, list(admissions.values()), offset_root, rate_factor, self.executor.arithmetic)
-        self.weights = LocalWeights(step, register(encode_blob(manifest)), offset, rate_factor, list(admissions), terms)
+        self.load_executor(step, offsets, rate_factor)
+        evidence.heap_budget.spill_excess()
+        manifest = WeightsManifest(step, [signed for _, signed in admitted], b"", rate_factor, self.executor.arithmetic)
+        self.weights = LocalWeights(step, evidence.register(encode_blob(manifest)), rate_factor, headers, offsets)
 
-    def encode_offset_tile(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
-        payloads = [update.tiles.chunks[tile.index] for update in updates]
-        return combine_updates(self.config, tile, payloads)
-
-    def load_executor(self, step: int, offset: Sequence[Chunk], rate_factor: float) -> None:
-        """offset has one chunk for each tile, or none."""
-
+    def load_executor(self, step: int, offsets: Sequence[Blob], rate_factor: float) -> None:
         def compute_tile(tile: Tile) -> Floats:
-            payload = offset[tile.index] if offset else None
-            return compute_local_tile(self.config, tile, self.saved.read_tile(tile, step), payload, rate_factor)
+            payloads = [offset.chunks[tile.index] for offset in offsets]
+            return compute_local_tile(self.config, tile, self.saved.read_tile(tile, step), payloads, rate_factor)
 
         self.executor.load_tiles(compute_tile)
 

@@ -23,9 +23,9 @@ import psutil
 
 from benchmarks.stage_peers import Peers
 from swarmpipe.config.defaults import create_config
-from swarmpipe.model.layout import create_layout
+from swarmpipe.model.layout import count_active_parameters, create_layout
 from swarmpipe.model.stage import configure_process
-from swarmpipe.native.kernels import INSTRUCTION_SETS, restrict_kernels
+from swarmpipe.native.kernels import INSTRUCTION_SETS, list_instruction_sets, restrict_kernels
 from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.optimization.published import validate_published_tile
@@ -253,8 +253,10 @@ class Benchmark:
         counts = {"steps": 1, "audit": audit_count, "evidence": audit_count, "snapshot": snapshot_count}
         elapsed_s = self.seconds["steps"][0] + audit_count * mean_s["audit"]
         elapsed_s += snapshot_count * self.seconds["snapshot"][0] / arguments.thread_count
+        product_count = 6 * count_active_parameters(self.layout) * hop_count * config.microbatch_tokens
         day_factor = 86400 / (arguments.step_count * arguments.step_s)
         return {
+            "model": arguments.model,
             "stage": arguments.stage,
             "kernels": arguments.kernels,
             "parameter_count": self.layout.parameter_count,
@@ -264,6 +266,7 @@ class Benchmark:
             "outer_step_core_s": round(self.measure_outer_step(self.trainer.updates[-1]), 1),
             "thread_count": arguments.thread_count,
             "tokens_per_s": round(hop_count * config.microbatch_tokens / elapsed_s, 1),
+            "product_gops": round(product_count * arguments.thread_count / core_s["products"] / 1e9),
             "kept_fraction": round(1 - recomputed_count / hop_count, 2),
             "paused_s_per_step": round(paused_s / arguments.step_count, 1),
             "peak_gb": {"steps": round(step_peak_bytes / 1e9, 2), "audit": round(self.peak_bytes / 1e9, 2)},
@@ -280,7 +283,9 @@ def main():
     parser.add_argument("--directory", type=Path, required=True, help="on a disk, not on tmpfs")
     parser.add_argument("--model", default="20b")
     parser.add_argument("--stage", choices=STAGE_INDICES, default="middle")
-    parser.add_argument("--kernels", choices=INSTRUCTION_SETS, default=INSTRUCTION_SETS[0], help="the fastest to use")
+    parser.add_argument(
+        "--kernels", choices=INSTRUCTION_SETS, default=list_instruction_sets()[0], help="the fastest to use"
+    )
     parser.add_argument("--vocabulary-size", type=int, default=49152)
     parser.add_argument("--config", type=json.loads, default={}, help="JSON overrides of the preset")
     parser.add_argument("--replica-count", type=int, default=167)

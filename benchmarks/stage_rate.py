@@ -19,7 +19,7 @@ import numpy as np
 from swarmpipe.config.defaults import create_config
 from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.hardware import configure_process, create_operations
-from swarmpipe.model.layout import create_initial_weights, create_layout, get_block_indices
+from swarmpipe.model.layout import count_active_parameters, create_initial_weights, create_layout, get_block_indices
 from swarmpipe.model.native_operations import NativeOperations
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.native.kernels import INSTRUCTION_SETS
@@ -39,13 +39,13 @@ def count_flops(layout, keep_activations=False):
     """Return the operations a token that the executor's matrix products need."""
     config = layout.config
     block_count = len(get_block_indices(config, layout.stage_index))
-    weight_count = sum(matrix.stop - matrix.start for matrix in layout.matrices if matrix.kind != "embedding")
+    weight_count = count_active_parameters(layout)
     attention_product = (
         block_count * config.model.width * config.model.sequence_length
     )  # causal, so half of 2 * width * length
     if layout.is_last or keep_activations:
         return 6 * weight_count + 7 * attention_product
-    return 8 * weight_count - 2 * config.model.width * config.model.feed_forward_width + 9 * attention_product
+    return 8 * weight_count - 2 * config.model.width * config.model.active_width + 9 * attention_product
 
 
 def create_training_step(config, stage_index, precision, keep_activations, operations=None, chunk_count=1):

@@ -8,7 +8,7 @@
 #include <sys/auxv.h>
 #endif
 
-enum { HAS_AVX512_BF16, HAS_AVX512, HAS_AVX_VNNI, HAS_AVX2, HAS_ARM_DOT, FEATURE_COUNT }; /* as in kernels.py */
+enum { HAS_AVX512_BF16, HAS_AVX512, HAS_AVX_VNNI, HAS_AVX2, HAS_ARM_DOT, IS_INTEL, FEATURE_COUNT }; /* kernels.py */
 
 /* detect_features(flags[FEATURE_COUNT]) */
 KERNEL(detect_features, "I") {
@@ -22,6 +22,7 @@ KERNEL(detect_features, "I") {
     flags[HAS_AVX512] = flags[HAS_AVX2] && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
                         __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512vnni");
     flags[HAS_AVX512_BF16] = flags[HAS_AVX512] && extensions >> 5 & 1;
+    flags[IS_INTEL] = __builtin_cpu_is("intel") != 0;
 #elif defined __aarch64__ && defined __linux__
     flags[HAS_ARM_DOT] = (getauxval(AT_HWCAP) & HWCAP_ASIMDDP) != 0;
 #elif defined __aarch64__ && defined __APPLE__

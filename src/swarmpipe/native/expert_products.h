@@ -19,7 +19,8 @@ INLINE ExpertRows get_expert_rows(Array bounds, Array indices, Size expert) {
 
 static bool are_valid_groups(Array bounds, Array indices, Size row_count, Size first_expert, Size end_expert) {
     const int64_t *positions = bounds.data, *rows = indices.data;
-    if (first_expert < 0 || first_expert > end_expert || end_expert >= bounds.column_count || positions[0]) return false;
+    if (first_expert < 0 || first_expert > end_expert || end_expert >= bounds.column_count) return false;
+    if (positions[0]) return false;
     for (Size expert = 0; expert < end_expert; expert++)
         if (positions[expert] > positions[expert + 1] || positions[expert + 1] > indices.column_count) return false;
     bool is_valid = true;
@@ -101,48 +102,22 @@ KERNEL(multiply_groups, "biiRnnnnn*") {
     REQUIRE(depth > 0 && first_column >= 0 && first_column % LANES == 0);
     REQUIRE(first_column + target.column_count <= numbers[1]);
     REQUIRE(are_valid_groups(bounds, arrays[2], target.row_count, first_expert, first_expert + expert_count));
-    REQUIRE(arrays[0].column_count >= 4 * LANES * panel_vectors * count_group_panels(bounds, first_expert + expert_count));
-    float *sums = get_workspace(TASK_WORKSPACE, 8 * SUM_ROWS * SUM_COLUMNS);
+    Size left_panel_count = count_group_panels(bounds, first_expert + expert_count);
+    REQUIRE(arrays[0].column_count >= 4 * LANES * panel_vectors * left_panel_count);
+    float *sums = get_workspace(TASK_WORKSPACE, 4 * SUM_ROWS * SUM_COLUMNS);
     REQUIRE(sums != NULL);
     const Integers *records = (Integers *)arrays[0].data + panel_vectors * count_group_panels(bounds, first_expert);
     for (Size index = 0; index < expert_count; index++) {
         ExpertRows group = get_expert_rows(bounds, arrays[2], first_expert + index);
-        for (Size column = 0; column < target.column_count; column += SUM_COLUMNS)
-            for (Size row = 0; row < group.count; row += SUM_ROWS) {
-                Operand left = {records, count_panels(group.count), row / LANES};
-                Operand right = {weights[index].data, right_panel_count, (first_column + column) / LANES};
-                Array block = {sums + SUM_ROWS * SUM_COLUMNS, MIN(SUM_ROWS, group.count - row),
-                               MIN(SUM_COLUMNS, target.column_count - column), SUM_COLUMNS, 1, sizeof(float)};
-                multiply_integer_block(left, right, depth, block, false, sums);
-                for (Size offset = 0; offset < block.row_count; offset++) {
-                    float *output = get_row(target, group.indices[row + offset]) + column;
-                    const float *product = get_row(block, offset);
-                    if (numbers[4])
-                        for (Size item = 0; item < block.column_count; item++) output[item] += product[item];
-                    else
-                        memcpy(output, product, 4 * block.column_count);
-                }
-            }
+        Operand left = {records, count_panels(group.count), 0};
+        Operand right = {weights[index].data, right_panel_count, first_column / LANES}, next_right = right;
+        next_right.records = weights[MIN(index + 1, expert_count - 1)].data;
+        Target rows = {target, group.indices, numbers[4] ? ADD : ASSIGN};
+        rows.array.row_count = group.count;
+        multiply_operands(left, right, depth, rows, next_right, sums);
         records += panel_vectors * count_panels(group.count);
     }
     return NULL;
-}
-
-/* Returns LANES bfloat16 values; those from index `count` on are zero. */
-INLINE Vector load_bfloat16(const uint16_t *source, Size count) {
-    typedef uint16_t Lanes __attribute__((vector_size(2 * LANES)));
-    Lanes halves = {0};
-    if (count >= LANES)
-        memcpy(&halves, source, sizeof halves);
-    else
-        for (Size lane = 0; lane < count; lane++) halves[lane] = source[lane];
-#ifdef __AVX512F__
-    return (Vector)((Bits)_mm512_cvtepu16_epi32((__m256i)halves) << 16);
-#elif defined INTRINSIC
-    return (Vector)((Bits)_mm256_cvtepu16_epi32((__m128i)halves) << 16);
-#else
-    return (Vector)(__builtin_convertvector(halves, Bits) << 16);
-#endif
 }
 
 /* Fills `records` with the operand [bfloat16 source's columns, group's rows]. */
@@ -177,8 +152,8 @@ KERNEL(accumulate_groups, "ssiiiSnn") {
         REQUIRE(are_valid_groups(bounds, arrays[3 + side], arrays[side].row_count, numbers[0], numbers[1]));
     }
     REQUIRE(has_shape(target, band_rows * (bounds.column_count - 1), arrays[1].column_count));
-    float *sums = get_workspace(TASK_WORKSPACE, 8 * SUM_ROWS * SUM_COLUMNS);
-    REQUIRE(sums != NULL && 2 * SUM_ROWS * SUM_COLUMNS >= GRADIENT_BAND_SIZE * (MAX_BLOCK_DEPTH + 1));
+    float *sums = get_workspace(TASK_WORKSPACE, 4 * SUM_ROWS * SUM_COLUMNS);
+    REQUIRE(sums != NULL && SUM_ROWS * SUM_COLUMNS >= GRADIENT_BAND_SIZE * (MAX_BLOCK_DEPTH + 1));
     for (Size expert = numbers[0]; expert < numbers[1]; expert++) {
         Size depth = get_expert_rows(bounds, arrays[3], expert).count, panel_vectors = count_panel_vectors(depth);
         if (!depth) continue;
@@ -190,7 +165,7 @@ KERNEL(accumulate_groups, "ssiiiSnn") {
         left.records = records, records += left.panel_count * panel_vectors, right.records = records;
         quantize_group_columns(arrays[1], get_expert_rows(bounds, arrays[4], expert), true, (Vector *)sums, records);
         Array band = slice_array(target, expert * band_rows, band_rows, 0, target.column_count);
-        multiply_operands(left, right, depth, band, true, sums);
+        multiply_operands(left, right, depth, (Target){band, NULL, ACCUMULATE}, right, sums);
     }
     return NULL;
 }

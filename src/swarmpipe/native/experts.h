@@ -78,8 +78,8 @@ KERNEL(differentiate_routing, "Fifffnnn") {
     return NULL;
 }
 
-/* group_slots(experts[token, slot], bounds[expert_count + 1], slots, tokens): sorts the slots stably by expert. Those of
-   an expert are slots[bounds[expert] : bounds[expert + 1]], and `tokens` has the token of each. */
+/* group_slots(experts[token, slot], bounds[expert_count + 1], slots, tokens): sorts the slots stably by expert.
+   Those of an expert are slots[bounds[expert] : bounds[expert + 1]], and `tokens` has the token of each. */
 KERNEL(group_slots, "iIII") {
     Size active_count = arrays[0].column_count, slot_count = arrays[0].row_count * active_count;
     Size count = arrays[1].column_count - 1;

@@ -35,13 +35,15 @@ def list_instruction_sets() -> tuple[str, ...]:
 
 def restrict_kernels(instruction_set: str) -> None:
     """Exclude the builds that are faster than instruction_set, which emulates another CPU."""
-    SETTINGS.excluded_instruction_sets = INSTRUCTION_SETS[: INSTRUCTION_SETS.index(instruction_set)]
+    names = available if instruction_set in (available := _detect_instruction_sets(())) else INSTRUCTION_SETS
+    SETTINGS.excluded_instruction_sets = names[: names.index(instruction_set)]
 
 
 @functools.cache
 def _detect_instruction_sets(excluded_names: tuple[str, ...]) -> tuple[str, ...]:
-    flags = np.ones(len(INSTRUCTION_SETS), np.int64)
-    load_kernels("portable").detect_features(flags[:-1])
-    return tuple(
-        name for name, flag in zip(INSTRUCTION_SETS, flags, strict=True) if flag and name not in excluded_names
-    )
+    load_kernels("portable").detect_features(flags := np.empty(len(INSTRUCTION_SETS), np.int64))
+    *features, is_intel = flags
+    names = [name for name, is_present in zip(INSTRUCTION_SETS, [*features, True], strict=True) if is_present]
+    if is_intel and names[0] == "avx512_bf16":  # Its vdpbf16ps is slower than two FMAs; journal/expert-kernels.md.
+        names[:2] = names[1::-1]
+    return tuple(name for name in names if name not in excluded_names)

@@ -5,6 +5,7 @@
 #include "cpu_features.h"
 #include "expert_products.h"
 #include "experts.h"
+#include "leaf_hashes.h"
 #include "noise_gradient.h"
 #include "programs.h"
 #include "tensor_decoder.h"
@@ -23,4 +24,4 @@ DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiat
               METHOD(pack_trace), METHOD(unpack_trace), METHOD(gather_rows), METHOD(normalize_gradient),
               METHOD(route_tokens), METHOD(differentiate_routing), METHOD(group_slots), METHOD(apply_expert_gate),
               METHOD(differentiate_expert_gate), METHOD(quantize_groups), METHOD(multiply_groups),
-              METHOD(accumulate_groups), METHOD(run_program))
+              METHOD(accumulate_groups), METHOD(hash_leaves), METHOD(run_program))

@@ -1,9 +1,11 @@
 """The two-level Merkle tree over a stage's fp32 weights: root, tile roots, leaves."""
 
-from swarmpipe.protocol.blobs import Chunk, get_digest, hash_bytes, hash_chunks
+from swarmpipe.native.kernels import get_kernels
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Chunk, get_digest, hash_bytes, hash_chunks
 from swarmpipe.protocol.session_messages import StorageChallenge, StorageProof
 
-LEAF_BYTES = 16384
+LEAF_BYTES = 16384  # as in native/leaf_hashes.h
+MIN_VECTOR_LEAF_COUNT = 16  # The kernel takes as long for one leaf as for a vector of them.
 
 
 def count_leaves(parameter_count: int) -> int:
@@ -12,7 +14,12 @@ def count_leaves(parameter_count: int) -> int:
 
 def hash_leaves(tile: Chunk) -> bytes:
     view = memoryview(tile).cast("B")
-    return hash_chunks(view[start : start + LEAF_BYTES] for start in range(0, len(view), LEAF_BYTES))
+    full_count, remainder = divmod(len(view), LEAF_BYTES)
+    if full_count < MIN_VECTOR_LEAF_COUNT:
+        return hash_chunks(view[start : start + LEAF_BYTES] for start in range(0, len(view), LEAF_BYTES))
+    digests = bytearray(DIGEST_SIZE * full_count)
+    get_kernels().hash_leaves(view[: len(view) - remainder], digests)
+    return bytes(digests) + (hash_bytes(view[-remainder:]) if remainder else b"")
 
 
 def hash_weight_tile(tile: Chunk) -> bytes:

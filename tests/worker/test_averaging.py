@@ -64,7 +64,7 @@ class Node:
             endpoint=self.endpoint,
             signer=signer,
             events=SimpleNamespace(emit=lambda *arguments, **fields: None),
-            session=SimpleNamespace(send=self.reports.put_nowait),
+            session=SimpleNamespace(send=self.reports.put_nowait, supervisor=None),
             compute=ComputeThread(),
             evidence=EvidenceStore(directory / "evidence"),
             tasks=TaskSet(),

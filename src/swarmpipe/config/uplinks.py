@@ -8,6 +8,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 SHORT_UPLOAD_FRACTION = 0.1  # of step_interval_s; a contribution that leaves sooner does not delay a step
+MIN_AGGREGATOR_RATIO = 0.7  # of the full rate; a thinner uplink needs its time for its own contribution
+MAX_LOAD_RATIO = 2.0  # of the median replica's tiles, since a rate is its replica's own word
+MAX_LOAD_SHARE = 0.4  # of a stage; a round fails if it loses half of the parameters
 MAX_HOP_SHARE = 0.8  # This bounds the effect of a false report on the others' pace.
 
 
@@ -20,9 +23,9 @@ class Uplink(NamedTuple):
         return self.rate * (1 - min(self.hop_share, MAX_HOP_SHARE))
 
 
-def get_full_rate(rates: Sequence[float], contribution_bytes: float, step_interval_s: float) -> float:
+def get_full_rate(median_rate: float, contribution_bytes: float, step_interval_s: float) -> float:
     """Return the rate from which a replica sends all bits: the median, or less if contributions are short."""
-    return min(statistics.median_low(rates), contribution_bytes / (SHORT_UPLOAD_FRACTION * step_interval_s))
+    return min(median_rate, contribution_bytes / (SHORT_UPLOAD_FRACTION * step_interval_s))
 
 
 def list_size_ratios(uplinks: Sequence[Uplink], full_rate: float) -> list[float]:
@@ -30,3 +33,14 @@ def list_size_ratios(uplinks: Sequence[Uplink], full_rate: float) -> list[float]
     spare_rates = sorted(uplink.spare_rate for uplink in uplinks if uplink.rate >= full_rate)
     pace = min(full_rate, spare_rates[len(spare_rates) // 4])
     return [1.0 if uplink.rate >= full_rate else min(1.0, uplink.spare_rate / pace) for uplink in uplinks]
+
+
+def list_load_shares(rates: Sequence[float]) -> list[float]:
+    """Return each aggregator's share of the tiles, whose publication and proofs then take equally long on all."""
+    max_rate = MAX_LOAD_RATIO * statistics.median_low(rates)
+    weights = [min(rate, max_rate) for rate in rates]
+    other_weight = sum(weights) - max(weights)
+    max_weight = max(min(weights), other_weight * MAX_LOAD_SHARE / (1 - MAX_LOAD_SHARE))
+    weights = [min(weight, max_weight) for weight in weights]
+    total_weight = sum(weights)
+    return [weight / total_weight for weight in weights]

@@ -9,11 +9,11 @@ import msgspec
 
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, StoreCandidate
+from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, CandidateTile, StoreCandidate
 from swarmpipe.runlog.lab_directories import RunDescription
 from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runlog.state import RunState
-from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.transport.endpoint import Endpoint, Priority
 
 MAX_STEP_LAG = 2  # A referee that is further behind in a stage is asked after the others.
 MIN_HEDGE_DELAY_S = 2.0
@@ -47,6 +47,8 @@ class RefereeRouter:
         self._storing_ids: dict[int, tuple[int, int]] = {}  # by stage index: the latest referee to store it, and when
 
     def send_message(self, message: msgspec.Struct) -> None:
+        if isinstance(message, CandidateTile):  # The referee downloads those that a full queue drops.
+            return self._endpoint.send(self.rank_referees(message.stage_index)[0], message, Priority.IDLE)
         if isinstance(message, AuditAssignment):
             contacts = [self._route_task(message)]
         elif isinstance(message, StoreCandidate):
@@ -55,6 +57,7 @@ class RefereeRouter:
             contacts = (self.monitor.list_available() or self.monitor.referees)[:1]
         for contact in contacts:
             self._endpoint.send(contact, message)
+        return None
 
     def rank_referees(self, stage_index: int) -> list[Contact]:
         """Prefer one that has the stage in its cache. One that has taken over keeps it up to the next snapshot."""

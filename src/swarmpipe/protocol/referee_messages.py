@@ -60,11 +60,21 @@ class Candidate(Message, frozen=True):
         return self.stage_index, self.step, self.learning_rate, self.update_root
 
 
+class CandidateTile(Message, frozen=True):
+    """From a supervisor, before the result of a round: an unverified tile that a candidate is likely to have."""
+
+    stage_index: int
+    step: int
+    learning_rate: float
+    tile_index: int
+    payload: bytes
+
+
 class StoreCandidate(Message, frozen=True):
     """From a supervisor, from the result of a round until a CandidateStatus has its weights root."""
 
     candidate: Candidate
-    source_ids: list[int]  # The referee downloads the update from these replicas, through the sender.
+    source_ids: list[int]  # The referee downloads the tiles that it lacks from these, through the sender.
 
 
 class CandidateStatus(Message, frozen=True):

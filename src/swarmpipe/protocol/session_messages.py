@@ -126,6 +126,7 @@ class PipelineReport(Message, frozen=True):
     submit_margin_s: Seconds = 0.0  # It needs this long to close and submit an update.
     failures: Annotated[list[HopFailure], msgspec.Meta(max_length=MAX_REPORTED_FAILURES)] = []
     upload_rate: Annotated[float, msgspec.Meta(ge=0, le=1e15)] = 0.0  # bytes a second; 0 is no report
+    hop_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0  # of upload_rate
     false_receipts: Annotated[
         list[Signed], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)
     ] = []  # of rejected senders
@@ -258,6 +259,7 @@ class RoundPlan(Message, frozen=True):
     schedule: RoundSchedule
     retained_prefixes: list[bytes] = []  # of the roots of the optimizer states that the log still names
     deferred_ids: list[int] = []  # the replicas that get the published tiles last, since the step needs only a majority
+    bit_ratios: dict[int, float] = {}  # by the id of a replica with a thin uplink: the mean share of its tiles' bits
 
 
 class RoundNotice(Message, frozen=True):

@@ -6,18 +6,17 @@ import functools
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from swarmpipe.optimization.published import validate_published_tile
 from swarmpipe.protocol.audit_messages import ProxyFetch
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
-from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, StoreCandidate
+from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, CandidateTile, StoreCandidate
 from swarmpipe.protocol.session_messages import StepSummary
-from swarmpipe.protocol.weights_tree import hash_weight_tile
+from swarmpipe.referee.candidate_tiles import CandidateTiles
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.referee.subjects import call_proxy
 from swarmpipe.replication.download import Source, download_update
-from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
+from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.replication.stored_steps import (
     MissingStepError,
     confirm_snapshot,
@@ -43,7 +42,7 @@ class Attempt:
     weights_root: bytes = b""
     reason: str = "it has not started"
     is_unserved: bool = False
-    tiles: dict[bytes, bytes] = field(default_factory=dict)  # by digest, also of an earlier revision of the result
+    tiles: dict[bytes, bytes] = field(default_factory=dict)  # by digest, of a download that has not ended
 
 
 class CandidateStore:
@@ -56,7 +55,16 @@ class CandidateStore:
         self._tasks = tasks
         self._events = events
         self._attempts: dict[int, Attempt] = {}  # by stage index
+        self._tiles: dict[int, CandidateTiles] = {}  # by stage index
         self._requests = Notifier()
+
+    def handle_tile(self, _: Connection, message: CandidateTile) -> None:
+        tiles = self._tiles.get(message.stage_index)
+        if tiles is None or message.step >= tiles.step:  # It can arrive after the download of its tile.
+            tiles = self._get_tiles(message)
+            tiles.add_tile(message.tile_index, message.payload)
+            self._tasks.spawn(tiles.prepare_root(message.tile_index))
+            self._requests.notify()
 
     def handle_request(self, connection: Connection, request: StoreCandidate) -> None:
         candidate, supervisor_id = request.candidate, connection.peer.node_id
@@ -65,7 +73,6 @@ class CandidateStore:
             attempt = self._attempts[candidate.stage_index] = Attempt(request, supervisor_id)
             if previous and previous.task:
                 previous.task.cancel()
-                attempt.tiles = previous.tiles if previous.request.candidate.step == candidate.step else {}
         else:
             attempt.request, attempt.supervisor_id = request, supervisor_id
             self._send_status(attempt)
@@ -73,6 +80,12 @@ class CandidateStore:
         if attempt.task is None or (candidate.weights_root and attempt.task.done()):
             attempt.task = self._tasks.spawn(self._store_candidate(attempt))
         self._requests.notify()
+
+    def _get_tiles(self, key: Candidate | CandidateTile) -> CandidateTiles:
+        tiles = self._tiles.get(index := key.stage_index)
+        if tiles is None or (tiles.step, tiles.learning_rate) != (key.step, key.learning_rate):
+            tiles = self._tiles[index] = CandidateTiles(self._stages[index], key.step, key.learning_rate)
+        return tiles
 
     def _send_status(self, attempt: Attempt) -> None:
         candidate = attempt.request.candidate
@@ -117,22 +130,24 @@ class CandidateStore:
     async def _store_update(self, attempt: Attempt, stage: StageCopy) -> bytes:
         candidate = attempt.request.candidate
         await stage.wait_for_step(-1)  # A stage that is not cached is loaded during the download.
-        update = await self._download_update(attempt, stage)
+        tiles = self._get_tiles(candidate)
+        update = await self._download_update(attempt, stage, tiles)
         upload = self._tasks.spawn(put_update(self._store, candidate.stage_index, candidate.step, update))
         try:
             attempt.reason = f"it is loading step {candidate.step - 1} from the store, or computing the root"
-            await stage.wait_for_step(candidate.step - 1)
-            weights_root = await asyncio.to_thread(_compute_root, stage, candidate, update)
+            tile_roots = await tiles.compute_roots(list(map(bytes, update.chunks)))
+            await asyncio.to_thread(stage.checkpoints.put_update, candidate.step, update)
+            summary = StepSummary(candidate.step, candidate.learning_rate, update.root, hash_bytes(tile_roots))
+            stage.candidate_roots = summary, tile_roots
             attempt.reason = "it is writing to the store"
             if stage.checkpoints.is_snapshot_step(candidate.step):  # This bounds the updates that rebuild any step.
                 await stage.store_base(candidate.step - 1)
             await upload
         finally:
             upload.cancel()
-        attempt.tiles = {}
-        return weights_root
+        return summary.weights_root
 
-    async def _download_update(self, attempt: Attempt, stage: StageCopy) -> Blob:
+    async def _download_update(self, attempt: Attempt, stage: StageCopy, tiles: CandidateTiles) -> Blob:
         """Every replica has a session with its supervisor, so no broken link excuses a failure on that route."""
 
         async def request_chunks(node_id: int, message: FetchChunks, timeout_s: float) -> Chunks:
@@ -145,7 +160,11 @@ class CandidateStore:
         if (empty := Blob([b""] * len(stage.layout.tiles))).root == root:
             return empty
         attempt.reason = "it is downloading the update"
-        await self._requests.wait_until(lambda: attempt.request.source_ids)
+        await self._requests.wait_until(lambda: attempt.request.source_ids or tiles.get_update_root() == root)
+        if tiles.get_update_root() == root:
+            attempt.is_unserved = False
+            return Blob([tiles.payloads[tile.index] for tile in stage.layout.tiles])
+        attempt.tiles |= tiles.index_payloads()
         node_ids = attempt.request.source_ids
         sources = [Source(Contact(item, "", 0), functools.partial(request_chunks, item)) for item in node_ids]
         try:
@@ -153,17 +172,7 @@ class CandidateStore:
         except UnavailableError:
             attempt.is_unserved = True
             raise
-        attempt.is_unserved = False
+        attempt.is_unserved, attempt.tiles = False, {}
+        for index, payload in enumerate(update.chunks):  # for a revised result
+            tiles.add_tile(index, bytes(payload))
         return update
-
-
-def _compute_root(stage: StageCopy, candidate: Candidate, update: Blob) -> bytes:
-    """Cache the update, and return its weights root. Raises ProtocolError for a tile that replicas refuse. Blocking."""
-    for tile, payload in zip(stage.layout.tiles, update.chunks, strict=True):
-        validate_published_tile(stage.layout.config, tile, payload)
-    stage.checkpoints.put_update(candidate.step, update)
-    read_tile = stage.saved.open_step(candidate.step - 1, [(candidate.learning_rate, update)])
-    tile_roots = b"".join(hash_weight_tile(view_bytes(read_tile(tile))) for tile in stage.layout.tiles)
-    summary = StepSummary(candidate.step, candidate.learning_rate, candidate.update_root, hash_bytes(tile_roots))
-    stage.candidate_roots = summary, tile_roots
-    return summary.weights_root

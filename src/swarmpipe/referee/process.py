@@ -20,6 +20,7 @@ from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import (
+    CandidateTile,
     Evaluation,
     GetRefereeStatus,
     PathLosses,
@@ -173,6 +174,7 @@ class Referee:
         self._scorer = Scorer(state.get_config, self._stages, self._evaluator, scoring)
         endpoint.register(AuditAssignment, self._handle_task, COORDINATORS)
         endpoint.register(StoreCandidate, self._handle_candidate, COORDINATORS)
+        endpoint.register(CandidateTile, self._candidates.handle_tile, COORDINATORS)
         endpoint.register(PathLosses, self._handle_losses, COORDINATORS)
         endpoint.register(GetDiskSpace, lambda *_: self.lab.read_disk_space(), COORDINATORS)
         endpoint.register(GetRefereeStatus, self._create_status, ["coordinator", "referee"])

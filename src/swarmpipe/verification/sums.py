@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Sequence
 
+from swarmpipe.optimization.contribution_format import BIT_RATIOS
 from swarmpipe.optimization.contributions import quantize_contribution
 from swarmpipe.optimization.local import (
     sum_updates,
@@ -25,11 +26,12 @@ async def verify_contribution(context: TaskContext, task: ContributionTask) -> N
     terms = await gather_in_order(fetch_update_tiles(context, header, [tile.index]) for header in headers)
     payloads, hop_counts = [term[0] for term in terms], [len(header.batch_ids) for header in headers]
 
-    def replay_contribution() -> bytes:
+    def replay_contribution() -> bool:
         context.add_to_witness(total := sum_updates(context.config, tile, payloads, hop_counts))
-        return quantize_contribution(context.config, tile, total)
+        candidates = (quantize_contribution(context.config, tile, total, bit_ratio) for bit_ratio in BIT_RATIOS)
+        return statement.payload_digest in map(hash_bytes, candidates)
 
-    if hash_bytes(await context.replayer.compute(replay_contribution)) != statement.payload_digest:
+    if not await context.replayer.compute(replay_contribution):
         raise ProtocolError(f"the contribution to tile {tile.index} differs from its replay")
 
 

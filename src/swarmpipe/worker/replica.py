@@ -24,7 +24,7 @@ from swarmpipe.worker.pipeline.driver import Pipeline
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.pipeline.update_schedule import CloseDurations, UpdateSchedule
 from swarmpipe.worker.saver import Saver
-from swarmpipe.worker.uplink_meter import UplinkMeter
+from swarmpipe.worker.uplink_meter import HopShareMeter, UplinkMeter
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
@@ -62,6 +62,7 @@ class Replica:
         self._cutoff_time = 0.0
         self._close_time = 0.0  # The latest update began to close at this time.
         self._close_durations = CloseDurations(context.view.step_interval_s / 10)
+        self._hop_share_meter = HopShareMeter(time.monotonic())
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
         self._replica_budget = FetchBudget(context.layout.parameter_count)
         self._outside_budget = FetchBudget(context.layout.parameter_count, MAX_OUTSIDE_BUDGETS)
@@ -167,6 +168,12 @@ class Replica:
             machine.create_report(now),
             link_s=self._estimate_link_s() + 2 * machine.state.statistics.sync_time.value,  # Both tensors wait for one.
             step_upload_s=self._measure_step_upload_s(),
+            hop_share=self._hop_share_meter.measure_share(
+                now,
+                machine.state.statistics.backward_time.sample_count,
+                machine.state.upload_s,
+                self.context.view.step_interval_s,
+            ),
             submit_margin_s=self._get_submit_margin_s(),
         )
         losses, machine.hops.losses = machine.hops.losses, []

@@ -1,4 +1,4 @@
-"""The time that each step costs a worker's uplink besides its hops: averaging, backups, screens and proofs."""
+"""The time that each step costs a worker's uplink besides its hops, and the share that the hops take."""
 
 from swarmpipe.runtime.averages import MovingAverage
 
@@ -16,3 +16,18 @@ class UplinkMeter:
             self._step_time.add(other_s / (step - previous_step))
             self._sample = step, busy_s, hop_count
         return max(0.0, self._step_time.value)
+
+
+class HopShareMeter:
+    """The share of the uplink that hops have taken during the latest step or two."""
+
+    def __init__(self, now: float) -> None:
+        self._sample = now, 0
+        self._share = 0.0
+
+    def measure_share(self, now: float, hop_count: int, upload_s: float, step_interval_s: float) -> float:
+        """hop_count is a total, and upload_s is the time of one hop."""
+        (previous_time, previous_count), self._sample = self._sample, (now, hop_count)
+        excess_s = (hop_count - previous_count) * upload_s - self._share * (now - previous_time)
+        self._share += excess_s / max(now - previous_time, step_interval_s)
+        return min(1.0, max(0.0, self._share))

@@ -8,18 +8,18 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
+from swarmpipe.config.uplinks import MIN_AGGREGATOR_RATIO
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
+from swarmpipe.coordinator.supervisor.uplink_reports import StageUplinks
+from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.protocol.round_schedule import MAX_AGGREGATOR_COUNT
 from swarmpipe.runlog.entries import TileRecord
 
 MAX_SLOWNESS = 1.8  # a new aggregator's service time, relative to the stage's median
 MAX_INCUMBENT_SLOWNESS = 2.5
-# Of the stage's median upload rate. Below 2/3, a replica's own contribution takes as long as the others' whole round.
-MIN_UPLOAD_RATIO = 0.7
-MIN_INCUMBENT_UPLOAD_RATIO = 0.6
-SHORT_UPLOAD_FRACTION = 0.1  # of step_interval_s; a contribution that leaves sooner does not delay a step
+INCUMBENT_TOLERANCE = 1.15  # of an aggregator's rate and load, since moving a tile moves its state
 MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate too, or a few uplinks would carry all
 OTHER_CONNECTION_COUNT = 40  # of an aggregator: to the lab, the neighbouring stages and joiners
 MAX_SOURCE_COUNT = 2  # of a fetched state
@@ -53,18 +53,15 @@ def list_allowed_aggregators(stage: StageContext, members: Sequence[Member]) -> 
 def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent_ids: Collection[int]) -> list[Member]:
     """Return the well-connected members. A requirement that few meet is waived, since members report their own."""
     typical_service_s = get_reported_median([member.service_s for member in members])
-    typical_rate = get_reported_median([member.pipeline.upload_rate for member in members])
-    contribution_bytes = stage.layout.parameter_count * stage.config.optimizer.contribution_bits / 8
-    sufficient_rate = contribution_bytes / (SHORT_UPLOAD_FRACTION * stage.config.optimizer.step_interval_s)
+    uplinks = StageUplinks(stage, members)
 
     def is_fast(member: Member) -> bool:
         limit = MAX_INCUMBENT_SLOWNESS if member.node_id in incumbent_ids else MAX_SLOWNESS
         return not typical_service_s or member.service_s <= limit * typical_service_s
 
     def has_spare_upload(member: Member) -> bool:
-        rate = member.pipeline.upload_rate or typical_rate
-        ratio = MIN_INCUMBENT_UPLOAD_RATIO if member.node_id in incumbent_ids else MIN_UPLOAD_RATIO
-        return rate >= min(ratio * typical_rate, sufficient_rate)
+        tolerance = INCUMBENT_TOLERANCE if member.node_id in incumbent_ids else 1.0
+        return tolerance * uplinks.get_rate(member) >= MIN_AGGREGATOR_RATIO * uplinks.full_rate
 
     candidates = list(members)
     for requirement in (
@@ -181,17 +178,19 @@ def _select_parent_state(
 
 
 def _balance_tiles(stage: StageContext, holders: Sequence[Sequence[Member]], candidates: list[Member]) -> list[Member]:
-    """Return each tile's preferred owner: a holder of its state below the fair load, or else the least loaded."""
+    """Return each tile's preferred owner: a holder of its state below its share, or else the one that ends soonest."""
     tiles = sorted(stage.layout.tiles, key=lambda tile: -tile.size)
-    loads = dict.fromkeys(candidates, 0)
-    fair_load = stage.layout.parameter_count / len(candidates)
+    shares, loads = StageUplinks(stage, candidates).select_load_shares(), dict.fromkeys(candidates, 0)
+    max_loads = {key: INCUMBENT_TOLERANCE * share * stage.layout.parameter_count for key, share in shares.items()}
     owners: dict[int, Member] = {}
+
+    def list_holders(tile: Tile, choices: slice) -> list[Member]:
+        members = (member for member in holders[tile.index][choices] if member in loads)
+        return [member for member in members if not loads[member] or loads[member] + tile.size / 2 < max_loads[member]]
+
     for choices in (slice(0, 1), slice(1, None), None):
         for tile in (tile for tile in tiles if tile.index not in owners):
-            options = (
-                [m for m in holders[tile.index][choices] if loads.get(m, fair_load) < fair_load] if choices else loads
-            )
-            if options:
-                owners[tile.index] = min(options, key=loads.__getitem__)
+            if options := list_holders(tile, choices) if choices else candidates:
+                owners[tile.index] = min(options, key=lambda member: (loads[member] + tile.size) / shares[member])
                 loads[owners[tile.index]] += tile.size
     return [owners[index] for index in range(len(tiles))]

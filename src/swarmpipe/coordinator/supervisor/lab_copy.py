@@ -4,12 +4,36 @@ import math
 from collections.abc import Collection, Sequence
 
 from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.model.layout import get_published_tile_size
 from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, StoreCandidate
+from swarmpipe.protocol.peer_messages import Publish
+from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, CandidateTile, StoreCandidate
+from swarmpipe.protocol.session_messages import RoundPlan
+from swarmpipe.runtime.errors import ProtocolError
 
 RESEND_INTERVAL_S = 1.0
 MAX_SOURCE_COUNT = 32
 SILENCE_S = 3 * RESEND_INTERVAL_S
+
+
+class TileForwarder:
+    """Passes each published tile of a round to a referee once, so that its work overlaps with the contributions."""
+
+    def __init__(self, stage: StageContext, plan: RoundPlan) -> None:
+        self._stage = stage
+        self._plan = plan
+        self._forwarded_indices: set[int] = set()
+
+    def forward_tile(self, node_id: int, message: Publish) -> None:
+        stage, plan, index = self._stage, self._plan, message.tile_index
+        if index >= len(plan.tiles) or plan.tiles[index].aggregator_id != node_id:
+            raise ProtocolError(f"node {node_id} does not aggregate tile {index}")
+        if len(message.payload) > get_published_tile_size(stage.config, stage.layout.tiles[index]):
+            raise ProtocolError(f"published tile {index} has size={len(message.payload)}")
+        if index not in self._forwarded_indices:
+            self._forwarded_indices.add(index)
+            learning_rate = stage.state.next_learning_rate
+            stage.send(REFEREE_ID, CandidateTile(stage.stage_index, plan.step, learning_rate, index, message.payload))
 
 
 class LabCopy:

@@ -11,11 +11,13 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.config.uplinks import MIN_AGGREGATOR_RATIO
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission, has_unresolved_update
-from swarmpipe.coordinator.supervisor.aggregators import MIN_UPLOAD_RATIO, TileAssignment
+from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
 from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_stored_tiles
+from swarmpipe.coordinator.supervisor.lab_copy import TileForwarder
 from swarmpipe.coordinator.supervisor.round_plan import MIN_AWAITED_UPLOAD_RATIO, DocumentSender, create_plan
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.coordinator.supervisor.state_records import create_tile_records
@@ -114,6 +116,7 @@ class Round:
         median_rate = get_reported_median([member.pipeline.upload_rate for member in replicas]) or math.inf
         auditors = {index: item.auditor for index, item in enumerate(assignments) if item.auditor}
         self.replays = TileReplays(stage, self.plan, self.replicas, MIN_AWAITED_UPLOAD_RATIO * median_rate, auditors)
+        self.forwarder = TileForwarder(stage, self.plan)
         self._start_time = stage.now
         self._timeout_s = self.plan.schedule.timeout_s
         self._documents = DocumentSender(stage, self.plan)
@@ -400,7 +403,7 @@ class Round:
     def _list_slow_contributors(self) -> set[int]:
         """A slow uplink misses the last tiles. That lowers its pay in proportion, so it needs no suspension."""
         rates = {key: item.pipeline.upload_rate for key, item in self.replicas.items()}
-        min_rate = MIN_UPLOAD_RATIO * get_reported_median(rates.values())
+        min_rate = MIN_AGGREGATOR_RATIO * get_reported_median(rates.values())
         groups = {(self._get_owner_id(index), item.contributor_ids) for index, item in self.statements.items()}
         sender_ids = {key for owner_id, packed_ids in groups for key in unpack_ids(packed_ids) if key != owner_id}
         return {key for key, rate in rates.items() if rate < min_rate and key in sender_ids}

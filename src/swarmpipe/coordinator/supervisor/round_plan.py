@@ -8,6 +8,7 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
+from swarmpipe.coordinator.supervisor.uplink_reports import StageUplinks
 from swarmpipe.model.layout import get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.blobs import hash_bytes
@@ -47,11 +48,11 @@ def create_schedule(
     loads: Counter[Member] = Counter()
     for tile, assignment in zip(layout.tiles, assignments, strict=False):
         loads[assignment.owner] += tile.size
-    largest_share = max(loads.values(), default=0) / layout.parameter_count
+    uplinks = StageUplinks(stage, replicas)
     contribution_bytes = get_contribution_size(layout) * (1 - 1 / len(replicas))
-    receiver_count = len(list_publication_groups([member.contact for member in replicas])) - 1
-    publication_bytes = get_published_size(layout) * largest_share * receiver_count
-    median_rate = get_reported_median([member.pipeline.upload_rate for member in replicas]) or math.inf
+    receiver_count = len(list_publication_groups([member.contact for member in replicas]))  # the lab is one
+    bytes_per_parameter = get_published_size(layout) / layout.parameter_count * receiver_count
+    publication_bytes = bytes_per_parameter * max(loads.values(), default=0)
     timeout_s = (
         BASE_TIMEOUT_HEARTBEATS * config.membership.heartbeat_timeout_s
         + PEER_TIMEOUT_S * len(replicas)
@@ -60,9 +61,10 @@ def create_schedule(
     )
     # A partition causes timeouts too, and needs up to three attempts with other aggregators but no more time.
     timeout_s *= 2 ** min(max(0, stage.timeout_count - 2), MAX_TIMEOUT_DOUBLING_COUNT)
-    rates = sorted(member.pipeline.upload_rate or median_rate for member in replicas)
-    awaited_rate = max(rates[len(rates) // 4], MIN_AWAITED_UPLOAD_RATIO * median_rate)
-    contribution_s, publication_s = contribution_bytes / awaited_rate, publication_bytes / median_rate
+    # An uplink below full_rate sends fewer bits, and no report of a slow one moves a deadline further than that.
+    awaited_rates = {member: max(uplinks.get_rate(member), uplinks.full_rate) for member in replicas}
+    contribution_s = contribution_bytes / min(awaited_rates.values())
+    publication_s = max((bytes_per_parameter * load / awaited_rates[key] for key, load in loads.items()), default=0.0)
     return RoundSchedule(contribution_s / ROUND_UPLINK_SHARE, publication_s / ROUND_UPLINK_SHARE, timeout_s)
 
 
@@ -109,6 +111,7 @@ def create_plan(
         create_schedule(stage, replicas, assignments),
         [root[:ROOT_PREFIX_SIZE] for root in named_roots],
         select_deferred_ids(stage, replicas),
+        StageUplinks(stage, replicas).select_bit_ratios(),
     )
 
 

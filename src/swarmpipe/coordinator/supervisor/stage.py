@@ -34,6 +34,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.peer_messages import Publish
 from swarmpipe.protocol.referee_messages import CandidateStatus
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.runlog import entries
@@ -55,6 +56,7 @@ RECENT_STEP_COUNT = 2
 MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with a few contributors is repeated without them
 
 ROUND_MESSAGE_TYPES = (
+    Publish,
     messages.DocumentMissing,
     messages.TilesAggregated,
     messages.TilesMissing,
@@ -368,6 +370,8 @@ class Supervisor:
         if isinstance(message, messages.TilesAggregated):
             if statements := current.handle_aggregates(node_id, message):
                 self.audits.on_aggregates(current.round_id, statements)
+        elif isinstance(message, Publish):
+            current.forwarder.forward_tile(node_id, message)
         elif isinstance(message, messages.DocumentMissing):
             current.resend_documents(node_id)
         else:

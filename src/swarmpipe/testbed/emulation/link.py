@@ -9,7 +9,7 @@ from swarmpipe.compression.activations import decode_tensor, get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config.run import RUN_KEYS, RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout, get_published_tile_size
-from swarmpipe.optimization.contribution_format import get_tile_contribution_size
+from swarmpipe.optimization.contribution_format import BIT_RATIOS, get_size_ratio, get_tile_contribution_size
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import Chunks, Contribute, Message
 from swarmpipe.protocol.work import AggregateInput
@@ -46,8 +46,14 @@ class EmulatedLink(ShapedLink):
         real_sizes = _list_tile_sizes(real)
         weights = [sum(large) / sum(small) for small, large in zip(real_sizes, _list_tile_sizes(emulated), strict=True)]
         weights[0] *= len(real.tiles) / len(emulated.tiles)  # A check reads one tile of an update, in any model.
-        self._contribution_weight, real_sizes = weights.pop(), real_sizes[:-1]  # Its size can be that of an update.
-        self.contribution_weight = weights[-1]
+        self.contribution_weight, real_sizes = weights.pop(), real_sizes[:-1]  # Its size can be that of an update.
+        # A narrow tile's factor would hide the bits that a thin uplink omits.
+        self._contribution_sizes = {
+            get_tile_contribution_size(real.config, tile, bit_ratio): get_size_ratio(bit_ratio)
+            * get_tile_contribution_size(real.config, tile)
+            for bit_ratio in reversed(BIT_RATIOS)
+            for tile in real.tiles
+        }
         self._tile_weights = {size: weight for sizes, weight in zip(real_sizes, weights, strict=True) for size in sizes}
 
     def set_upload_mbps(self, value: float | None) -> None:
@@ -71,7 +77,8 @@ class EmulatedLink(ShapedLink):
                 return (self.tensor_weight - 1) * sum(map(len, message.chunks))
             return sum(map(self._count_extra_chunk_bytes, message.chunks))
         if isinstance(message, Contribute | AggregateInput):
-            return (self._contribution_weight - 1) * len(message.payload)
+            size = len(message.payload)
+            return self.contribution_weight * self._contribution_sizes.get(size, size) - size
         byte_count = 0.0
         for name in message.__struct_fields__:
             value = getattr(message, name)

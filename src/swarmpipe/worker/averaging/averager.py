@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.contribution_format import distribute_bits
 from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.outer import aggregate_tile
 from swarmpipe.protocol.blobs import Blob
@@ -38,6 +39,7 @@ class Averager:
         self._round_changes = Notifier()
         self._previous_round: RoundDriver | None = None
         self._get_updates = get_updates
+        self._bit_ratios = distribute_bits(self.tiles, 1)  # of this replica's contribution, by tile index
         self.handlers: Handlers = {
             **DocumentReceiver(context, self.start_round, self.collect_result).handlers,
             ContributorLost: (self.handle_contributor_lost, COORDINATORS),
@@ -68,6 +70,9 @@ class Averager:
         self.round = driver = RoundDriver(context, plan, aggregator, sender, self._store_if_current)
         if (previous := self._previous_round) and get_repetition_id(previous.plan.round_id) == plan.round_id:
             driver.reuse_contributions(previous)
+        else:
+            tiles = self.tiles[plan.step % len(self.tiles) :] + self.tiles[: plan.step % len(self.tiles)]
+            self._bit_ratios = distribute_bits(tiles, plan.bit_ratios.get(context.node_id, 1))
         if previous:
             previous.machine.inputs.clear()
         if driver.machine.own_indices:
@@ -132,7 +137,7 @@ class Averager:
     def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
         payloads = [update.tiles.chunks[tile.index] for update in updates]
         hop_counts = [len(update.header.batch_ids) for update in updates]
-        return encode_contribution(self.config, tile, payloads, hop_counts)
+        return encode_contribution(self.config, tile, payloads, hop_counts, self._bit_ratios[tile.index])
 
     def compute_aggregate(
         self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None

@@ -70,7 +70,10 @@ class RoundDriver:
         self.perform_effects()
 
     def add_published(self, sender_id: int, message: Publish) -> None:
-        for contact in self.machine.add_published(sender_id, message.tile_index, message.payload):
+        contacts = self.machine.add_published(sender_id, message.tile_index, message.payload)
+        if sender_id == self._context.node_id and (supervisor := self._context.session.supervisor):
+            contacts = [supervisor, *contacts]
+        for contact in contacts:
             self.start_task(self._sender.relay_publication(contact, message))
         self.perform_effects()
 

@@ -40,7 +40,7 @@ def test_installed_command_joins_with_the_saved_options(tmp_path, calls_path, mo
     saved_path.write_text(json.dumps(options))
 
     joins = []
-    monkeypatch.setattr(join, "run_join", joins.append)
+    monkeypatch.setattr(join, "run_worker", joins.append)
     command = shlex.split(unit_path.read_text().partition("ExecStart=")[2].partition("\n")[0])
     assert command[:4] == ["/bin/sh", "-c", 'exec "$$@"', "sh"]
     assert command[4:7] == [sys.executable, "-m", "swarmpipe"]

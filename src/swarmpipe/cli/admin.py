@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from swarmpipe.cli import appeals, backup, upgrade
+from swarmpipe.cli import appeals, backup, releases, upgrade
 from swarmpipe.cli.arguments import (
     Subparsers,
     add_command,
@@ -69,6 +69,7 @@ def add_commands(subparsers: Subparsers) -> None:
 
     appeals.add_admin_commands(commands)
     upgrade.add_admin_commands(commands)
+    releases.add_admin_commands(commands)
 
     parser = add_command(commands, "replay", "replay an evidence file; needs no credentials")
     parser.add_argument("path", metavar="FILE", type=Path)

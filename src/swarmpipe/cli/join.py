@@ -2,8 +2,10 @@
 
 import argparse
 import contextlib
+import functools
 import json
 import os
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -19,9 +21,21 @@ from swarmpipe.runtime.errors import UserError
 
 if TYPE_CHECKING:
     from swarmpipe.protocol.invite import Invite
+    from swarmpipe.volunteer.launcher_input import LauncherInput
     from swarmpipe.volunteer.limits import Limits
+    from swarmpipe.volunteer.runner import VolunteerRunner
 
 INVITE_HELP = "the string from the run's operator, or a file that contains it"
+EDITABLE_CAPS = (
+    "threads",
+    "upload_mbps",
+    "monthly_traffic_gb",
+    "billing_day",
+    "hours",
+    "max_memory_gb",
+    "max_disk_gb",
+    "only_when_idle",
+)
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -37,7 +51,9 @@ def add_commands(subparsers: Subparsers) -> None:
 
 
 def add_join_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("invite", metavar="INVITE", help=INVITE_HELP)
+    variable = os.environ.get("SWARMPIPE_INVITE")
+    help_text = f"{INVITE_HELP} (default: $SWARMPIPE_INVITE)"
+    parser.add_argument("invite", metavar="INVITE", nargs="?" if variable else None, default=variable, help=help_text)
     add_machine_arguments(parser)
     parser.add_argument("--no-port-mapping", action="store_true", help="do not ask the router for a port by UPnP")
     parser.add_argument(
@@ -50,6 +66,12 @@ def add_join_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="give up each held audit whose evidence is lost, which voids the pending credit and lets the node work",
     )
+    parser.add_argument(
+        "--auto-update",
+        metavar="ROOT",
+        type=lambda text: os.path.abspath(os.path.expanduser(text)),
+        help="install and run the releases that are signed for this root.json; the installer sets it if you agree",
+    )
     trusted = parser.add_argument_group("for the lab's own machines, with a trusted invite")
     trusted.add_argument("--account", metavar="NAME", default="", help="(default: the invite's)")
     trusted.add_argument("--host-id", metavar="NAME", default="", help="the failure domain (default: by address)")
@@ -61,7 +83,7 @@ def add_directory_argument(parser: argparse.ArgumentParser) -> None:
         "--directory",
         metavar="DIR",
         type=lambda text: Path(text).expanduser(),
-        default="~/.swarmpipe",
+        default=os.environ.get("SWARMPIPE_DIRECTORY") or "~/.swarmpipe",
         help="holds this machine's key, weights and audit evidence (default: %(default)s)",
     )
 
@@ -103,7 +125,9 @@ def add_machine_arguments(parser: argparse.ArgumentParser) -> None:
         help="for a router that allows few (default: 512)",
     )
     caps.add_argument("--hours", metavar="HH:MM-HH:MM", help="work only in this range of local time")
-    caps.add_argument(
+    priority = caps.add_mutually_exclusive_group()
+    priority.add_argument("--only-when-idle", action="store_true", help="drain while other programs use the CPU")
+    priority.add_argument(
         "--dedicated", action="store_true", help="keep normal priority, and work on battery and under memory pressure"
     )
 
@@ -134,6 +158,7 @@ def read_limits(arguments: argparse.Namespace) -> "Limits":
         billing_day=arguments.billing_day,
         hours=None if arguments.hours is None else DailyHours.parse(arguments.hours),
         is_dedicated=arguments.dedicated,
+        needs_idle_machine=arguments.only_when_idle,
     )
 
 
@@ -149,23 +174,85 @@ def encode_options(arguments: argparse.Namespace, **extra_options: str) -> bytes
     return json.dumps(options | extra_options, indent=2).encode()
 
 
-def run_join(arguments: argparse.Namespace) -> None:
-    invite, limits = read_invite(arguments.invite), read_limits(arguments)  # before torch's import, which is slow
+def parse_caps(values: Mapping[str, object]) -> dict[str, object]:
+    """Return the options of EDITABLE_CAPS for the values of the page's form. Raises UserError like `join`."""
+    parser = argparse.ArgumentParser(exit_on_error=False)
+    add_machine_arguments(parser)
+    words = []
+    for name in EDITABLE_CAPS:
+        option, value = f"--{name.replace('_', '-')}", values.get(name)
+        if value is True and name == "only_when_idle":
+            words.append(option)
+        elif value not in (None, False, ""):
+            words.append(f"{option}={str(value).strip()}")
+    try:
+        arguments = parser.parse_args(words)
+    except argparse.ArgumentError as error:
+        raise UserError(str(error)) from error
+    read_limits(arguments)
+    return {name: getattr(arguments, name) for name in EDITABLE_CAPS}
 
-    if not limits.is_dedicated:
-        from swarmpipe.volunteer.yielding import lower_priority
 
-        lower_priority()
+def run_join(arguments: argparse.Namespace) -> int | None:
+    from swarmpipe.volunteer.state_files import VolunteerFiles
 
-    from importlib.metadata import version
+    read_invite(arguments.invite), read_limits(arguments)
+    if not (files := VolunteerFiles(arguments.directory)).directory.is_dir() or not files.is_running():
+        files.caps.unlink(missing_ok=True)  # A command line replaces the changes of the page.
+    return start_worker(arguments)
 
+
+def start_worker(arguments: argparse.Namespace) -> int | None:
+    """Return the exit status."""
+    from swarmpipe.protocol.invite import format_invite
+    from swarmpipe.volunteer.state_files import VolunteerFiles
+    from swarmpipe.volunteer.yielding import lower_priority
+
+    if not arguments.dedicated:
+        lower_priority()  # before an import starts a thread
+    if not arguments.auto_update:
+        VolunteerFiles(arguments.directory).update_notice.unlink(missing_ok=True)
+        run_worker(arguments)
+        return None
+
+    from swarmpipe.volunteer.launcher import run_launcher
+
+    options = encode_options(arguments, invite=format_invite(read_invite(arguments.invite)))
+    return run_launcher(arguments.directory, Path(arguments.auto_update), arguments.device, options)
+
+
+def run_worker(arguments: argparse.Namespace, launcher: "LauncherInput | None" = None) -> None:
+    """Run until a drain or the end of the run, and restart whenever the page changes the caps."""
     from swarmpipe.runtime.signals import run_until_signal
     from swarmpipe.storage.files import write_atomically
-    from swarmpipe.volunteer.runner import VolunteerRunner
+    from swarmpipe.volunteer.runner import release_worker_memory
+    from swarmpipe.volunteer.state_files import VolunteerFiles, read_options
     from swarmpipe.worker.identity import check_worker_directory
+
+    invite, files = read_invite(arguments.invite), VolunteerFiles(arguments.directory)
+    check_worker_directory(arguments.directory)
+    files.create_directory()
+    while True:
+        vars(arguments).update(read_options(files.caps))
+        runner = _create_runner(arguments, invite)
+        if not files.is_running():
+            with contextlib.suppress(OSError):  # on a full disk, `volunteer` commands show the previous options
+                write_atomically(files.settings, [encode_options(arguments)])
+        if launcher:
+            launcher.set_handlers(runner.request_update, runner.request_drain)
+        serve = functools.partial(runner.run, discards_earlier_drain=launcher is None)
+        if run_until_signal(serve, runner.request_drain) or not runner.has_new_caps():
+            return
+        release_worker_memory()
+
+
+def _create_runner(arguments: argparse.Namespace, invite: "Invite") -> "VolunteerRunner":
+    from importlib.metadata import version
+
+    from swarmpipe.volunteer.runner import VolunteerRunner
     from swarmpipe.worker.settings import WorkerSettings
 
-    check_worker_directory(arguments.directory)
+    limits = read_limits(arguments)
     settings = WorkerSettings(
         directory=arguments.directory,
         invite=invite,
@@ -184,12 +271,7 @@ def run_join(arguments: argparse.Namespace) -> None:
         stage_index=arguments.stage,
         release=version("swarmpipe"),
     )
-    runner = VolunteerRunner(settings, limits)
-    runner.files.create_directory()
-    if not runner.files.is_running():
-        with contextlib.suppress(OSError):  # on a full disk, `volunteer` commands show the previous options
-            write_atomically(runner.files.settings, [encode_options(arguments)])
-    run_until_signal(runner.run, runner.request_drain)
+    return VolunteerRunner(settings, limits)
 
 
 def run_doctor(arguments: argparse.Namespace) -> None:

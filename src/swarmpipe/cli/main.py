@@ -37,7 +37,7 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--version", action=_PrintVersion, nargs=0, help="show the release and its wire version")
     subparsers = parser.add_subparsers(metavar="COMMAND", required=True)
     for module_info in pkgutil.iter_modules(cli.__path__):
-        if module_info.name not in ("main", "arguments", "appeals", "backup", "upgrade"):
+        if module_info.name not in ("main", "arguments", "appeals", "backup", "releases", "upgrade"):
             importlib.import_module(f"{cli.__name__}.{module_info.name}").add_commands(subparsers)
     return parser
 

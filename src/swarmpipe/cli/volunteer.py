@@ -5,12 +5,18 @@ import contextlib
 import json
 import os
 import sys
+import threading
 import time
 from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 from swarmpipe.cli import join
-from swarmpipe.cli.arguments import Subparsers, add_command, add_command_group
+from swarmpipe.cli.arguments import Subparsers, add_command, add_command_group, parse_index
+from swarmpipe.protocol.account_names import MAX_ACCOUNT_LENGTH
 from swarmpipe.runtime.errors import UserError
+
+if TYPE_CHECKING:
+    from swarmpipe.operations.volunteer_messages import AccountSummary
 
 MAX_STATE_AGE_S = 30.0
 DRAIN_POLL_INTERVAL_S = 0.2
@@ -22,6 +28,10 @@ def add_commands(subparsers: Subparsers) -> None:
     parsers = {}
     for name, summary, run in [
         ("status", "print its state and credit", run_status),
+        ("open", "show its page in a browser: state, pay, machines, pause and caps", run_open),
+        ("machines", "list the machines of its account, and what the account was paid", run_machines),
+        ("remove-machine", "retire a stopped machine of the account for good; its credit stays", run_remove_machine),
+        ("public-name", "appear under NAME on the leaderboard and in the model card; '' hides", run_public_name),
         ("pause", "take no more work, but stay synchronized; lasts across restarts", run_pause),
         ("resume", "end a pause", run_resume),
         ("drain", "save its work, answer its audits and exit; this loses no credit", run_drain),
@@ -29,11 +39,20 @@ def add_commands(subparsers: Subparsers) -> None:
         ("appeal", "ask the operator to review a flag or void credit", run_appeal),
         ("support-bundle", "write its logs and settings, without secrets, to a zip file", run_support_bundle),
         ("uninstall", "drain it, and no longer start it at login; its key and credit stay", run_uninstall),
+        ("self-test", "check that this build computes the right bits, and print its version", run_self_test),
         ("run", "run it with the options of `volunteer install`, without output", run_installed),
     ]:
         parsers[name] = add_command(commands, name, summary)
         join.add_directory_argument(parsers[name])
         parsers[name].set_defaults(run=run)
+    parsers["status"].add_argument("--json", action="store_true", help="print one JSON object")
+    parsers["open"].add_argument("--no-browser", action="store_true", help="only print the page's address")
+    parsers["open"].add_argument("--port", type=parse_index, default=0, help="on 127.0.0.1 (default: a free one)")
+    parsers["remove-machine"].add_argument("node_id", metavar="NODE", type=parse_index)
+    for name in ("machines", "remove-machine", "public-name"):
+        parsers[name].add_argument("--invite", help="the account's invite, or its file, instead of the directory's key")
+    parsers["public-name"].add_argument("name", metavar="NAME")
+    parsers["run"].add_argument("--launched", action="store_true", help=argparse.SUPPRESS)  # see launcher.py
     parsers["appeal"].add_argument("message", metavar="MESSAGE", help="what happened, and how to reach you")
     parsers["support-bundle"].add_argument(
         "--output", metavar="FILE", type=Path, help="(default: swarmpipe-support-TIME.zip)"
@@ -45,14 +64,62 @@ def add_commands(subparsers: Subparsers) -> None:
 
 
 def run_status(arguments: argparse.Namespace) -> None:
-    from swarmpipe.volunteer.state_files import VolunteerFiles
+    from swarmpipe.volunteer.state_files import VolunteerFiles, read_optional_text
 
     files = VolunteerFiles(arguments.directory)
+    if getattr(arguments, "json", False):
+        return print(json.dumps(files.describe_worker(), indent=2))
     if not files.is_running():
         print("`swarmpipe join` is not running. Its last state:")
     elif files.progress.exists() and (age_s := time.time() - files.progress.stat().st_mtime) > MAX_STATE_AGE_S:
         print(f"`swarmpipe join` has not recorded its state for {age_s:.0f} s; its disk may be full. Its last state:")
     print(files.progress.read_text("utf-8", "replace").rstrip() if files.progress.exists() else "state    starting")
+    if notice := read_optional_text(files.update_notice):
+        print(f"updates  {notice}")
+
+
+def run_open(arguments: argparse.Namespace) -> None:
+    import asyncio
+    import webbrowser
+
+    from swarmpipe.runtime.signals import run_until_signal
+    from swarmpipe.volunteer.page import serve_page
+
+    async def show_page() -> None:
+        async with serve_page(arguments.directory, arguments.port, join.parse_caps) as url:
+            print(f"The page is at {url}\nCtrl-C closes it; the worker continues.", flush=True)
+            if not arguments.no_browser:  # A text browser blocks, and a thread of asyncio would delay the exit.
+                threading.Thread(target=webbrowser.open, args=(url,), daemon=True).start()
+            await asyncio.Event().wait()
+
+    run_until_signal(show_page)
+
+
+def _manage_account(arguments: argparse.Namespace, **fields: Any) -> "AccountSummary":
+    from swarmpipe.operations.volunteer_messages import AccountAction
+    from swarmpipe.runtime.event_loop import run_event_loop
+    from swarmpipe.volunteer.account import manage_account
+
+    invite = join.read_invite(arguments.invite) if arguments.invite else None
+    return run_event_loop(manage_account(arguments.directory, invite, AccountAction(**fields)))
+
+
+def run_machines(arguments: argparse.Namespace) -> None:
+    from swarmpipe.volunteer.account import describe_machines
+
+    print(describe_machines(_manage_account(arguments)))
+
+
+def run_remove_machine(arguments: argparse.Namespace) -> None:
+    summary = _manage_account(arguments, removed_node_id=arguments.node_id)
+    print(f"Node {arguments.node_id} is removed, and its credit stays. {summary.active_count} machines are active.")
+
+
+def run_public_name(arguments: argparse.Namespace) -> None:
+    if len(arguments.name) > MAX_ACCOUNT_LENGTH:
+        raise UserError(f"NAME has {len(arguments.name)} characters; expected at most {MAX_ACCOUNT_LENGTH}")
+    name = _manage_account(arguments, public_name=arguments.name.encode(errors="replace").decode()).public_name
+    print(f"The account appears as {name!r}." if name else "The account is not listed.")
 
 
 def run_pause(arguments: argparse.Namespace) -> None:
@@ -117,6 +184,7 @@ def run_install(arguments: argparse.Namespace) -> None:
     from swarmpipe.protocol.invite import format_invite
     from swarmpipe.storage.files import write_durably
     from swarmpipe.volunteer.autostart import create_service
+    from swarmpipe.volunteer.builds import read_root
     from swarmpipe.volunteer.state_files import VolunteerFiles
     from swarmpipe.worker.identity import check_worker_directory
 
@@ -127,9 +195,12 @@ def run_install(arguments: argparse.Namespace) -> None:
     check_worker_directory(arguments.directory)
     invite, files = format_invite(join.read_invite(arguments.invite)), VolunteerFiles(arguments.directory)
     join.read_limits(arguments)  # refuses invalid caps while there is a terminal
+    if arguments.auto_update:
+        read_root(Path(arguments.auto_update))
     files.create_directory()
     if files.is_running():
         raise UserError(f"a worker is running in {arguments.directory}; stop it first with `swarmpipe volunteer drain`")
+    files.caps.unlink(missing_ok=True)
     write_durably(files.autostart, [join.encode_options(arguments, invite=invite)], private=True)
     location = create_service(arguments.directory).install()
     print(f"The worker is starting, and will start at each login ({location}).")
@@ -146,9 +217,35 @@ def run_uninstall(arguments: argparse.Namespace) -> None:
     run_drain(arguments)
 
 
-def run_installed(arguments: argparse.Namespace) -> None:
+def run_self_test(arguments: argparse.Namespace) -> None:
+    """The launcher of an earlier release expects exactly the version on stdout."""
+    import importlib.metadata
+
+    from swarmpipe.model.self_test import verify_kernels
+    from swarmpipe.worker.identity import IDENTITY_FILE_NAME, read_identity
+
+    for name in ("launcher", "page", "runner"):  # A build with a broken launcher could never update itself.
+        importlib.import_module(f"swarmpipe.volunteer.{name}")
+    verify_kernels()
+    if (arguments.directory / IDENTITY_FILE_NAME).exists():
+        read_identity(arguments.directory)
+    print(importlib.metadata.version("swarmpipe"))
+
+
+def _create_join_arguments(options: dict[str, Any], directory: Path) -> argparse.Namespace:
+    parser = argparse.ArgumentParser()
+    join.add_join_arguments(parser)  # supplies the defaults of options that are newer than their writer
+    return parser.parse_args([options["invite"]], argparse.Namespace(**options, directory=directory))
+
+
+def run_installed(arguments: argparse.Namespace) -> int | None:
+    from swarmpipe.volunteer.launcher_input import LauncherInput
     from swarmpipe.volunteer.state_files import VolunteerFiles
 
+    if arguments.launched:
+        launcher = LauncherInput()
+        join.run_worker(_create_join_arguments(launcher.options, arguments.directory), launcher)
+        return None
     files = VolunteerFiles(arguments.directory)
     try:
         options = json.loads(files.autostart.read_bytes())
@@ -158,7 +255,4 @@ def run_installed(arguments: argparse.Namespace) -> None:
     # Both stay open until the process exits, since main prints the last error. pythonw.exe has no streams at all.
     sys.stdout = open(os.devnull, "w", encoding="utf-8")  # noqa: SIM115
     sys.stderr = files.error_log.open("w" if is_full else "a", encoding="utf-8", buffering=1)
-    parser = argparse.ArgumentParser()
-    join.add_join_arguments(parser)  # supplies the defaults of options that are newer than the file
-    namespace = argparse.Namespace(**options, directory=arguments.directory)
-    join.run_join(parser.parse_args([options["invite"]], namespace))
+    return join.start_worker(_create_join_arguments(options, arguments.directory))

@@ -12,6 +12,7 @@ from swarmpipe.dashboard.accounts import find_accounts
 from swarmpipe.dashboard.status import AccountMatches, FindAccounts, GetStatus, RunStatus
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import check_batch_shape
+from swarmpipe.operations.account_service import AccountService
 from swarmpipe.operations.messages import (
     ROSTER_INVITE_COUNT,
     CheckDataset,
@@ -72,6 +73,7 @@ class OperatorService:
         coordinator.endpoint.register(CheckDataset, lambda _, m: asyncio.to_thread(self._check_dataset, m), ["admin"])
         coordinator.endpoint.register(DescribeRun, self._describe_run, ["anonymous"])
         VolunteerService(coordinator, self._read_state)
+        AccountService(coordinator, self._read_state)
         await self.status.run()
 
     async def _catch_up(self) -> bool:

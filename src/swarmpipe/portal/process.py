@@ -7,8 +7,11 @@ from aiohttp import web
 from swarmpipe.dashboard.server import create_application, serve_application
 from swarmpipe.operations.lab_processes import log_line, run_monitored_service
 from swarmpipe.portal.lab_client import LabClient
+from swarmpipe.portal.releases import ReleaseMirror
 from swarmpipe.portal.signup_pages import SignupPages
 from swarmpipe.runlog.lab_directories import Address, LabDirectory, format_address
+from swarmpipe.runtime.tasks import TaskSet
+from swarmpipe.store.gateway import GatewayStore
 from swarmpipe.transport.endpoint import Endpoint
 
 
@@ -23,9 +26,14 @@ async def run_portal(directory: Path, address: Address, client_secret: str) -> N
     application = create_application()
     application.add_routes([web.get("/status.json", send_status)])
     application.add_routes(SignupPages(client, client_secret, log_line).list_routes())
+    mirror = ReleaseMirror(GatewayStore(endpoint, lab.description.coordinators), directory / "releases")
+    application.add_routes([web.get("/releases/{name}", mirror.send_file)])
+    tasks = TaskSet()
     try:
         async with serve_application(application, *address, "--listen") as port:
             log_line(f"public page at http://{format_address(address[0], port)}/")
-            await run_monitored_service(client.poll_view, lambda: client.error)
+            tasks.spawn_service(client.poll_view())
+            tasks.spawn_service(mirror.poll_store())
+            await run_monitored_service(tasks.run, lambda: client.error or mirror.error)
     finally:
         await endpoint.close()

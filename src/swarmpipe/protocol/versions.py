@@ -9,6 +9,7 @@ from swarmpipe.runtime.errors import UserError
 
 WIRE_VERSION = 6
 MIN_WIRE_VERSION = 6  # the oldest that this release still speaks
+UPGRADE_ADVICE = "upgrade swarmpipe"  # Only an error that a later release resolves contains it.
 
 
 def find_version_conflict(peer_version: int, peer_min_version: int) -> str:
@@ -17,7 +18,7 @@ def find_version_conflict(peer_version: int, peer_min_version: int) -> str:
     if peer_version < MIN_WIRE_VERSION:
         return f"{versions}, which needs {MIN_WIRE_VERSION} or later: upgrade the peer, or install its release here"
     if peer_min_version > WIRE_VERSION:
-        return f"{versions}, but the peer needs {peer_min_version} or later: upgrade swarmpipe"
+        return f"{versions}, but the peer needs {peer_min_version} or later: {UPGRADE_ADVICE}"
     return ""
 
 
@@ -25,5 +26,5 @@ def check_wire_version(min_wire_version: int) -> None:
     if min_wire_version > WIRE_VERSION:
         raise UserError(
             f"the run has min_wire_version={min_wire_version} and this installation uses {WIRE_VERSION}: "
-            "upgrade swarmpipe"
+            f"{UPGRADE_ADVICE}"
         )

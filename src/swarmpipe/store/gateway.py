@@ -21,6 +21,7 @@ from swarmpipe.store.messages import (
     compute_timeout_s,
 )
 from swarmpipe.store.objects import is_valid_key
+from swarmpipe.store.releases import RELEASES_PREFIX
 from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.hedging import call_first_available
 
@@ -32,6 +33,7 @@ PROBE_INTERVAL_S = 0.4
 PROBE_TIMEOUT_S = 0.8
 PROBE_KEY = "probe"  # which no object has
 LAB_ROLES: tuple[Role, ...] = ("coordinator", "referee", "admin")
+READER_ROLES: tuple[Role, ...] = (*LAB_ROLES, "portal")
 
 
 def serve_gateway(store: Store, endpoint: Endpoint) -> None:
@@ -40,16 +42,23 @@ def serve_gateway(store: Store, endpoint: Endpoint) -> None:
             raise ProtocolError(f"{key=} is invalid")
         return key
 
+    def check_access(connection: Connection, key: str) -> None:
+        is_public = key == PROBE_KEY or (key.startswith(RELEASES_PREFIX) and is_valid_key(key.removesuffix("/")))
+        if connection.peer.role == "portal" and not is_public:
+            raise ProtocolError(f"the portal may read only {RELEASES_PREFIX}, not {key=}")
+
     async def handle_get(connection: Connection, request: GetObject) -> ObjectCopy:
+        check_access(connection, request.key)
         if (data := await store.get(validate_key(request.key))) is None:
             return ObjectCopy(0)
         return ObjectCopy(1, len(data), data if len(data) <= request.max_bytes else None)
 
     async def handle_list(connection: Connection, request: ListKeys) -> list[str]:
+        check_access(connection, request.prefix)
         return (await store.list_keys(request.prefix, request.start_after))[:GATEWAY_KEY_COUNT]
 
-    endpoint.register(GetObject, handle_get, LAB_ROLES, lambda request: select_priority(request.max_bytes))
-    endpoint.register(ListKeys, handle_list, LAB_ROLES)
+    endpoint.register(GetObject, handle_get, READER_ROLES, lambda request: select_priority(request.max_bytes))
+    endpoint.register(ListKeys, handle_list, READER_ROLES)
     endpoint.register(PutObject, lambda _, request: store.put(validate_key(request.key), request.data), LAB_ROLES)
 
 

@@ -67,6 +67,7 @@ class Limits:
     billing_day: int = 1  # the day of the month on which the traffic count restarts
     hours: DailyHours | None = None
     is_dedicated: bool = False  # The worker does not yield to other programs, or to a battery.
+    needs_idle_machine: bool = False
 
     def is_traffic_spent(self, month_traffic_bytes: int) -> bool:
         """Return whether the worker may not even answer audits. They stay open, and hold its credit."""

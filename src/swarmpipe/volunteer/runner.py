@@ -9,10 +9,13 @@ import time
 from collections.abc import Callable
 from datetime import datetime
 
+import msgspec
+import psutil
 from wakepy import keep
 
 from swarmpipe.planning.requirements import count_storable_passes, estimate_download_bytes
 from swarmpipe.protocol.session_messages import Credit
+from swarmpipe.protocol.versions import UPGRADE_ADVICE
 from swarmpipe.runtime.buffer_pool import POOL
 from swarmpipe.runtime.clock import get_local_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -22,9 +25,16 @@ from swarmpipe.storage.files import write_atomically
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.volunteer.limits import Limits, Suspension
 from swarmpipe.volunteer.progress import ProgressDisplay, describe_activity, describe_progress
-from swarmpipe.volunteer.state_files import TrafficMeter, VolunteerFiles, measure_directory, write_despite_full_disk
+from swarmpipe.volunteer.state_files import (
+    TrafficMeter,
+    VolunteerFiles,
+    WorkerStatus,
+    measure_directory,
+    read_optional_text,
+    write_despite_full_disk,
+)
 from swarmpipe.volunteer.suitability import check_resources, request_offer
-from swarmpipe.volunteer.yielding import MachineSample, OwnerGuard
+from swarmpipe.volunteer.yielding import LoadGuard, MachineSample, OwnerGuard, read_other_cpu_seconds
 from swarmpipe.worker.audit.evidence_files import has_stored_bundles
 from swarmpipe.worker.process import Worker, WorkerProgress
 from swarmpipe.worker.settings import WorkerSettings
@@ -64,14 +74,20 @@ class VolunteerRunner:
         self._end_poll_interval_s = OFFER_RETRY_DELAY_S
         self._is_offer_withdrawn = False  # Training has ended, or the invite is revoked. A session tells which.
         self._guard = OwnerGuard()
+        self._load_guard = LoadGuard(psutil.cpu_count() or 1)
+        self._caps_text = read_optional_text(self.files.caps)
+        self._is_update_due = False
+        self._is_outdated = False
+        self._status_key = ("", "", 0)  # the state, activity and second of the latest status file
         self._is_run_finished = False
         self._is_drained = False  # A worker has run until the requested drain ended.
         self._may_have_audits = Credentials.is_stored(settings.directory)
 
-    async def run(self) -> None:
+    async def run(self, discards_earlier_drain: bool = True) -> None:
         """Return after a drain request. Cancellation forfeits unsaved hops."""
         with self.files.acquire_lock():
-            self.files.discard_earlier_drain()
+            if discards_earlier_drain:
+                self.files.discard_earlier_drain()
             failure = ""
             try:
                 while not self._is_drain_requested() and not self._is_run_finished:
@@ -83,7 +99,7 @@ class VolunteerRunner:
                         raise UserError(self._usage_error)
                     elif suspension := self._find_suspension():
                         notice = "; open audits wait until then" if self._has_unanswered_audits() else ""
-                        self._publish_progress(f"suspended: {suspension.reason}{notice}")
+                        self._publish_progress("suspended", f"suspended: {suspension.reason}{notice}")
                         if suspension.departure != "stop" and self._is_audit_only():
                             await self._poll_for_end()
                         await asyncio.sleep(POLL_INTERVAL_S)
@@ -91,20 +107,33 @@ class VolunteerRunner:
                         with keep.running(on_fail="pass"):  # A server has no idle sleep to prevent.
                             await self._run_worker()
                         release_worker_memory()
-                is_complete = self._is_drained or self._is_run_finished
+                is_complete = self._is_drained or self._is_run_finished or self._is_outdated
                 if self._has_unanswered_audits() and not (is_complete or self._is_traffic_spent()):
                     await self._run_worker(is_audit_only=True)
             except UserError as error:  # A worker that starts at login has no terminal.
-                failure = f": {escape_text(str(error))}"
+                failure, self._is_outdated = f": {escape_text(str(error))}", UPGRADE_ADVICE in str(error)
                 raise
             finally:
-                self._display.close(self._record_progress(self._describe_exit() + failure))
+                self._display.close(self._record_progress("stopped", self._describe_exit() + failure))
 
     def request_drain(self) -> None:
         self._is_shutting_down = True
 
-    def _is_drain_requested(self) -> bool:
+    def request_update(self) -> None:
+        self._is_update_due = True
+
+    def has_new_caps(self) -> bool:
+        """Return whether a runner with the changed caps should follow this one."""
+        is_final = self._is_exit_requested() or self._is_update_due or self._is_run_finished
+        return not is_final and read_optional_text(self.files.caps) != self._caps_text
+
+    def _is_exit_requested(self) -> bool:
         return self._is_shutting_down or self.files.drain_request.exists()
+
+    def _is_drain_requested(self) -> bool:
+        if self.has_new_caps():
+            self._caps_text = "changed"  # A drain cannot be undone, even if the caps change back.
+        return self._is_exit_requested() or self._is_update_due or self.has_new_caps()
 
     def _has_unanswered_audits(self) -> bool:
         """Return whether the directory may have open audits, while no worker runs."""
@@ -145,7 +174,7 @@ class VolunteerRunner:
         try:
             offer = await request_offer(self.settings.invite)
         except UnavailableError as error:
-            self._publish_progress(f"connecting to the coordinators, and retrying: {error}")
+            self._publish_progress("connecting", f"connecting to the coordinators, and retrying: {error}")
             await asyncio.sleep(OFFER_RETRY_DELAY_S)
             return False
         assert offer.config is not None, "an offer without a rejection has the configuration"
@@ -178,11 +207,14 @@ class VolunteerRunner:
                     is_repeated = self._counted_bytes > 2 * download_bytes
                     self._join_bytes = 0 if is_repeated else min(self._counted_bytes, download_bytes)
                 suspension = self._find_suspension()
-                worker.may_await_resumption = self.files.drain_request.exists() and not (
-                    suspension or self._is_shutting_down
-                )
-                if suspension is None and self._is_drain_requested():
-                    suspension = Suspension("drain", "it then exits")
+                worker.may_await_resumption = self._is_drain_requested() and not (suspension or self._is_shutting_down)
+                self._is_outdated = UPGRADE_ADVICE in self.progress.detail
+                if self._is_update_due and self._is_outdated:  # The lab would save nothing of a drain.
+                    suspension = Suspension("stop", "it then installs an update")
+                elif suspension is None and self._is_drain_requested():
+                    suspension = Suspension(
+                        "drain", "it then exits" if self._is_exit_requested() else "it then restarts"
+                    )
                 if worker.replica:
                     self._may_have_audits = self.progress.open_audit_count > 0
                     if self.limits.disk_bytes is not None:
@@ -194,7 +226,9 @@ class VolunteerRunner:
                     if worker.replica and worker.replica.context.view.phase == "training":
                         self._is_offer_withdrawn = False
                     self._may_have_audits |= self._is_offer_withdrawn
-                    if self._is_drain_requested() and not self._is_traffic_spent():
+                    if self._is_update_due and self._is_outdated:
+                        worker.leave(drain=False)
+                    elif self._is_drain_requested() and not self._is_traffic_spent():
                         departure = "drain"
                         worker.leave(drain=True)
                     elif not (self._may_have_audits and self._is_audit_only()):
@@ -205,7 +239,8 @@ class VolunteerRunner:
                 activity = "answering open audits" if is_audit_only else describe_activity(self.progress)
                 if self.progress.condition == "paused":
                     activity += "; `swarmpipe volunteer resume` continues" if is_paused else " by the lab"
-                self._publish_progress(f"{activity}; {suspension.reason}" if suspension else activity)
+                activity += f"; {suspension.reason}" if suspension else ""
+                self._publish_progress(self.progress.condition, activity)
         finally:
             accounting_task.cancel()
             self._join_bytes, self._is_drained = 0, departure == "drain" and self._is_drain_requested()
@@ -253,7 +288,10 @@ class VolunteerRunner:
             None if self.limits.is_dedicated else self._guard.find_suspension(MachineSample.read(), time.monotonic())
         )
         usage_suspension = Suspension("stop", self._usage_error) if self._usage_error else None
-        return list(filter(None, (usage_suspension, owner_suspension, cap_suspension)))
+        load_suspension = None
+        if self.limits.needs_idle_machine:
+            load_suspension = self._load_guard.find_suspension(read_other_cpu_seconds(), time.monotonic())
+        return list(filter(None, (usage_suspension, owner_suspension, cap_suspension, load_suspension)))
 
     def _count_traffic(self, worker: Worker) -> None:
         if worker.node_id:
@@ -275,14 +313,30 @@ class VolunteerRunner:
             text += f"; {hop_count:,} hops are unpaid, because the run saved no step with them during the drain"
         return text
 
-    def _record_progress(self, activity: str) -> list[str]:
-        lines = describe_progress(
-            activity, self.progress, self.credit, self._traffic.get_byte_count(self._get_local_time())
+    def _record_progress(self, state: str, activity: str) -> list[str]:
+        traffic_bytes = self._traffic.get_byte_count(self._get_local_time())
+        lines = describe_progress(activity, self.progress, self.credit, traffic_bytes)
+        progress = self.progress or WorkerProgress(condition=state)
+        status = WorkerStatus(
+            state=state,
+            activity=activity,
+            release=self.settings.release,
+            is_outdated=self._is_outdated,
+            node_id=progress.node_id or None,
+            stage_index=progress.stage_index if progress.node_id else None,
+            step=progress.step,
+            hop_count=progress.hop_count,
+            open_audit_count=progress.open_audit_count,
+            credit=msgspec.structs.asdict(self.credit) if self.credit else None,
+            month_traffic_bytes=traffic_bytes,
         )
         with contextlib.suppress(OSError):  # a full disk
             text = "\n".join([*lines, f"updated  {time.strftime('%Y-%m-%d %H:%M:%S')}"])
             write_despite_full_disk(self.files.progress, text.encode(), write_atomically)
+            if (key := (state, activity, int(time.monotonic()))) != self._status_key:
+                write_despite_full_disk(self.files.status, msgspec.json.encode(status), write_atomically)
+                self._status_key = key
         return lines
 
-    def _publish_progress(self, activity: str) -> None:
-        self._display.show_lines(self._record_progress(activity))
+    def _publish_progress(self, state: str, activity: str) -> None:
+        self._display.show_lines(self._record_progress(state, activity))

@@ -6,17 +6,33 @@ import time
 from collections.abc import Callable
 from datetime import datetime, timedelta
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import msgspec
 
 from swarmpipe import START_UNIX_TIME
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.files import check_format_version, lock_directory, write_durably
+from swarmpipe.storage.files import check_format_version, lock_directory, open_shared, write_durably
 from swarmpipe.volunteer.limits import get_billing_period
 
 TRAFFIC_FORMAT_VERSION = 1
 LOCK_RETRY_DELAY_S = 0.13
+
+
+class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """The launcher of an earlier release reads it too, so every field needs a default, and none may change its type."""
+
+    state: str = "starting"  # a WorkerProgress.condition, "suspended" or "stopped"
+    activity: str = "starting"  # in words, with the reason
+    release: str = ""
+    is_outdated: bool = False  # The lab refuses this release.
+    node_id: int | None = None
+    stage_index: int | None = None
+    step: int = -1
+    hop_count: int = 0
+    open_audit_count: int = 0
+    credit: dict[str, Any] | None = None  # the fields of Credit
+    month_traffic_bytes: int = 0
 
 
 class VolunteerFiles:
@@ -26,6 +42,9 @@ class VolunteerFiles:
         self.drain_request = self.directory / "drain"
         self.audits_closed = self.directory / "audits_closed"  # exists if the latest worker ended without open audits
         self.progress = self.directory / "progress.txt"
+        self.status = self.directory / "status.json"  # a WorkerStatus
+        self.caps = self.directory / "caps.json"  # the options that `volunteer open` has changed since
+        self.update_notice = self.directory / "updates.txt"
         self.traffic = self.directory / "traffic.json"
         self.settings = self.directory / "settings.json"  # the options of the latest `join`, without its invite
         self.autostart = self.directory / "autostart.json"  # the options and invite of `volunteer install`
@@ -67,6 +86,23 @@ class VolunteerFiles:
                 return
         self.drain_request.unlink(missing_ok=True)
 
+    def read_status(self) -> WorkerStatus:
+        with contextlib.suppress(OSError, msgspec.DecodeError), open_shared(self.status) as file:
+            return msgspec.json.decode(file.read(), type=WorkerStatus)
+        return WorkerStatus()
+
+    def describe_worker(self) -> dict[str, Any]:
+        """Return the document of `volunteer status --json`."""
+        is_running, status = self.is_running(), self.read_status()
+        return msgspec.structs.asdict(status) | {
+            "state": status.state if is_running else "stopped",
+            "is_running": is_running,
+            "is_paused": self.pause_request.exists(),
+            "updated_unix_time": self.progress.stat().st_mtime if self.progress.exists() else None,
+            "update_notice": read_optional_text(self.update_notice),
+            "options": read_options(self.settings) | read_options(self.caps),
+        }
+
     def is_running(self) -> bool:
         if not self.directory.is_dir():
             raise UserError(f"no worker has run in {self.directory.parent}; give the --directory that `join` has")
@@ -75,6 +111,19 @@ class VolunteerFiles:
         except UserError:
             return True
         return False
+
+
+def read_optional_text(path: Path) -> str:
+    with contextlib.suppress(FileNotFoundError), open_shared(path) as file:
+        return file.read().decode(errors="replace").strip()
+    return ""
+
+
+def read_options(path: Path) -> dict[str, Any]:
+    try:
+        return msgspec.json.decode(read_optional_text(path) or "{}", type=dict[str, Any])
+    except msgspec.DecodeError as error:
+        raise UserError(f"{path} is damaged ({error}); delete it") from error
 
 
 def write_despite_full_disk(path: Path, text: bytes, replace_file: Callable[[Path, list[bytes]], None]) -> None:

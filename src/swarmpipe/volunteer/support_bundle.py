@@ -32,7 +32,8 @@ def write_support_bundle(directory: Path, output_path: Path) -> list[str]:
         raise UserError(f"{output_path} exists; choose another --output")
     summary = {"is_running": files.is_running(), **_describe_machine(directory), **_describe_node(directory)}
     texts = {"summary.json": json.dumps(summary, indent=2, ensure_ascii=False)}
-    for path in (files.settings, files.progress, files.traffic, files.error_log, directory / EVENTS_FILE_NAME):
+    paths = files.settings, files.progress, files.traffic, files.update_notice, files.error_log
+    for path in (*paths, directory / EVENTS_FILE_NAME):
         if path.is_file():
             texts[path.name] = _read_last_lines(path)
     buffer = io.BytesIO()

@@ -1,7 +1,9 @@
-"""Gives the machine's owner precedence: low priority, and no work on battery or under memory pressure."""
+"""Gives the machine's owner precedence: low priority, and no work on battery, under memory pressure or under load."""
 
 import contextlib
+import math
 import sys
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -19,6 +21,10 @@ PRESSURE_DURATION_S = 5.0
 DRAIN_MEMORY_FRACTION = 0.05
 STOP_MEMORY_FRACTION = 0.02
 RESUME_MEMORY_FRACTION = 0.10  # must be available in addition to the memory that the worker released
+LOAD_WINDOW_S = 15.0
+IDLE_DURATION_S = 300.0  # A start downloads the steps that the worker has missed, so a short lull does not repay it.
+MAX_IDLE_CPU_FRACTION = 0.25  # of the machine
+MAX_IDLE_CPU_COUNT = 0.75  # A program with one busy thread counts, however many CPUs the machine has.
 
 
 def lower_priority() -> None:
@@ -50,6 +56,31 @@ def is_on_battery() -> bool:
         read_attribute(supply, "online") in ("1", "2") for supply in supplies if supply not in batteries
     )
     return not is_plugged_in and any(read_attribute(supply, "status") == "Discharging" for supply in batteries)
+
+
+def read_other_cpu_seconds() -> float:
+    """Return the CPU time of all other processes, up to a constant."""
+    times = psutil.cpu_times()
+    return float(times.user + times.system + getattr(times, "nice", 0.0)) - time.process_time()
+
+
+class LoadGuard:
+    """Decides `--only-when-idle` from the samples of read_other_cpu_seconds; no I/O."""
+
+    def __init__(self, cpu_count: int) -> None:
+        self._max_load = min(MAX_IDLE_CPU_COUNT, MAX_IDLE_CPU_FRACTION * cpu_count)
+        self._window_start: tuple[float, float] | None = None  # a time, and the CPU seconds at that time
+        self._busy_time = -math.inf
+
+    def find_suspension(self, cpu_seconds: float, now: float) -> Suspension | None:
+        start_time, start_seconds = self._window_start = self._window_start or (now, cpu_seconds)
+        if now >= start_time + LOAD_WINDOW_S:
+            self._window_start = now, cpu_seconds
+            if cpu_seconds - start_seconds > self._max_load * (now - start_time):
+                self._busy_time = now
+        if now >= self._busy_time + IDLE_DURATION_S:
+            return None
+        return Suspension("drain", f"other programs use the CPU; work resumes {IDLE_DURATION_S / 60:g} minutes later")
 
 
 @dataclass(frozen=True)

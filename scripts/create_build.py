@@ -1,0 +1,76 @@
+"""Creates the build that volunteers of this system install: one archive with an interpreter and the worker.
+
+Usage: python scripts/create_build.py WHEEL OUTPUT_DIRECTORY [--cuda]
+
+The interpreter is conda-forge's, which runs from any directory and needs only glibc 2.17. It needs micromamba on PATH.
+"""
+
+import argparse
+import platform
+import shutil
+import subprocess
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+PYTHON_VERSION = "3.12"
+STANDARD_LIBRARY = "Lib" if sys.platform == "win32" else f"lib/python{PYTHON_VERSION}"
+UNUSED_MODULES = ("config-*", "ensurepip", "idlelib", "lib2to3", "pydoc_data", "test", "tkinter", "turtledemo")
+UNUSED_PATTERNS = [
+    *("conda-meta", "include", "man", "share", "*compiler_compat", "*-conda*", "lib/pkgconfig", "lib/terminfo"),
+    *("lib/*.a", "lib/libpython*.so*", "lib/*tcl*", "lib/libtk*", "lib/tk*", "lib/tdbc*", "lib/thread*", "**/*.pdb"),
+    *(f"{STANDARD_LIBRARY}/{name}" for name in UNUSED_MODULES),
+    *(f"{STANDARD_LIBRARY}/site-packages/{name}" for name in ("pip", "pip-*", "numpy/**/tests")),
+    "**/__pycache__",
+]
+
+
+def delete_path(path: Path) -> None:
+    if path.is_dir() and not path.is_symlink():
+        shutil.rmtree(path)
+    else:
+        path.unlink(missing_ok=True)
+
+
+def create_prefix(prefix: Path, requirement: str) -> None:
+    options = ["--yes", "--quiet", "--always-copy", "--override-channels", "--channel", "conda-forge"]
+    subprocess.run(
+        ["micromamba", "create", *options, "--prefix", prefix, f"python={PYTHON_VERSION}", "pip"], check=True
+    )
+    pip = [prefix / ("python.exe" if sys.platform == "win32" else "bin/python3"), "-I", "-m", "pip"]
+    subprocess.run([*pip, "install", "--quiet", "--no-compile", "--only-binary=:all:", requirement], check=True)
+    subprocess.run([*pip, "uninstall", "--quiet", "--yes", "wheel"], check=True)
+    scripts = [path for path in prefix.glob("bin/*") if path.name not in ("python3", f"python{PYTHON_VERSION}")]
+    for path in [*scripts, *(path for pattern in UNUSED_PATTERNS for path in prefix.glob(pattern))]:
+        delete_path(path)
+    for path in list(prefix.rglob("*")):
+        if not path.exists():  # a link to a deleted file
+            path.unlink()
+
+
+def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
+    member.uid = member.gid = 0
+    member.uname = member.gname = ""
+    return member
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("wheel", type=Path)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--cuda", action="store_true", help="add the extra `cuda`, for `--device cuda`")
+    arguments = parser.parse_args()
+    platform_name = f"{platform.system()}-{platform.machine()}".lower() + ("-cuda" if arguments.cuda else "")
+    path = arguments.output_directory / f"swarmpipe-{arguments.wheel.name.split('-')[1]}-{platform_name}.tar.gz"
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory() as directory:
+        create_prefix(prefix := Path(directory, "prefix"), f"{arguments.wheel.resolve()}{'[cuda]' * arguments.cuda}")
+        (prefix / "platform").write_text(platform_name)
+        with tarfile.open(path, "w:gz", compresslevel=6) as archive:
+            archive.add(prefix, ".", filter=remove_owner)
+    print(path)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,158 @@
+"""Answers a volunteer's requests about their whole account: its machines, its pay and its public name."""
+
+import functools
+from collections import Counter
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from swarmpipe.coordinator.process import Coordinator
+from swarmpipe.operations.payouts import get_payee, read_rows
+from swarmpipe.operations.volunteer_messages import AccountAction, AccountSummary, MachineRow, ManageAccount
+from swarmpipe.operations.volunteer_service import FORWARDING_TIMEOUT_S
+from swarmpipe.protocol.account_names import (
+    MAX_ACCOUNT_LENGTH,
+    canonicalize_account_name,
+    clean_account_name,
+    find_account_name_rejection,
+)
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.reports.payout_files import format_amount
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.messages import ReplicaStatus
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.coalescing import CoalescedCall
+from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.tasks import complete_despite_cancellation
+from swarmpipe.transport.endpoint import Connection
+
+MAX_LISTED_MACHINE_COUNT = 200
+MAX_NAME_COUNT = 16  # of one account and leader, so that it cannot fill the log
+MAX_REMOVAL_COUNT = 100  # of one account; each allows another admission, which the log keeps for ever
+
+
+class AccountService:
+    def __init__(self, coordinator: Coordinator, read_state: Callable[[], Awaitable[RunState]]) -> None:
+        """read_state returns once the coordinator has applied every committed entry."""
+        self._coordinator = coordinator
+        self._read_state = read_state
+        self._name_counts: Counter[str] = Counter()  # by canonical account name
+        self._payout_count = 0
+        self._payments: dict[str, tuple[int, str]] = {}  # by payee: paid_credit and paid_amount
+        self._payment_read = CoalescedCall(self._read_payments)
+        coordinator.endpoint.register(ManageAccount, self._handle_request, ["anonymous", "coordinator"])
+
+    async def _handle_request(self, connection: Connection, request: ManageAccount) -> AccountSummary:
+        coordinator, state = self._coordinator, await self._read_state()
+        try:
+            account, action = _authenticate_request(state, request)
+            propose = functools.partial(self._propose_action, account, action)
+            if propose():
+                contacts, index = coordinator.lab.description.coordinators, state.leader_index
+                if connection.peer.role == "anonymous" and index != coordinator.index and index in range(len(contacts)):
+                    leader = contacts[index]
+                    return await coordinator.endpoint.call(leader, request, AccountSummary, FORWARDING_TIMEOUT_S)
+                if not coordinator.is_leader:
+                    raise UnavailableError(f"coordinator {coordinator.index} is not the leader")
+                self._name_counts[canonicalize_account_name(account)] += bool(action.public_name)
+                # The requester may disconnect, which must not cancel the append between the log and the state.
+                await complete_despite_cancellation(coordinator.log.append(propose))
+        except UserError as error:
+            return AccountSummary(rejection=str(error))
+        await self._payment_read.request_call()
+        return self._summarize_account(account)
+
+    def _propose_action(self, account: str, action: AccountAction) -> entries.Proposal | None:
+        """Return None if the log already has the action. Raises UserError if the action is refused."""
+        state = self._coordinator.state
+        if (node_id := action.removed_node_id) is not None:
+            node_ids = state.accounts.get_account(account).node_ids
+            if node_id not in node_ids:
+                raise UserError(f"account {account!r} has no node {node_id}; `swarmpipe volunteer machines` lists them")
+            if node_id in state.removed_node_ids:
+                return None
+            if node_id in self._list_replicas():
+                raise UserError(f"node {node_id} is connected; stop it first with `swarmpipe volunteer drain`")
+            if check_count := len(state.ledger.read_balance(node_id).open_checks):
+                raise UserError(
+                    f"node {node_id} has {check_count} open checks; start it again, so that it answers them"
+                )
+            if len(state.removed_node_ids.intersection(node_ids)) >= MAX_REMOVAL_COUNT:
+                raise UserError(f"an account can remove {MAX_REMOVAL_COUNT} machines; this one stops counting in a day")
+            return entries.NodeRemoved(node_id), []
+        if action.public_name is None or (name := clean_account_name(action.public_name)) == _get_public_name(
+            state, account
+        ):
+            return None
+        if name and find_account_name_rejection(name):
+            raise UserError(f"a public name has at most {MAX_ACCOUNT_LENGTH} printable characters")
+        if name and self._name_counts[canonicalize_account_name(account)] >= MAX_NAME_COUNT:
+            raise UserError(
+                f"account {account!r} has chosen {MAX_NAME_COUNT} public names; ask the operator for another"
+            )
+        return entries.PublicNameChanged(account, name), []
+
+    def _list_replicas(self) -> dict[int, ReplicaStatus]:
+        statuses = self._coordinator.stage_statuses.values()
+        return {replica.contact.node_id: replica for status in statuses for replica in status.replicas}
+
+    async def _read_payments(self) -> None:
+        archive, payouts = self._coordinator.replica.archive, self._coordinator.state.ledger.payouts.items
+        if (payout_count := len(payouts)) != self._payout_count:
+            payout, rows = payouts[-1].payout, await archive.run_in_thread(read_rows, archive, payouts[-1])
+            self._payout_count, self._payments = payout_count, {}
+            for row in rows:
+                amount = format_amount(row.total_amount, payout.decimal_count)
+                self._payments[row.account] = row.total_credit, f"{amount} {payout.currency}"
+
+    def _summarize_account(self, name: str) -> AccountSummary:
+        state, replicas = self._coordinator.state, self._list_replicas()
+        account, active_ids = state.accounts.get_account(name), set(state.list_active_ids(name))
+        node_ids = sorted(account.node_ids, key=lambda node_id: (node_id not in active_ids, -node_id))
+        paid_credit, paid_amount = self._payments.get(get_payee(state, name), (0, ""))
+        return AccountSummary(
+            account=state.accounts.resolve_name(name),
+            public_name=_get_public_name(state, name),
+            step=state.step,
+            max_node_count=account.max_node_count,
+            active_count=len(active_ids),
+            credit=msgspec.structs.asdict(account.credit),
+            paid_credit=paid_credit,
+            paid_amount=paid_amount,
+            machines=[
+                MachineRow(
+                    node_id,
+                    replica.condition if (replica := replicas.get(node_id)) else _describe_absence(state, node_id),
+                    replica.release if replica else "",
+                    node_id in active_ids,
+                    state.ledger.read_balance(node_id).last_work_step,
+                    state.ledger.get_credit(node_id),
+                )
+                for node_id in node_ids[:MAX_LISTED_MACHINE_COUNT]
+            ],
+        )
+
+
+def _get_public_name(state: RunState, account: str) -> str:
+    return state.accounts.public_names.get(state.accounts.resolve_name(account), "")
+
+
+def _describe_absence(state: RunState, node_id: int) -> str:
+    if state.is_convicted(node_id):
+        return "flagged"
+    return "removed" if node_id in state.removed_node_ids else "revoked" if state.is_revoked(node_id) else "offline"
+
+
+def _authenticate_request(state: RunState, request: ManageAccount) -> tuple[str, AccountAction]:
+    """Return the account that request may act for. A retired node may have changed owner, so it can change nothing."""
+    if request.token:
+        invite = state.invites.get(hash_bytes(request.token))
+        if invite is None or invite.invite_id in state.revoked_invite_ids:
+            raise UserError("the invite is unknown or was revoked; ask the operator for a new one")
+        return invite.account, request.statement.read(AccountAction)
+    if (node := state.nodes.get(request.statement.signer_id)) is None:
+        raise UnavailableError(f"node {request.statement.signer_id} is not in this coordinator's log")
+    action = request.statement.verify(AccountAction, node.public_key)
+    if state.is_retired(node.node_id) and action not in (AccountAction(), AccountAction(node.node_id)):
+        raise UserError(f"node {node.node_id} was removed or revoked; use another machine of the account, or --invite")
+    return node.account, action

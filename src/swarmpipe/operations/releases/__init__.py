@@ -1,0 +1,1 @@
+"""Signs and publishes the builds that volunteers install."""

@@ -1,0 +1,35 @@
+"""The published releases in the store. The one with the highest serial is served."""
+
+import msgspec
+
+from swarmpipe.protocol.encoding import decode
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.store.base import Store
+
+RELEASES_PREFIX = "releases/"
+INDEX_PREFIX = f"{RELEASES_PREFIX}indices/"
+
+
+class ReleaseIndex(msgspec.Struct, frozen=True):
+    """It is stored after its builds."""
+
+    serial: int  # the version of its TUF metadata
+    version: str
+    small_files: dict[str, bytes]  # the metadata and the installers, by name
+    build_names: list[str]  # Each starts with the hash of its content.
+
+
+def get_index_key(serial: int) -> str:
+    return f"{INDEX_PREFIX}{serial:016d}"
+
+
+def get_build_key(name: str) -> str:
+    return f"{RELEASES_PREFIX}builds/{name}"
+
+
+async def fetch_latest_index(store: Store, known: ReleaseIndex | None = None) -> ReleaseIndex | None:
+    if not (keys := await store.list_keys(INDEX_PREFIX, get_index_key(known.serial) if known else "")):
+        return known
+    if (data := await store.get(keys[-1])) is None:
+        raise UnavailableError(f"the store lacks {keys[-1]}")
+    return decode(data, ReleaseIndex)

@@ -1,0 +1,121 @@
+const WORKER_INTERVAL_MS = 1000;
+const ACCOUNT_INTERVAL_MS = 15000;
+
+const getElement = (id) => document.getElementById(id);
+const formatCount = (count) => count.toLocaleString("en-US");
+let worker = null;
+let account = null;
+
+function setTexts(texts) {
+  for (const [id, text] of Object.entries(texts)) {
+    if (getElement(id).textContent !== text) getElement(id).textContent = text; // An assignment ends a selection.
+  }
+}
+
+function formatBytes(count) {
+  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, count)) / 3));
+  return `${(count / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
+}
+
+async function callServer(path, body) {
+  const headers = { Authorization: `Bearer ${location.hash.slice(1)}` };
+  const response = await fetch(path, body ? { method: "POST", headers, body: JSON.stringify(body) } : { headers }).catch(() => {
+    throw new Error("This page is closed; run `swarmpipe volunteer open` again");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+function fillForm(form, values) {
+  for (const input of form.querySelectorAll("input")) {
+    if (input.type === "checkbox") input.checked = Boolean(values[input.name]);
+    else input.value = values[input.name] ?? "";
+  }
+  form.querySelector("button").disabled = false;
+}
+
+function showWorker(status) {
+  if (!worker) fillForm(getElement("caps"), status.options);
+  worker = status;
+  const cap = status.options.monthly_traffic_gb;
+  const details = [
+    status.release && `release ${status.release}`,
+    status.node_id && `node ${status.node_id}, stage ${status.stage_index}`,
+    status.step >= 0 && `step ${formatCount(status.step)}`,
+    `${formatCount(status.hop_count)} hops since it started`,
+    `${status.open_audit_count} audits open`,
+  ];
+  setTexts({
+    state: status.state.replace("_", " "),
+    activity: status.is_running ? (status.activity === status.state ? "" : status.activity) : `Last state: ${status.activity}`,
+    details: details.filter(Boolean).join(" · "),
+    "update-notice": status.update_notice && `Updates: ${status.update_notice}`,
+    pause: status.is_paused ? "Resume" : "Pause",
+    traffic: formatBytes(status.month_traffic_bytes),
+    "traffic-note": cap ? `of ${formatBytes(cap * 1e9)}, on this machine` : "on this machine, without a cap",
+  });
+  getElement("pause").disabled = false;
+}
+
+function createMachineRow({ node_id: nodeId, state, release, credit, is_counted: isCounted }) {
+  const row = document.createElement("tr");
+  const counts = [credit.final, credit.pending, credit.held, credit.void].map(formatCount);
+  const name = nodeId === worker?.node_id ? `${nodeId} (this one)` : nodeId;
+  const checks = state === "offline" && credit.open_audit_count ? `, with ${credit.open_audit_count} open checks` : "";
+  for (const text of [name, state + checks, release, ...counts, ""]) row.insertCell().textContent = text;
+  if (state === "offline" && isCounted && !checks) {
+    const button = Object.assign(document.createElement("button"), { textContent: "Remove" });
+    button.addEventListener("click", () => {
+      if (!confirm(`Node ${nodeId} can never work again. Its credit stays. Remove it?`)) return;
+      reportAction("machines-result", `Node ${nodeId} is removed.`, () => loadAccount({ removed_node_id: nodeId }));
+    });
+    row.lastChild.append(button);
+  }
+  return row;
+}
+
+async function loadAccount(action = {}) {
+  const summary = await callServer("account", action);
+  if (!account) fillForm(getElement("listing"), summary);
+  account = summary;
+  const { final, pending, held, compensation } = summary.credit;
+  setTexts({
+    "account-name": summary.account,
+    final: formatCount(final),
+    "final-note": compensation ? `and ${formatCount(compensation)} in compensation` : "of all your machines",
+    pending: formatCount(pending),
+    held: held ? `${formatCount(held)} held until a machine answers its checks` : "none is held",
+    paid: summary.paid_amount || "nothing yet",
+    "paid-note": summary.paid_amount ? `for ${formatCount(summary.paid_credit)} credits` : "",
+    "machine-count": `${summary.active_count}${summary.max_node_count ? ` of ${formatCount(summary.max_node_count)}` : ""} active`,
+  });
+  getElement("machines").replaceChildren(...summary.machines.map(createMachineRow));
+}
+
+async function reportAction(resultId, successText, runAction) {
+  const errorText = await runAction().then(() => "", (error) => error.message);
+  getElement(resultId).className = errorText ? "error" : "muted";
+  setTexts({ [resultId]: errorText || successText });
+}
+
+async function pollForever(errorId, intervalMs, load) {
+  await reportAction(errorId, "", load);
+  setTimeout(pollForever, intervalMs, errorId, intervalMs, load);
+}
+
+function handleForm(id, successText, saveValues) {
+  getElement(id).addEventListener("submit", (event) => {
+    event.preventDefault();
+    const inputs = [...event.target.querySelectorAll("input")];
+    const values = inputs.map((input) => [input.name, input.type === "checkbox" ? input.checked : input.value]);
+    reportAction(`${id}-result`, successText, () => saveValues(Object.fromEntries(values)));
+  });
+}
+
+getElement("pause").addEventListener("click", () =>
+  reportAction("worker-error", "", async () => showWorker(await callServer("pause", { is_paused: !worker.is_paused }))));
+handleForm("caps", "Saved. A running worker saves its work, and restarts with the new caps.", async (values) =>
+  showWorker(await callServer("caps", values)));
+handleForm("listing", "Saved. With an empty name, you are not listed.", loadAccount);
+await pollForever("worker-error", WORKER_INTERVAL_MS, async () => showWorker(await callServer("worker")));
+pollForever("account-error", ACCOUNT_INTERVAL_MS, () => loadAccount());

@@ -1,0 +1,99 @@
+"""`join --auto-update` against a real coordinator without training. The new builds are shell scripts."""
+
+import json
+import signal
+
+import pytest
+
+from swarmpipe.protocol import versions
+from swarmpipe.transport import stream
+from swarmpipe.volunteer import launcher
+from tests.cli.commands import run_command
+from tests.cli.deployment import Deployment
+from tests.volunteer.releases import ReleaseServer
+
+
+@pytest.fixture
+def server(tmp_path):
+    with ReleaseServer(tmp_path) as server:
+        yield server
+
+
+@pytest.fixture
+def run(tmp_path, dataset, server):
+    with Deployment(tmp_path, dataset) as run:
+        run.start_without_referee("coordinator-0", "relay-0")
+        run.invite = run.create_invite("ada")
+        yield run
+        run.check_logs(run.invite)
+
+
+def shorten_check_intervals():
+    launcher.CHECK_INTERVAL_S = launcher.OUTDATED_CHECK_INTERVAL_S = 0.5
+
+
+def raise_wire_version():
+    for module in (versions, stream):
+        module.WIRE_VERSION = module.MIN_WIRE_VERSION = 1000
+
+
+def start_worker(run, server, name):
+    options = "--no-port-mapping", "--auto-update", server.root_path
+    run.start_worker(name, run.invite, *options, prepare=shorten_check_intervals)
+
+
+def list_starts(run, name):
+    return path.read_text().split() if (path := run.directory / name / "starts").exists() else []
+
+
+def get_worker(run, name):
+    return json.loads(run_command("volunteer", "status", "--json", "--directory", run.directory / name))
+
+
+def test_worker_returns_from_a_crashing_build_and_keeps_a_working_one(run, server):
+    start_worker(run, server, "ada")
+    run.wait_for_progress("ada", "cannot get the release")
+    run.wait_for_progress("ada", "waiting for enough workers")
+    first_status, program = get_worker(run, "ada"), run.directory / "ada/program"
+    server.publish_release("100.0", worker='echo "$version" >>"$directory/starts"; exit 3')
+    run.wait_for_progress("ada", f"exited with status 3 before its first hop; returned to {first_status['release']}")
+    run.wait_until(lambda: get_worker(run, "ada")["state"] == "waiting")
+    assert get_worker(run, "ada")["node_id"] == first_status["node_id"] and not (program / "current").exists()
+
+    for version in ("101.0", "102.0", "103.0"):
+        server.publish_release(version)
+        run.wait_until(lambda: (program / "current").exists() and (program / "current").read_text() == version)  # noqa: B023
+    assert run.stop_process("ada", signal.SIGTERM) == 0
+    assert list_starts(run, "ada") == ["100.0", "101.0", "102.0", "103.0"]
+    assert sorted(path.name for path in (program / "builds").iterdir()) == ["102.0", "103.0"]
+
+
+def test_worker_that_the_lab_refuses_does_not_wait_for_the_step(run, server):
+    server.publish_release("100.0", "--at-step=500", "--spread-minutes=600")
+    start_worker(run, server, "member")
+    run.wait_for_progress("member", "release 100.0 is ready")
+    run.wait_for_progress("member", "waiting for enough workers")
+    assert not list_starts(run, "member")
+
+    run.stop_process("coordinator-0")
+    run.start_command("coordinator-0", "coordinator", run.lab / "coordinator-0", prepare=raise_wire_version)
+    run.wait_until(lambda: list_starts(run, "member") == ["100.0"])
+
+    server.publish_release("0.1")
+    start_worker(run, server, "newcomer")
+    run.wait_until(lambda: "swarmpipe: error" in run.read_log("newcomer"))
+    assert get_worker(run, "newcomer")["is_outdated"]
+    server.publish_release("100.1", "--at-step=500")
+    run.wait_until(lambda: list_starts(run, "newcomer") == ["100.1"])
+    assert [run.stop_process(name, signal.SIGTERM) for name in ("member", "newcomer")] == [0, 0]
+
+
+def test_worker_drains_on_request_and_does_not_outlast_its_launcher(run, server):
+    start_worker(run, server, "ada")
+    run.wait_for_progress("ada", "waiting for enough workers")
+    run_command("volunteer", "drain", "--directory", run.directory / "ada")
+    assert run.wait_for_exit("ada") == 0
+    start_worker(run, server, "ada")
+    run.wait_until(lambda: get_worker(run, "ada")["state"] == "waiting")
+    run.processes["ada"].kill()
+    run.wait_until(lambda: not get_worker(run, "ada")["is_running"])

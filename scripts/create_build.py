@@ -1,6 +1,6 @@
 """Creates the build that volunteers of this system install: one archive with an interpreter and the worker.
 
-Usage: python scripts/create_build.py WHEEL OUTPUT_DIRECTORY [--cuda]
+Usage: python scripts/create_build.py WHEEL OUTPUT_DIRECTORY
 
 The interpreter is conda-forge's, which runs from any directory and needs only glibc 2.17. It needs micromamba on PATH.
 """
@@ -33,13 +33,13 @@ def delete_path(path: Path) -> None:
         path.unlink(missing_ok=True)
 
 
-def create_prefix(prefix: Path, requirement: str) -> None:
+def create_prefix(prefix: Path, wheel: Path) -> None:
     options = ["--yes", "--quiet", "--always-copy", "--override-channels", "--channel", "conda-forge"]
     subprocess.run(
         ["micromamba", "create", *options, "--prefix", prefix, f"python={PYTHON_VERSION}", "pip"], check=True
     )
     pip = [prefix / ("python.exe" if sys.platform == "win32" else "bin/python3"), "-I", "-m", "pip"]
-    subprocess.run([*pip, "install", "--quiet", "--no-compile", "--only-binary=:all:", requirement], check=True)
+    subprocess.run([*pip, "install", "--quiet", "--no-compile", "--only-binary=:all:", wheel], check=True)
     subprocess.run([*pip, "uninstall", "--quiet", "--yes", "wheel"], check=True)
     scripts = [path for path in prefix.glob("bin/*") if path.name not in ("python3", f"python{PYTHON_VERSION}")]
     for path in [*scripts, *(path for pattern in UNUSED_PATTERNS for path in prefix.glob(pattern))]:
@@ -59,14 +59,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("wheel", type=Path)
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument("--cuda", action="store_true", help="add the extra `cuda`, for `--device cuda`")
     arguments = parser.parse_args()
-    platform_name = f"{platform.system()}-{platform.machine()}".lower() + ("-cuda" if arguments.cuda else "")
+    platform_name = f"{platform.system()}-{platform.machine()}".lower()
     path = arguments.output_directory / f"swarmpipe-{arguments.wheel.name.split('-')[1]}-{platform_name}.tar.gz"
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory() as directory:
-        create_prefix(prefix := Path(directory, "prefix"), f"{arguments.wheel.resolve()}{'[cuda]' * arguments.cuda}")
-        (prefix / "platform").write_text(platform_name)
+        create_prefix(prefix := Path(directory, "prefix"), arguments.wheel.resolve())
         with tarfile.open(path, "w:gz", compresslevel=6) as archive:
             archive.add(prefix, ".", filter=remove_owner)
     print(path)

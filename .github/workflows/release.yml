@@ -25,10 +25,15 @@ jobs:
           python-version: "3.12"
       - run: python -m pip install "cibuildwheel>=3,<5"
       - run: python -m cibuildwheel --output-dir dist
+      - uses: mamba-org/setup-micromamba@v2
+        with:
+          micromamba-binary-path: ${{ runner.temp }}/bin/micromamba${{ runner.os == 'Windows' && '.exe' || '' }}
+      - run: python scripts/create_build.py dist/*.whl dist
+        shell: bash
       - uses: actions/upload-artifact@v4
         with:
           name: ${{ matrix.os }}
-          path: dist/*.whl
+          path: dist/*
 
   release:
     if: github.ref_type == 'tag'
@@ -41,6 +46,6 @@ jobs:
         with:
           path: dist
           merge-multiple: true
-      - run: gh release create "$GITHUB_REF_NAME" dist/*.whl --repo "$GITHUB_REPOSITORY" --draft --verify-tag
+      - run: gh release create "$GITHUB_REF_NAME" dist/* --repo "$GITHUB_REPOSITORY" --draft --verify-tag
         env:
           GH_TOKEN: ${{ github.token }}

@@ -28,12 +28,11 @@ run) {worker} ;;
 esac
 """
     directory.mkdir(exist_ok=True)
-    path = directory / f"swarmpipe-{version}-{get_platform('cpu')}.tar.gz"
+    path = directory / f"swarmpipe-{version}-{get_platform()}.tar.gz"
     with tarfile.open(path, "w:gz") as archive:
-        for name, text in {"bin/python3": script, "platform": get_platform("cpu")}.items():
-            member = tarfile.TarInfo(name)
-            member.size, member.mode = len(text), 0o755
-            archive.addfile(member, io.BytesIO(text.encode()))
+        member = tarfile.TarInfo("bin/python3")
+        member.size, member.mode = len(script), 0o755
+        archive.addfile(member, io.BytesIO(script.encode()))
     return path
 
 

@@ -68,8 +68,7 @@ def test_directory_and_foreground(server, is_joined):
     assert read_arguments(server) == ["join", "--directory", str(directory), "INVITE"]
 
 
-def test_altered_or_missing_build_installs_nothing(server):
-    assert "has no build for" in run_installer(server, "INVITE", "--auto-update", "--device", "cuda").stderr
+def test_altered_build_installs_nothing(server):
     (path,) = server.signed_directory.glob("*.tar.gz")
     path.write_bytes(path.read_bytes() + b"\0")
     result = run_installer(server, "INVITE", "--auto-update")

@@ -22,8 +22,8 @@ def server(tmp_path):
         yield server
 
 
-def stage_release(server, device="cpu"):
-    return BuildDirectory(server.directory / "worker", server.root_path, device).stage_release(RUNNING)
+def stage_release(server):
+    return BuildDirectory(server.directory / "worker", server.root_path).stage_release(RUNNING)
 
 
 def assert_refused(server, pattern):
@@ -46,8 +46,12 @@ def test_only_a_higher_version_is_staged(server):
     terms = stage_release(server)
     assert (terms.version, terms.at_step, terms.spread_s) == ("1.10", 70, 120)
     assert [path.name for path in server.directory.glob("worker/program/builds/*")] == ["1.10"]
-    with pytest.raises(UserError, match=r"has no build for .*-cuda"):
-        stage_release(server, "cuda")
+
+
+def test_release_without_a_build_for_this_system_is_reported(server, monkeypatch):
+    server.publish_release("2.0")
+    monkeypatch.setattr("platform.machine", lambda: "other")
+    assert_refused(server, "has no build for .*-other")
 
 
 @pytest.mark.parametrize(

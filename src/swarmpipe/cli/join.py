@@ -218,7 +218,7 @@ def start_worker(arguments: argparse.Namespace) -> int | None:
     from swarmpipe.volunteer.launcher import run_launcher
 
     options = encode_options(arguments, invite=format_invite(read_invite(arguments.invite)))
-    return run_launcher(arguments.directory, Path(arguments.auto_update), arguments.device, options)
+    return run_launcher(arguments.directory, Path(arguments.auto_update), options)
 
 
 def run_worker(arguments: argparse.Namespace, launcher: "LauncherInput | None" = None) -> None:

@@ -42,9 +42,9 @@ def get_own_build() -> Build:
     return Build(get_package_version("swarmpipe"), Path(sys.executable))
 
 
-def get_platform(device: str) -> str:
+def get_platform() -> str:
     """The installers and scripts/create_build.py derive the same name."""
-    return f"{platform.system()}-{platform.machine()}".lower() + ("" if device == "cpu" else "-cuda")
+    return f"{platform.system()}-{platform.machine()}".lower()
 
 
 def read_root(path: Path) -> tuple[bytes, str]:
@@ -57,10 +57,10 @@ def read_root(path: Path) -> tuple[bytes, str]:
 
 
 class BuildDirectory:
-    def __init__(self, worker_directory: Path, root_path: Path, device: str) -> None:
+    def __init__(self, worker_directory: Path, root_path: Path) -> None:
         self.path = worker_directory.absolute() / "program"
         self._root, self._url = read_root(root_path)
-        self._platform = get_platform(device)
+        self._platform = get_platform()
         self._tested_version = ""
 
     def get_build(self, version: str) -> Build:

@@ -31,9 +31,9 @@ OUTDATED_CHECK_INTERVAL_S = 15.0
 FAILED_BUILD_DELAY_S = 6 * 3600.0  # Each attempt costs a drain.
 
 
-def run_launcher(directory: Path, root_path: Path, device: str, options: bytes) -> int:
+def run_launcher(directory: Path, root_path: Path, options: bytes) -> int:
     """Return the exit status. options are those of `join`, as JSON."""
-    builds = BuildDirectory(directory, root_path, device)
+    builds = BuildDirectory(directory, root_path)
     if (current := builds.get_current()) != get_own_build():  # so that a release can also fix the launcher
         command = current.get_command(*sys.argv[1:])
         if sys.platform == "win32":

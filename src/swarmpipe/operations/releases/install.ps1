@@ -16,7 +16,6 @@ while ($answer -notin 'y', 'yes', 'n', 'no') {
 $options = @($words | Where-Object { $_ -notin '--auto-update', '--no-auto-update', '--foreground' })
 
 $platform = 'windows-' + $env:PROCESSOR_ARCHITECTURE.ToLower()
-if (($words -join ' ') -match '--device[ =]cuda') { $platform += '-cuda' }
 $digest = ($digests -split ' ' | Where-Object { $_ -like "$platform=*" }) -replace '.*='
 if (-not $digest) { throw "release $version has no build for $platform; tell the run's operator" }
 
@@ -24,7 +23,7 @@ $directory = if ($env:SWARMPIPE_DIRECTORY) { $env:SWARMPIPE_DIRECTORY } else { J
 $directory = (New-Item -ItemType Directory -Force -Path $directory).FullName
 $program = Join-Path $directory 'program'
 $build = Join-Path $program "builds\$version"
-if ((Get-Content -LiteralPath "$build\platform" -ErrorAction Ignore) -ne $platform) {  # A running worker may be using it.
+if (-not (Test-Path -LiteralPath "$build\python.exe")) {  # A running worker may be using it.
     $partial = (New-Item -ItemType Directory -Path "$program\builds\partial-$(Get-Random)\build").Parent.FullName
     try {
         Write-Host "Downloading swarmpipe $version for $platform"

@@ -67,17 +67,16 @@ main() {
     [ $# -gt 0 ] || [ -n "${SWARMPIPE_INVITE:-}" ] || exit_with_error "give your invite as the first argument"
     for word do
         shift
-        case $previous=$word in
-            --directory=*) directory=$word ;;
-            *=--directory=*) directory=${word#*=} ;;
-            *=--directory) ;;
-            *=--auto-update) updates=yes ;;
-            *=--no-auto-update) updates=no ;;
-            *=--foreground) is_foreground=yes ;;
-            --device=cuda* | *=--device=cuda*) platform=$platform-cuda && set -- "$@" "$word" ;;
+        [ "$previous" != --directory ] || word=--directory=$word
+        case $word in
+            --directory=*) directory=${word#*=} ;;
+            --directory) ;;
+            --auto-update) updates=yes ;;
+            --no-auto-update) updates=no ;;
+            --foreground) is_foreground=yes ;;
             *) set -- "$@" "$word" ;;
         esac
-        case $word in --directory | --device) previous=$word ;; *) previous='' ;; esac
+        previous=$word
     done
     [ -n "$updates" ] || ask_for_consent
 
@@ -86,7 +85,7 @@ main() {
     program=$directory/program
     build=$program/builds/$version
     # A running worker may be using this build.
-    [ "$(cat "$build/platform" 2>/dev/null)" = "$platform" ] || download_build
+    [ -x "$build/bin/python3" ] || download_build
     "$build/bin/python3" -I -m swarmpipe volunteer self-test --directory "$directory" >/dev/null ||
         exit_with_error "the build does not work on this machine"
     : >"$build/installed"

@@ -99,11 +99,12 @@ def test_control_overtakes_in_the_middle_of_a_frame(monkeypatch, is_shaped):
     assert simulation.completions["large"] == pytest.approx(1.037, rel=0.003)
 
 
-# Of every 9 bytes, the highest priority sends 4, URGENT_FETCH 2 and BULK 3. While averaging waits, BULK sends 1 of 17.
+# URGENT_FETCH and BULK send 1 of every 3 bytes. While AVERAGING or URGENT_FETCH waits, BULK sends 1 of 17.
 @pytest.mark.parametrize(
     "expected",
     [
-        {"CONTROL": 1, "URGENT_TENSOR": 3.25, "BULK": 4, "URGENT_FETCH": 4.25, "TENSOR": 5, "IDLE": 6},
+        {"CONTROL": 1, "URGENT_TENSOR": 2.5, "BULK": 4, "TENSOR": 4, "IDLE": 5},
+        {"CONTROL": 1, "URGENT_TENSOR": 2.6, "URGENT_FETCH": 3.39, "TENSOR": 4.52, "BULK": 5, "IDLE": 6},
         {"CONTROL": 1, "URGENT_TENSOR": 2.6, "URGENT_FETCH": 4.19, "AVERAGING": 4.19, "TENSOR": 5.69, "BULK": 6},
     ],
 )

@@ -10,6 +10,7 @@ import asyncio
 import math
 import time
 from collections import deque
+from collections.abc import Sequence, Sized
 
 from swarmpipe.transport.frames import MAX_FRAGMENT_BYTES, Priority, Signal, encode_fragment, encode_signal
 from swarmpipe.transport.link import Link, convert_mbps, get_wire_size
@@ -32,12 +33,13 @@ MIN_RATE_ESTIMATE = 1e5
 # Averaging can fill the uplink for minutes, and these would time out behind it; journal/real-20b-swarm.md.
 SHARING_PRIORITIES = (Priority.URGENT_FETCH, Priority.BULK)
 SHARE = 1 / 2
-BULK_SHARE_DURING_AVERAGING = 1 / 16  # a step waits for averaging, and not for audits or joiners; journal/save-time.md
+BULK_SHARE_DURING_AVERAGING = 1 / 16  # A step waits for tiles and their evidence, not audits; journal/save-time.md.
 
 
-def get_share(priority: int, is_averaging: bool) -> float:
+def get_share(priority: int, queues: Sequence[Sized]) -> float:
     """Return the bytes that a waiting frame of SHARING_PRIORITIES may send for each byte of a higher priority."""
-    return BULK_SHARE_DURING_AVERAGING if is_averaging and priority == Priority.BULK else SHARE
+    is_saving = queues[Priority.AVERAGING] or queues[Priority.URGENT_FETCH]
+    return BULK_SHARE_DURING_AVERAGING if is_saving and priority == Priority.BULK else SHARE
 
 
 class Outbox:
@@ -311,7 +313,7 @@ class Scheduler:
             if priority == sharing:
                 self._credits[sharing] = max(credit - byte_count, -max(byte_count, MAX_FRAGMENT_BYTES))
             elif Priority.CONTROL < priority < sharing and self._queues[sharing]:
-                self._credits[sharing] += get_share(sharing, bool(self._queues[Priority.AVERAGING])) * byte_count
+                self._credits[sharing] += get_share(sharing, self._queues) * byte_count
 
     def _write_records(self, outbox: Outbox, ciphertext: bytes) -> None:
         self.written_bytes += len(ciphertext)

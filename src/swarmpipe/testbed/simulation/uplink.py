@@ -87,7 +87,7 @@ class SharedUplink(Uplink):
             elif queue and priority == Priority.TENSOR and list(weights) == [Priority.URGENT_FETCH]:
                 weights[priority] = SHARE
             elif queue and priority in SHARING_PRIORITIES:
-                weights[priority] = sum(weights.values()) * get_share(priority, bool(self._queues[Priority.AVERAGING]))
+                weights[priority] = sum(weights.values()) * get_share(priority, self._queues)
         self._rates = {priority: weight / sum(weights.values()) for priority, weight in weights.items()}
         if self._timer:
             self._timer.cancel()

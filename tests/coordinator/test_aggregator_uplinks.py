@@ -1,12 +1,15 @@
+from collections import Counter
+
 import msgspec
 import pytest
 
+from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.session_messages import Heartbeat, PipelineReport
-from tests.coordinator.scripted_stage import ScriptedStage
+from tests.coordinator.scripted_stage import LAYOUT, ScriptedStage
 
 
-def report_upload_rate(member, upload_rate):
-    heartbeat, report = type(member).create_heartbeat, PipelineReport(upload_rate=upload_rate)
+def report_upload_rate(member, upload_rate, hop_share=0.0):
+    heartbeat, report = type(member).create_heartbeat, PipelineReport(upload_rate=upload_rate, hop_share=hop_share)
     member.create_heartbeat = lambda: msgspec.structs.replace(heartbeat(member), pipeline=report)
 
 
@@ -51,3 +54,44 @@ def test_report_of_a_slow_uplink_does_not_excuse_a_contributor_that_delivers_not
     stage.members[100].contributes_to = lambda aggregator_id: aggregator_id == 100
     stage.save_steps(8)
     assert (100, "contributing") in stage.list_offenses()
+
+
+def list_load_shares(record):
+    loads = Counter()
+    for tile, item in zip(LAYOUT.tiles, record.tiles, strict=True):
+        loads[item.aggregator_id] += tile.size / LAYOUT.parameter_count
+    return loads
+
+
+@pytest.mark.parametrize(
+    ("member_count", "rate", "expected_share"), [(4, 1.5e4, 1 / 3), (8, 1e15, 2 / 9), (3, 1e15, 0.4)]
+)
+def test_faster_uplink_aggregates_more_within_a_bound(member_count, rate, expected_share):
+    stage = ScriptedStage(member_count)
+    for node_id, member in stage.members.items():
+        report_upload_rate(member, rate if node_id == 100 else 1e4)
+    records = stage.save_steps(4)
+    assert list_load_shares(records[-1])[100] == pytest.approx(expected_share, abs=0.04)
+    assert list_load_shares(records[-1]) == list_load_shares(records[1])
+
+
+@pytest.mark.parametrize(
+    ("typical_rate", "rate", "hop_share", "expected_ratios"),
+    [
+        (1e4, 5e3, 0.25, {100: 0.474}),
+        (1e4, 5e3, 0.625, {100: 0.211}),
+        (1e4, 1, 0.25, {100: 0.125}),
+        (1e4, 1e4, 1.0, {}),  # It has the most hops, which need the most bits.
+        (1e4, 0, 0.25, {}),
+        (1e8, 1e7, 0.25, {}),
+    ],
+)
+def test_thin_uplink_sends_the_bits_that_its_hops_leave_room_for(typical_rate, rate, hop_share, expected_ratios):
+    stage = ScriptedStage()
+    for node_id, member in stage.members.items():
+        report_upload_rate(member, *((rate, hop_share) if node_id == 100 else (typical_rate, 0.25)))
+    stage.save_steps(2)
+    stage.prepare_record()
+    plan = stage.supervisor.round.plan
+    assert plan.bit_ratios == pytest.approx(expected_ratios, abs=0.001)
+    assert plan.schedule.contribution_s <= max(0.12, 1.2 * get_contribution_size(LAYOUT) / typical_rate)

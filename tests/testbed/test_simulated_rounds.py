@@ -3,8 +3,12 @@
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 
+from swarmpipe.coordinator.supervisor.lab_copy import TileForwarder
 from swarmpipe.protocol.peer_messages import RelayDocument
+from swarmpipe.referee import candidates
+from swarmpipe.replication.download import download_update
 from swarmpipe.testbed.scenario import Scenario, SwarmTable
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL, SimulationSettings, get_polling_constants
@@ -99,3 +103,24 @@ def test_three_connected_hosts_train_while_most_of_their_stage_is_isolated(tmp_p
         for machine in [machine for machine in workers if machine.node.stage_index == 1][:4]:
             simulation.faults.cut_links([machine], [other for other in workers if other is not machine])
         assert_training_continues(simulation)
+
+
+@pytest.mark.parametrize("tile_fault", [None, "lost", "false"])
+def test_referee_downloads_only_if_the_aggregators_did_not_send_it_the_saved_tiles(tmp_path, monkeypatch, tile_fault):
+    forward_tile, downloads = TileForwarder.forward_tile, []
+
+    def forward_faulty_tile(forwarder, node_id, message):
+        if tile_fault is None or message.tile_index:
+            forward_tile(forwarder, node_id, message)
+        elif tile_fault == "false":
+            forward_tile(forwarder, node_id, replace(message, payload=bytes(len(message.payload))))
+
+    def count_download(*arguments):
+        downloads.append(arguments)
+        return download_update(*arguments)
+
+    monkeypatch.setattr(TileForwarder, "forward_tile", forward_faulty_tile)
+    monkeypatch.setattr(candidates, "download_update", count_download)
+    with start_simulation(tmp_path, [3, 3], step_count=3) as simulation:
+        assert all(list_token_counts(simulation))
+    assert bool(downloads) == (tile_fault is not None)

@@ -56,6 +56,7 @@ class Feeder:
         self._rate = 0.0  # The supervisor assigns these microbatches a second.
         self._return_delays: deque[ReturnDelay] = deque(maxlen=RETURN_SAMPLE_COUNT)
         self._unwired_time = -math.inf  # It last had no successors then, so earlier microbatches measure that outage.
+        self._resume_time = math.inf  # Since then it has accepted work without a break, such as a pause of the run.
 
     @property
     def return_s(self) -> float:
@@ -81,6 +82,8 @@ class Feeder:
         if open_hop.hop.forward and open_hop.start_time >= self._unwired_time and was_sent:
             version = open_hop.hop.forward.receipt.version  # a later stage could lower the hop's to delay the cutoffs
             superseded_time = state.replica.commit_times.get(version + 1, state.now)
+            if self._resume_time <= open_hop.start_time:  # Its lease can be from before the break.
+                superseded_time = max(superseded_time, self._resume_time)
             delays, step = self._return_delays, state.replica.saved_step
             factor = 1.0 if state.replica.will_be_fresh(version) else STALE_DELAY_FACTOR
             delay_s = factor * (state.now - min(open_hop.start_time, superseded_time))
@@ -94,6 +97,7 @@ class Feeder:
 
     def feed_pipeline(self) -> None:
         state = self._state
+        self._resume_time = min(self._resume_time, state.now) if state.is_accepting else math.inf
         if not state.router.successors:
             self._unwired_time = state.now
             self._return_delays.clear()

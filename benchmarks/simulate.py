@@ -24,7 +24,7 @@ import numpy as np
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.runlog.entries import Entry, StageRecord
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
-from swarmpipe.testbed.cheaters.names import STRATEGIES
+from swarmpipe.testbed.cheaters.names import SKETCH_STRATEGIES, STRATEGIES
 from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.history import iterate_records, read_history
 from swarmpipe.testbed.layout import create_empty_directory
@@ -161,7 +161,9 @@ def main() -> int:
     parser.add_argument("scenario", type=Path, nargs="?", help="with an [emulation] table, and no events but churn")
     parser.add_argument("--seed", type=int, default=0, help="the seed, or the first of --count")
     parser.add_argument("--count", type=int, default=1000)
-    parser.add_argument("--strategy", choices=STRATEGIES, help="skip the seeds without this cheater")
+    parser.add_argument(
+        "--strategy", choices=STRATEGIES + SKETCH_STRATEGIES, help="skip the seeds without this cheater"
+    )
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--output-directory", type=Path, default=Path("runs/simulation"))
     arguments = parser.parse_args()

@@ -98,7 +98,7 @@ class ScriptedMember:
     def handle_assignment(self, assignment):
         """Answer the replays of a round, and ignore the sampled checks."""
         if assignment.task_id == get_replay_id(assignment.task.statement):
-            for signed in (assignment.task.statement, *assignment.other_statements):
+            for signed in (assignment.task.statement, *dict(assignment.other_tiles)):
                 if outcome := self.stage.members[signed.signer_id].get_replay_outcome(self.node_id):
                     self.report_replay(signed, outcome)
 

@@ -61,7 +61,7 @@ def test_each_tile_of_an_aggregator_needs_a_pass_from_its_assigned_auditor(stage
     (auditor_id, first), *others = [
         (node_id, signed)
         for node_id, item in assignments
-        for signed in (item.task.statement, *item.other_statements)
+        for signed in (item.task.statement, *dict(item.other_tiles))
         if node_id != REFEREE_ID
     ]
     for node_id, signed in others:

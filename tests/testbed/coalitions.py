@@ -186,8 +186,8 @@ class PatternAggregate(Dishonest, Averager):
 
     forged_value = "aggregate"
 
-    def compute_aggregate(self, tile, inputs, state):
-        payload, next_state = super().compute_aggregate(tile, inputs, state)
+    def compute_aggregate(self, tile, *arguments):
+        payload, next_state = super().compute_aggregate(tile, *arguments)
         if payload and self.try_cheat(step=self.context.saved_step + 1):
             signs = np.random.default_rng(tile.index).choice([-1.0, 1.0], (tile.row_count, tile.column_count))
             payload = encode_tile(signs, self.config.optimizer.published_bits, 0.95 * MAX_PUBLISHED_RMS)

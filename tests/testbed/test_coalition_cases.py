@@ -85,9 +85,10 @@ def test_aggregator_that_feigns_crashes_saves_no_forgery_and_loses_its_escrow(st
     components = coalitions.PatternAggregate, coalitions.CrashWhenTileChecked
     with start_coalition(components, {"audit_rate": 1.0, "learning_rate": 0.004}) as case:
         (cheater_id,), tiles = case.list_cheater_ids(), record_tiles(case)
-        case.wait_for_steps(9)  # After its suspension, honest work can earn final credit again.
-        assert not case.state.ledger.get_credit(cheater_id).final
         case.wait_for_steps(3)
+        credit = case.state.ledger.get_credit(cheater_id)  # Its later honest work can become final.
+        assert not credit.final and (credit.void or credit.refused.get("forfeited"))
+        case.wait_for_steps(9)
         assert case.list_events("cheated") and cheater_id not in {tile.aggregator_id for tile in tiles}
         credit = case.state.ledger.get_credit(cheater_id)
         assert tiles and (credit.void or credit.refused.get("forfeited"))  # Before step 1, no hop is in escrow.

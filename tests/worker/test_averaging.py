@@ -222,7 +222,7 @@ def test_replica_reports_the_states_that_it_has_deleted(tmp_path):
 
 
 def test_tiles_above_the_public_bound_are_reported(tmp_path):
-    def create_huge_tile(tile, inputs, state):
+    def create_huge_tile(tile, *_):
         return encode_tile(
             np.full((tile.row_count, tile.column_count), 100, np.float32), CONFIG.optimizer.published_bits
         ), b"1"

@@ -3,7 +3,7 @@
 import contextlib
 import math
 import statistics
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 
@@ -56,11 +56,24 @@ def aggregate_tile(
     payload is empty and the state keeps its value. Raises ProtocolError if `state` is malformed.
     observe_direction receives the step before its quantization.
     """
-    tile_state = decode_state(tile, state)
     total, contribution_count = sum_contributions(config, tile, contributions)
-    if not contribution_count:
+    hop_counts = [counts for _, counts in contributions] if contribution_count else []
+    return apply_sum(config, tile, total, hop_counts, state, observe_direction)
+
+
+def apply_sum(
+    config: RunConfig,
+    tile: Tile,
+    total: Floats,
+    hop_counts: Sequence[Sequence[int]],
+    state: Payload | None,
+    observe_direction: Callable[[Floats], None] = lambda direction: None,
+) -> tuple[bytes, bytes]:
+    """Continue aggregate_tile from the sum of the contributions, which have these hop_counts."""
+    tile_state = decode_state(tile, state)
+    if not hop_counts:
         return b"", encode_state(tile_state) if state is None else bytes(state)
-    _bound_state(config, tile, tile_state, total, contributions)
+    _bound_state(config, tile, tile_state, total, hop_counts)
     direction = compute_direction(config, tile, total, tile_state)
     direction *= np.float32(min(1, tile_state.step_count / RESTART_WARMUP_STEPS))
     observe_direction(direction)
@@ -87,44 +100,54 @@ def compute_direction(config: RunConfig, tile: Tile, gradient: Floats, state: Ti
 
 
 def sum_contributions(config: RunConfig, tile: Tile, contributions: Sequence[Contribution]) -> tuple[Floats, int]:
-    """Return the sum and the number of well-formed contributions, each clipped to the bound of its hop counts.
-
-    Updates have unit RMS per matrix, but the frequent tokens of a vocabulary may all lie in one tile. The median
-    contribution shows by how much, and a minority cannot raise it.
-    """
-    concentration = 1.0
-    if tile.kind not in ("block", "gain"):
-        ratios = [measure_rms(values) / weight for values, weight in _decode_contributions(config, tile, contributions)]
-        concentration = max(1.0, CONTRIBUTION_RMS_MARGIN * statistics.median_low(ratios or [0.0]))
-        concentration = min(concentration, math.sqrt(config.model.vocabulary_size / tile.row_count))
+    """Return the sum and the number of well-formed contributions, each clipped to the bound of its hop counts."""
+    decoded = _decode_contributions(config, tile, contributions)
+    concentration = measure_concentration(config, tile, ((measure_rms(values), counts) for values, counts in decoded))
     total = np.zeros((tile.row_count, tile.column_count), np.float32)
     contribution_count = 0
-    for values, weight in _decode_contributions(config, tile, contributions):
-        total += clip_rms(values, CONTRIBUTION_RMS_MARGIN * concentration * weight)
+    for values, hop_counts in _decode_contributions(config, tile, contributions):
+        total += clip_rms(values, get_rms_bound(config, concentration, hop_counts))
         contribution_count += 1
     return total, contribution_count
 
 
+def measure_concentration(config: RunConfig, tile: Tile, terms: Iterable[tuple[float, Sequence[int]]]) -> float:
+    """terms has the RMS and the hop counts of each contribution. It is read only for a tile of the vocabulary.
+
+    Updates have unit RMS per matrix, but the frequent tokens of a vocabulary may all lie in one tile. The median
+    contribution shows by how much, and a minority cannot raise it.
+    """
+    if tile.kind in ("block", "gain"):
+        return 1.0
+    ratios = [rms / _sum_weights(config, hop_counts) for rms, hop_counts in terms]
+    concentration = max(1.0, CONTRIBUTION_RMS_MARGIN * statistics.median_low(ratios or [0.0]))
+    return min(concentration, math.sqrt(config.model.vocabulary_size / tile.row_count))
+
+
+def get_rms_bound(config: RunConfig, concentration: float, hop_counts: Sequence[int]) -> float:
+    return CONTRIBUTION_RMS_MARGIN * concentration * _sum_weights(config, hop_counts)
+
+
+def _sum_weights(config: RunConfig, hop_counts: Sequence[int]) -> float:
+    """The sum is limited to what local_steps updates can reach, so splitting hops into more updates gains nothing."""
+    return min(math.fsum(map(get_update_weight, hop_counts)), math.sqrt(config.optimizer.local_steps * sum(hop_counts)))
+
+
 def _decode_contributions(
     config: RunConfig, tile: Tile, contributions: Sequence[Contribution]
-) -> Iterator[tuple[Floats, float]]:
-    """Yield each well-formed contribution, and the sum of the weights of its updates.
-
-    That sum is limited to what local_steps updates can reach, so splitting hops into more updates does not raise it.
-    """
+) -> Iterator[tuple[Floats, Sequence[int]]]:
+    """Yield each well-formed contribution, and its hop counts."""
     for payload, hop_counts in contributions:
-        weight = math.fsum(map(get_update_weight, hop_counts))
-        max_weight = math.sqrt(config.optimizer.local_steps * sum(hop_counts))
         with contextlib.suppress(ProtocolError):
-            yield decode_contribution(config, tile, payload), min(weight, max_weight)
+            yield decode_contribution(config, tile, payload), hop_counts
 
 
 def _bound_state(
-    config: RunConfig, tile: Tile, state: TileState, total: Floats, contributions: Sequence[Contribution]
+    config: RunConfig, tile: Tile, state: TileState, total: Floats, hop_counts: Sequence[Sequence[int]]
 ) -> None:
     """Clip a state that another worker may have forged to what honest contributions of this size would produce."""
     # The RMS of a sum of independent updates. A vocabulary tile may lack this step's tokens and have a zero gradient.
-    weights = [get_update_weight(count) for _, hop_counts in contributions for count in hop_counts]
+    weights = [get_update_weight(count) for counts in hop_counts for count in counts]
     typical_rms = math.sqrt(math.fsum(weight * weight for weight in weights))
     max_rms = MAX_MOMENT_RATIO * max(measure_rms(total), typical_rms)
     state.residual = clip_rms(state.residual, _get_limit_ratio(config, tile) * MAX_PUBLISHED_RMS)

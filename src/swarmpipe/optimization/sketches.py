@@ -47,7 +47,7 @@ class Projection:
 def _create_hadamard() -> Floats:
     indices = np.arange(ROW_COUNT)
     parities = np.bitwise_count(indices[:, None] & indices) & 1
-    return (1 - 2 * parities.astype(np.float32)) / np.float32(math.sqrt(ROW_COUNT))
+    return np.array((1 - 2.0 * parities) / math.sqrt(ROW_COUNT), np.float32)
 
 
 def _draw_signs(seed: bytes, row_count: int, column_count: int) -> np.ndarray:

@@ -61,6 +61,7 @@ class TileTask(BaseTask, frozen=True):
     sampled_ids: list[int] = []  # It is ignored. Stored tasks have this position.
     # By tile index, the contributors whose statements the verdict returns, for checks of their own.
     sampled_contributors: dict[int, list[int]] = {}
+    proof: Signed | None = None  # This is the ProofStatement of a statement that has a sum_root.
 
     def get_evidence_id(self) -> bytes:
         statement = self.statement.read(AggregateStatement)
@@ -124,7 +125,14 @@ class AuditAssignment(Message, frozen=True):
     max_step: int | None = None  # A true statement that was signed before its check opened names no later step.
     update_sequence: int = -1  # for the subject's Flag
     proxy_id: int = 0  # If it is set, the referee fetches the evidence through this supervisor.
-    other_statements: list[Signed] = []  # A worker repeats a TileTask for each, and reports under its get_replay_id.
+    # A worker repeats a TileTask for each statement and its proof, and reports under its get_replay_id.
+    other_tiles: list[tuple[Signed, Signed | None]] = []
+
+
+class ReplayCancelled(Message, frozen=True):
+    """From a supervisor. The downloads of this AuditAssignment would only slow those of the next attempt."""
+
+    task_id: bytes
 
 
 class ProxyFetch(Message, frozen=True):

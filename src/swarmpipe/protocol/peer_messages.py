@@ -131,3 +131,14 @@ class FetchChunks(Message, frozen=True):
 class Chunks(Message, frozen=True):
     chunks: list[bytes]
     digests: bytes = b""
+
+
+class RequestSketches(Message, frozen=True):
+    """From an aggregator to a contributor, once in a round. Reply: Sketches."""
+
+    round_id: Digest
+    seed: Digest
+
+
+class Sketches(Message, frozen=True):
+    statements: list[Signed]  # a ContributionStatement with a sketch, for each tile that the aggregator has received

@@ -260,6 +260,7 @@ class RoundPlan(Message, frozen=True):
     retained_prefixes: list[bytes] = []  # of the roots of the optimizer states that the log still names
     deferred_ids: list[int] = []  # the replicas that get the published tiles last, since the step needs only a majority
     bit_ratios: dict[int, float] = {}  # by the id of a replica with a thin uplink: the mean share of its tiles' bits
+    is_sketched: bool = False  # Auditors check each sum from sketches, instead of from its inputs.
 
 
 class RoundNotice(Message, frozen=True):
@@ -293,6 +294,19 @@ class TilesDue(Message, frozen=True):
 class TilesAggregated(Message, frozen=True):
     round_id: Digest
     statements: list[Signed]  # AggregateStatement; a tile without its parent state is left out
+
+
+class ProveTiles(Message, frozen=True):
+    """Answers TilesAggregated in a round with sketches. Nobody could know seed before that commitment."""
+
+    round_id: bytes
+    seed: bytes
+
+
+class TilesProven(Message, frozen=True):
+    round_id: Digest
+    proofs: list[Signed]  # a ProofStatement for each reported statement that has a sum_root, in the same order
+    false_sketch: Signed | None = None  # a contributor's statement that the sender has found false
 
 
 class RoundResult(Message, frozen=True):

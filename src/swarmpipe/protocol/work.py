@@ -146,6 +146,10 @@ class ContributionStatement(Statement, frozen=True):
     tile_index: Count
     update_ids: list[Digest]
     payload_digest: Digest
+    # In a reply to RequestSketches, these describe the decoded payload; verification/sum_proofs.py.
+    seed: Digest = b""
+    rms: float = 0.0
+    sketch: bytes = b""
 
 
 class AggregateInput(msgspec.Struct, frozen=True, array_like=True):
@@ -165,6 +169,15 @@ class AggregateStatement(Statement, frozen=True):
     parent_state_root: Digest  # none if the state restarted from zero
     state_root: Digest
     payload_digest: Digest
+    sum_root: Digest = b""  # In a round with sketches, the optimizer got this quantized sum of the inputs.
+
+
+class ProofStatement(Statement, frozen=True):
+    """The sketches under seed, and the inputs that have none, show that the sum of an AggregateStatement is true."""
+
+    statement_id: Digest
+    seed: Digest
+    sketches_root: Digest  # one chunk: a list with a signed ContributionStatement, or None, for each contributor
 
 
 def is_fresh(version: int, parent_step: int, max_staleness: int) -> bool:

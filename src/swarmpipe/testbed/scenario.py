@@ -17,10 +17,11 @@ from swarmpipe.config.optimizer import LENGTH_KEYS
 from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Count, Fraction, Index, Positive
+from swarmpipe.model.layout import count_parameters
 from swarmpipe.model.pretrained import resolve_initial_weights
 from swarmpipe.protocol.contact import MAX_SUPERVISOR_HOST_COUNT, REFEREE_IDS
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, STRATEGIES
+from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, SKETCH_STRATEGIES, SKETCHED_SIZE_RATIO, STRATEGIES
 
 DEMO_PATH = Path(__file__).with_name("demo.toml")
 MAX_WORKER_COUNT = 100_000
@@ -152,8 +153,8 @@ class CheaterGroup(Table, frozen=True, kw_only=True):
     probability: Fraction = 1.0
 
     def __post_init__(self) -> None:
-        if self.strategy not in ("all", *STRATEGIES):
-            raise ValueError(f"strategy={self.strategy!r} is unknown; expected one of {', '.join(STRATEGIES)}")
+        if self.strategy not in ("all", *(names := STRATEGIES + SKETCH_STRATEGIES)):
+            raise ValueError(f"strategy={self.strategy!r} is unknown; expected one of {', '.join(names)}")
 
 
 class Event(Table, frozen=True, kw_only=True):
@@ -221,10 +222,14 @@ class Scenario(Table, frozen=True, kw_only=True):
         }
         if any(profile.kernels in INEXACT_DEVICES for profile in self.profiles):
             derived["inexact_accounts"] = ["*"]
+        if any(group.strategy in SKETCH_STRATEGIES for group in self.cheaters):
+            derived["emulated_size_ratio"] = SKETCHED_SIZE_RATIO
         if self.emulation:
             emulated = self.emulation.create_config(len(self.get_replica_counts()))
             derived |= {key: emulated.get_values()[key] for key in EMULATED_KEYS}
             derived["step_interval_s"] = emulated.optimizer.step_interval_s / self.time_scale
+            real = create_config(derived | self.run)
+            derived["emulated_size_ratio"] = count_parameters(emulated) / count_parameters(real)
         return create_config(derived | self.run)
 
 

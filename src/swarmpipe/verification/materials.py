@@ -15,10 +15,11 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, hash_bytes, hash_chunks
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, get_digest, hash_bytes, hash_chunks
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES, S, Signed
+from swarmpipe.protocol.work import AggregateInput
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MAX_RESIDENT_BYTES
@@ -102,6 +103,8 @@ class ChunkFetcher:
         """
         indices = range(chunk_count) if indices is None else indices
         key = (root, indices.start, indices.stop)
+        if key in self.ranges and key not in self._downloads:
+            self._downloads[key] = asyncio.create_task(asyncio.sleep(0, self.ranges[key]))
         if key not in self._downloads:
             max_bytes = len(indices) * ((chunk_bytes or self._default_chunk_bytes) + CHUNK_OVERHEAD_BYTES)
             self._downloads[key] = asyncio.create_task(self._download_range(key, chunk_count, max_bytes))
@@ -111,6 +114,11 @@ class ChunkFetcher:
 
     async def fetch_chunk(self, root: bytes, chunk_bytes: int = 0) -> Chunk:
         return (await self.fetch_range(root, 1, chunk_bytes=chunk_bytes))[0]
+
+    def offer_chunk(self, root: bytes, index: int, chunk: Chunk) -> None:
+        """Spare the download of this one chunk, if an earlier download of the blob has shown that it is the same."""
+        if get_digest(self.digests.get(root, b""), index) == hash_bytes(chunk):
+            self.ranges[root, index, index + 1] = [chunk]
 
     def list_blobs(self) -> list[Blob]:
         """Return what was downloaded. The other chunks of a blob are empty."""
@@ -241,6 +249,7 @@ class Materials:
     select_layout: Callable[[int], StageLayout] | None = None
     account: str = ""  # of the subject; only the referee knows it
     store_state: Callable[[Blob], Awaitable[None]] | None = None  # gets the next optimizer state of a true tile
+    get_own_input: Callable[[int], AggregateInput | None] = lambda tile_index: None  # of an auditor, in this round
     former_grant_keys: Sequence[bytes] = ()  # of the labs before a restore, whose work can still be checked
 
     def verify_lab_statement(self, signed: Signed, statement_type: type[S]) -> S:

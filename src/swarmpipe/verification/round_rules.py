@@ -7,7 +7,8 @@ from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import parse_contribution
 from swarmpipe.protocol.blobs import DIGEST_SIZE, hash_bytes
 from swarmpipe.protocol.encoding import unpack_ids
-from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement, ProofStatement
 from swarmpipe.runtime.errors import ProtocolError
 
 EMPTY_DIGEST = hash_bytes(b"")  # of a tile that gets a zero update
@@ -16,6 +17,19 @@ EMPTY_DIGEST = hash_bytes(b"")  # of a tile that gets a zero update
 def get_repetition_id(round_id: bytes) -> bytes:
     """Return the id of the round that repeats this one after a flag. A contribution to either is valid in both."""
     return round_id[:-1] + bytes([round_id[-1] ^ 1])
+
+
+def is_planned(statement: ContributionStatement, round_id: bytes, admitted: Sequence[tuple[bytes, int]]) -> bool:
+    """admitted lists (update id, hop count) of its signer."""
+    is_current = statement.round_id in (round_id, get_repetition_id(round_id))
+    return is_current and bool(admitted) and statement.update_ids == [update_id for update_id, _ in admitted]
+
+
+def read_proof(statement: Signed, proof: Signed | None, public_key: bytes) -> ProofStatement:
+    """Raises ProtocolError unless the signer of statement, who has public_key, has signed proof for it."""
+    if not proof or (result := proof.verify(ProofStatement, public_key)).statement_id != statement.compute_id():
+        raise ProtocolError(f"a statement of node {statement.signer_id} lacks its proof")
+    return result
 
 
 def validate_contribution(

@@ -17,7 +17,7 @@ from swarmpipe.compression.norms import measure_rms
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contributions import decode_contribution
-from swarmpipe.optimization.outer import list_rms_bounds, sum_contributions
+from swarmpipe.optimization.outer import get_rms_bound, measure_concentration, sum_contributions
 from swarmpipe.optimization.sketches import SKETCH_BYTES, Projection, decode_sum, encode_sum
 from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement
@@ -55,7 +55,13 @@ class SumChecker:
 
     def verify_sum(self, sum_payload: Chunk, terms: Sequence[SketchedInput | AggregateInput]) -> Floats:
         """Return the decoded sum, or raise ProtocolError. If every input is opened, the comparison is exact."""
-        total, opened = decode_sum(self._tile, sum_payload), [item for item in terms if isinstance(item, AggregateInput)]
+        total, opened = (
+            decode_sum(self._tile, sum_payload),
+            [item for item in terms if isinstance(item, AggregateInput)],
+        )
+        for term in terms:
+            if isinstance(term, SketchedInput):
+                self.validate_sketch(term.statement)
         if len(opened) == len(terms):
             contributions = [(item.payload, item.hop_counts) for item in opened]
             is_true = encode_sum(sum_contributions(self._config, self._tile, contributions)[0]) == bytes(sum_payload)
@@ -105,9 +111,10 @@ class SumChecker:
 
     def _clip_sketches(self, terms: Sequence[SketchedInput]) -> tuple[list[Floats], set[int]]:
         """Return the sketches of the clipped inputs, and the indices of those that exceed their bounds."""
-        rms_values, sketches, oversized_indices = [term.statement.rms for term in terms], [], set()
-        bounds = list_rms_bounds(self._config, self._tile, [term.hop_counts for term in terms], rms_values)
-        for index, (term, rms, max_rms) in enumerate(zip(terms, rms_values, bounds, strict=True)):
+        config, sketches, oversized_indices = self._config, [], set()
+        concentration = measure_concentration(config, self._tile, [(t.statement.rms, t.hop_counts) for t in terms])
+        for index, term in enumerate(terms):
+            rms, max_rms = term.statement.rms, get_rms_bound(config, concentration, term.hop_counts)
             with np.errstate(all="ignore"):
                 sketch = np.frombuffer(term.statement.sketch, "<f4")[None] * np.float32(max_rms / max(rms, max_rms))
             sketches.append(sketch)

@@ -15,6 +15,7 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import ContributionStatement, UpdateHeader
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.materials import gather_in_order
+from swarmpipe.verification.sum_proofs import SumChecker, remove_sketch
 from swarmpipe.verification.task_context import TaskContext
 
 
@@ -26,13 +27,16 @@ async def verify_contribution(context: TaskContext, task: ContributionTask) -> N
     terms = await gather_in_order(fetch_update_tiles(context, header, [tile.index]) for header in headers)
     payloads, hop_counts = [term[0] for term in terms], [len(header.batch_ids) for header in headers]
 
-    def replay_contribution() -> bool:
+    def replay_contribution() -> None:
         context.add_to_witness(total := sum_updates(context.config, tile, payloads, hop_counts))
         candidates = (quantize_contribution(context.config, tile, total, bit_ratio) for bit_ratio in BIT_RATIOS)
-        return statement.payload_digest in map(hash_bytes, candidates)
+        if not (payload := next((item for item in candidates if hash_bytes(item) == statement.payload_digest), b"")):
+            raise ProtocolError(f"the contribution to tile {tile.index} differs from its replay")
+        checker = SumChecker(context.config, tile, statement.seed)
+        if statement != remove_sketch(statement) and statement != checker.add_sketch(statement, payload):
+            raise ProtocolError(f"the sketch of the contribution to tile {tile.index} differs from its replay")
 
-    if not await context.replayer.compute(replay_contribution):
-        raise ProtocolError(f"the contribution to tile {tile.index} differs from its replay")
+    await context.replayer.compute(replay_contribution)
 
 
 async def fetch_header(context: TaskContext, update_id: bytes) -> UpdateHeader:

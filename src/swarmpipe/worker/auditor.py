@@ -20,6 +20,7 @@ from swarmpipe.protocol.audit_messages import (
     AuditAssignment,
     AuditReport,
     ReceiptsConsumed,
+    ReplayCancelled,
     RetainEvidence,
     ScreenTask,
     TileTask,
@@ -58,6 +59,7 @@ STEP_WAIT_S = 2.0
 FLUSH_INTERVAL_S = 2.0
 MAX_REPLAYED_VALUES = 1 << 28  # in the contributions to the tiles that one assignment replays at a time
 MAX_REPLAYED_TILE_COUNT = 16
+SUM_INPUT_COUNT = 12  # A sum and a parent state have the bytes of this many contributions.
 
 
 class WorkerReplayer:
@@ -147,12 +149,14 @@ class Auditor:
             and (directory := get_checkpoint_directory(context.directory.parent, index)).parent.exists()
         ]
         self._trainer = trainer
+        self._running: dict[asyncio.Task[None], bytes] = {}  # the task id of each one's assignment
         self._has_new_pins = asyncio.Event()
         context.evidence.find_history = checkpoints.find_history
         self._accusations: deque[AccusationRepeated] = deque(maxlen=MAX_OPEN_TASKS)
         self._pin_steps()
         self.handlers: Handlers = {
             AuditAssignment: (self.handle_task, COORDINATORS),
+            ReplayCancelled: (self.handle_cancellation, COORDINATORS),
             RetainEvidence: (self.handle_retention, COORDINATORS),
         }
 
@@ -219,12 +223,16 @@ class Auditor:
                 self.context.session.send(accusation)
 
     def handle_task(self, connection: Connection, assignment: AuditAssignment) -> None:
-        task, statements, concurrent_count = assignment.task, assignment.other_statements, 1
-        others = (replace(assignment, task_id=get_replay_id(s), task=replace(task, statement=s)) for s in statements)
+        task, tiles, concurrent_count = assignment.task, assignment.other_tiles, 1
+        others = (
+            replace(assignment, task_id=get_replay_id(signed), task=replace(task, statement=signed, proof=proof))
+            for signed, proof in tiles
+        )
         remaining = iter([assignment, *others])
         if isinstance(task, TileTask):
-            value_count = max(1, len(task.admitted)) * max(tile.size for tile in self.context.layout.tiles)
-            concurrent_count = min(1 + len(statements), 1 + MAX_REPLAYED_VALUES // value_count, MAX_REPLAYED_TILE_COUNT)
+            input_count = SUM_INPUT_COUNT if task.proof else max(1, len(task.admitted))
+            value_count = input_count * max(tile.size for tile in self.context.layout.tiles)
+            concurrent_count = min(1 + len(tiles), 1 + MAX_REPLAYED_VALUES // value_count, MAX_REPLAYED_TILE_COUNT)
 
         async def run_remaining() -> None:
             for item in remaining:
@@ -232,7 +240,13 @@ class Auditor:
                     return
 
         for _ in range(concurrent_count):
-            self.context.tasks.spawn(run_remaining())
+            self._running[running := self.context.tasks.spawn(run_remaining())] = assignment.task_id
+            running.add_done_callback(self._running.pop)
+
+    def handle_cancellation(self, connection: Connection, message: ReplayCancelled) -> None:
+        for running, task_id in self._running.items():
+            if task_id == message.task_id:
+                running.cancel()
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         context, is_screen = self.context, isinstance(assignment.task, ScreenTask)
@@ -256,6 +270,7 @@ class Auditor:
             context.precision,
             select_layout=self._select_layout,
             former_grant_keys=context.former_grant_keys,
+            get_own_input=self._averager.get_own_input,
             store_state=None if extension_count else states.store,
         )
         try:

@@ -1,11 +1,13 @@
 """The replay of every tile of one round, without which the tile is not saved. An omitted tile gets a logged check.
 
-A tile's auditor keeps the state that it computes, which is the second copy.
+A tile's auditor keeps the state that it computes, which is the second copy. In a round with sketches, an aggregator
+gets a seed for its statements, and auditors only once it has committed to its proofs.
 """
 
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -15,26 +17,38 @@ from swarmpipe.coordinator.audit.logged_checks import CheckLog, Origin
 from swarmpipe.coordinator.audit.peers import select_peer
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.optimization.contribution_format import get_tile_contribution_size
+from swarmpipe.optimization.sketches import get_sum_size
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.audit_messages import (
     AuditAssignment,
     AuditReport,
     ContributionTask,
+    ReplayCancelled,
     TileTask,
     Verdict,
     get_replay_id,
 )
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.encoding import encode, unpack_ids
 from swarmpipe.protocol.round_schedule import GRACE_S, QUORUM_FRACTION
-from swarmpipe.protocol.session_messages import RoundPlan
+from swarmpipe.protocol.session_messages import ProveTiles, RoundPlan, TilesProven
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.round_rules import get_repetition_id
+from swarmpipe.verification.round_rules import is_planned, read_proof
 
 MIN_OUTLIER_COUNT = 2  # of replays
 REFEREE_GRACE_S = 3 * GRACE_S  # A slow attempt costs less than an omitted tile.
+
+
+@dataclass(frozen=True)
+class Challenge:
+    """An aggregator owes the proofs of these statements."""
+
+    statements: Sequence[Signed]
+    seed: bytes
+    start_s: float
 
 
 class Replay(Check):
@@ -58,6 +72,7 @@ class Replay(Check):
         if replays.auditors:  # Each replica then audits some tiles of every aggregator.
             self.max_task_count = math.inf
         self._auditor = auditor
+        self._is_cancelled = False
         self._replays = replays
         self._task_ids = list(self.statements)
         task = replace(task, statement=statements[0])
@@ -74,10 +89,17 @@ class Replay(Check):
         return [self._auditor] if self._auditor else self._replays.replicas.values()
 
     def complete_assignment(self, assignment: AuditAssignment, verifier_id: int) -> Iterable[AuditAssignment]:
-        self.first_peer_id, statements = self.first_peer_id or self.peer_id, list(self.statements.values())
-        for first, *others in [[signed] for signed in statements] if verifier_id == REFEREE_ID else [statements]:
-            task = replace(self.task, statement=first)
-            yield replace(assignment, task_id=get_replay_id(first), task=task, other_statements=others)
+        self.first_peer_id = self.first_peer_id or self.peer_id
+        tiles = [(signed, self._replays.proofs.get(signed)) for signed in self.statements.values()]
+        for (first, proof), *others in [[tile] for tile in tiles] if verifier_id == REFEREE_ID else [tiles]:
+            task = replace(self.task, statement=first, proof=proof)
+            yield replace(assignment, task_id=get_replay_id(first), task=task, other_tiles=others)
+
+    def cancel_peer(self) -> None:
+        """Its downloads share the aggregator's uplink with the next attempt, or the next round."""
+        if self.peer_id and self.statements and not self._is_cancelled:
+            self._is_cancelled = True
+            self._replays.stage.send(self.peer_id, ReplayCancelled(self.task_id))
 
     def read_result(self, sender_id: int, report: AuditReport) -> Event | None:
         stage, log, is_peer = self._replays.stage, self._replays.log, sender_id != REFEREE_ID
@@ -104,6 +126,7 @@ class Replay(Check):
 
     def handle_event(self, event: Event, verifier_id: int, verdict: Verdict, is_closed: bool) -> None:
         offenses, first_id = self._replays.stage.offenses, self.first_peer_id
+        self.cancel_peer()
         if self.state in PAUSING_STATES:
             self._replays.report_omission(self.node_id)
         elif is_closed and first_id in self._replays.replicas:  # Either party can make the peer's attempt late.
@@ -112,14 +135,11 @@ class Replay(Check):
 
     def _validate_contributions(self, tile: AggregateStatement, contributions: list[Signed]) -> None:
         """Raise ProtocolError unless the pass of a tile returns each sampled statement that the aggregator consumed."""
-        sampled_ids, nodes = self.task.sampled_contributors.get(tile.tile_index, []), self._replays.stage.state.nodes
+        sampled_ids = self.task.sampled_contributors.get(tile.tile_index, [])
         if sorted(signed.signer_id for signed in contributions) != sorted(sampled_ids):
             raise ProtocolError(f"the pass of a tile lacks the contributions of {sampled_ids=}")
         for signed in contributions:
-            statement = signed.verify(ContributionStatement, nodes[signed.signer_id].public_key)
-            update_ids = [update_id for update_id, _ in self.task.admitted[signed.signer_id]]
-            is_current = statement.round_id in (tile.round_id, get_repetition_id(tile.round_id))
-            if not is_current or (statement.tile_index, statement.update_ids) != (tile.tile_index, update_ids):
+            if not self._replays.is_contribution(signed, [tile.tile_index]):
                 raise ProtocolError(f"the pass of a tile has another contribution of node {signed.signer_id}")
 
 
@@ -146,13 +166,52 @@ class TileReplays:
         self.auditors = auditors
         self.auditor_ids: dict[int, int] = {}  # By tile index, this replica has passed the tile.
         self.unserved_ids: set[int] = set()  # the aggregators whose omitted tiles no replay has failed
+        self.proofs: dict[Signed, Signed] = {}  # by statement
+        self._challenges: dict[int, Challenge] = {}  # the unanswered ones, by aggregator id
         self._replays: dict[int, list[Replay]] = {}  # by aggregator id
         self._omitted_ids: set[int] = set()
 
     def has_passed(self, aggregator_id: int) -> bool:
-        return not any(replay.statements for replay in self._replays[aggregator_id])
+        is_proven = aggregator_id not in self._challenges
+        return is_proven and not any(replay.statements for replay in self._replays[aggregator_id])
+
+    def is_contribution(self, signed: Signed, tile_indices: Collection[int]) -> bool:
+        """Return whether signed is a planned contribution to one of these tiles. Raises ProtocolError."""
+        if (admitted := self.plan.contributors.get(signed.signer_id)) is None:
+            return False
+        statement = signed.verify(ContributionStatement, self.stage.state.nodes[signed.signer_id].public_key)
+        return is_planned(statement, self.plan.round_id, admitted) and statement.tile_index in tile_indices
 
     def start_replay(self, subject: Member, statements: Sequence[Signed]) -> None:
+        if not statements[0].read(AggregateStatement).sum_root:
+            return self._assign_auditors(subject, statements)
+        seed = self.stage.secret.derive("sketches", hash_bytes(encode(statements)))
+        self._challenges[subject.node_id], self._replays[subject.node_id] = (
+            Challenge(statements, seed, self.stage.now),
+            [],
+        )
+        return self.stage.send(subject.node_id, ProveTiles(self.plan.round_id, seed))
+
+    def handle_proofs(self, node_id: int, message: TilesProven) -> list[Signed]:
+        """Accept an aggregator's proofs, all or none. Return the statements that can now be checked."""
+        if (challenge := self._challenges.get(node_id)) is None or node_id in self._omitted_ids:
+            return []
+        if len(message.proofs) != len(challenge.statements):
+            raise ProtocolError(
+                f"node {node_id} sent {len(message.proofs)} proofs; expected {len(challenge.statements)}"
+            )
+        for signed, proof in zip(challenge.statements, message.proofs, strict=True):
+            if read_proof(signed, proof, self.stage.state.nodes[node_id].public_key).seed != challenge.seed:
+                raise ProtocolError(f"a proof of node {node_id} has another seed")
+        tile_indices = [signed.read(AggregateStatement).tile_index for signed in challenge.statements]
+        if message.false_sketch and self.is_contribution(message.false_sketch, tile_indices):
+            self.log.open_check(Origin(ContributionTask(self.stage.stage_index, message.false_sketch)))
+        del self._challenges[node_id]
+        self.proofs.update(zip(challenge.statements, message.proofs, strict=True))
+        self._assign_auditors(self.replicas[node_id], challenge.statements)
+        return list(challenge.statements)
+
+    def _assign_auditors(self, subject: Member, statements: Sequence[Signed]) -> None:
         stage, byte_count = self.stage, 0
         available = {
             member
@@ -166,7 +225,8 @@ class TileReplays:
             if auditor not in groups and not (auditor in available and select_peer(stage, subject, [auditor], "tile")):
                 auditor = None
             groups[auditor].append(signed)
-            byte_count += len(self.plan.contributors) * get_tile_contribution_size(stage.config, tile)
+            input_bytes = len(self.plan.contributors) * get_tile_contribution_size(stage.config, tile)
+            byte_count += min(input_bytes, 2 * get_sum_size(tile)) if signed in self.proofs else input_bytes
             byte_count += 0 if auditor else get_state_size(tile)
         sampled = self.log.sampler.sample_contributions(statements)
         task = TileTask(stage.stage_index, statements[0], self.plan.contributors, sampled_contributors=sampled)
@@ -179,7 +239,9 @@ class TileReplays:
     def cancel_replays(self) -> None:
         for replays in self._replays.values():
             for replay in replays:
+                replay.cancel_peer()
                 self.table.remove_check(replay)
+        self._omitted_ids.update(self._challenges)
 
     def list_rejected_ids(
         self, aggregator_ids: Collection[int], connected: Collection[Member], round_s: float
@@ -192,19 +254,21 @@ class TileReplays:
         stage, timeout_s = self.stage, self.plan.schedule.timeout_s
         replays = [replay for node_id in sorted(aggregator_ids) for replay in self._replays[node_id]]
         pending = [replay for replay in replays if replay.statements and replay.node_id not in self._omitted_ids]
-        subject_ids = {replay.node_id for replay in pending}
+        unproven_ids = (self._challenges.keys() & aggregator_ids) - self._omitted_ids
+        parties = [{replay.node_id, replay.first_peer_id} - {0} for replay in pending] + [{key} for key in unproven_ids]
+        subject_ids = unproven_ids.union(replay.node_id for replay in pending)
+        max_count = max(MIN_OUTLIER_COUNT, (1 - QUORUM_FRACTION) * (len(replays) + len(unproven_ids)))
         # One faulty node delays its own tiles and those that it audits.
-        has_one_cause = any(
-            all(node_id in (replay.node_id, replay.first_peer_id) for replay in pending)
-            for first in pending[:1]
-            for node_id in (first.node_id, first.first_peer_id or first.node_id)
-        )
-        are_few = has_one_cause or len(pending) <= max(MIN_OUTLIER_COUNT, (1 - QUORUM_FRACTION) * len(replays))
+        are_few = len(parties) <= max_count or bool(set.intersection(*parties))
         tiles = zip(stage.layout.tiles, self.plan.tiles, strict=False)
         pending_count = sum(tile.size for tile, duty in tiles if duty.aggregator_id in subject_ids)
         # No single aggregator is worth a longer wait than a repetition of the round.
         is_dispensable = len(subject_ids) == 1 or 2 * pending_count <= stage.layout.parameter_count
         connected_ids = {member.node_id for member in connected}
+        for node_id in sorted(unproven_ids):  # An aggregator waits for sketches no longer than for its inputs.
+            elapsed_s = stage.now - self._challenges[node_id].start_s - GRACE_S
+            if node_id not in self.replicas or elapsed_s >= (round_s if are_few else timeout_s):
+                self.report_omission(node_id)
         for replay in pending:
             elapsed_s = stage.now - replay.start_s - replay.transfer_s
             if replay.node_id not in self.replicas:
@@ -222,9 +286,13 @@ class TileReplays:
     def report_omission(self, aggregator_id: int) -> None:
         """Continue an unfinished replay as a logged check, or a forger could withdraw from each honest auditor."""
         replays = [replay for replay in self._replays[aggregator_id] if replay.statements]
-        if replays and aggregator_id not in self._omitted_ids:
+        if aggregator_id in self._challenges:  # It has learned no auditor, and need not have synced any evidence.
+            self._omitted_ids.add(aggregator_id)
+            self.unserved_ids.add(aggregator_id)
+        elif replays and aggregator_id not in self._omitted_ids:
             self._omitted_ids.add(aggregator_id)
             for replay in replays:
+                replay.cancel_peer()
                 self.table.remove_check(replay)
             replay = max(replays, key=lambda item: (item.state in PAUSING_STATES, self.stage.random.random()))
             self.open_tile_check(self.stage.random.choice(list(replay.statements.values())), replay.state)
@@ -234,4 +302,6 @@ class TileReplays:
     def open_tile_check(self, signed: Signed, state: OpenState = INITIAL_STATE) -> None:
         contributor_ids = unpack_ids(signed.read(AggregateStatement).contributor_ids)
         admitted = {node_id: self.plan.contributors[node_id] for node_id in contributor_ids}
-        self.log.open_check(Origin(TileTask(self.stage.stage_index, signed, admitted)), state)
+        self.log.open_check(
+            Origin(TileTask(self.stage.stage_index, signed, admitted, proof=self.proofs.get(signed))), state
+        )

@@ -150,7 +150,7 @@ class Round:
             self._documents.resend_documents(node_id)
 
     def handle_aggregates(self, node_id: int, message: TilesAggregated) -> list[Signed]:
-        """Accept an aggregator's statements, all or none. Return the accepted ones."""
+        """Accept an aggregator's statements, all or none. Return those that need no proof for a check."""
         if not isinstance(phase := self.phase, Aggregating) or node_id not in phase.awaited_counts:
             return []
         del phase.awaited_counts[node_id]
@@ -175,7 +175,7 @@ class Round:
         if nonempty := [signed for signed in message.statements if signed.read(AggregateStatement).contributor_ids]:
             self.replays.start_replay(member, nonempty)
         phase.reporter_count += 1
-        return message.statements
+        return [signed for signed in message.statements if not signed.read(AggregateStatement).sum_root]
 
     def handle_storage(self, node_id: int, message: TilesMissing | StepStored | StorageProof) -> None:
         tile_count = len(self._previous_tiles)
@@ -472,6 +472,8 @@ class Round:
         expected = self.round_id, self.stage.stage_index, self.assignments[index].parent_root
         if (statement.round_id, statement.stage_index, statement.parent_state_root) != expected:
             raise ProtocolError(f"the aggregate of tile {index} has another round, stage or parent state than the plan")
+        if bool(statement.sum_root) != bool(self.plan.is_sketched and statement.contributor_ids):
+            raise ProtocolError(f"the sum_root of tile {index} contradicts is_sketched={self.plan.is_sketched}")
         validate_aggregate(statement, self.admitted)
         return statement
 

@@ -11,6 +11,7 @@ from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.coordinator.supervisor.uplink_reports import StageUplinks
 from swarmpipe.model.layout import get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
+from swarmpipe.optimization.sketches import prefers_sketches
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.hosts import select_independent
@@ -112,6 +113,7 @@ def create_plan(
         [root[:ROOT_PREFIX_SIZE] for root in named_roots],
         select_deferred_ids(stage, replicas),
         StageUplinks(stage, replicas).select_bit_ratios(),
+        is_sketched=prefers_sketches(stage.layout, len(admitted)),
     )
 
 

@@ -59,6 +59,7 @@ ROUND_MESSAGE_TYPES = (
     Publish,
     messages.DocumentMissing,
     messages.TilesAggregated,
+    messages.TilesProven,
     messages.TilesMissing,
     messages.StepStored,
     messages.StorageProof,
@@ -372,6 +373,9 @@ class Supervisor:
                 self.audits.on_aggregates(current.round_id, statements)
         elif isinstance(message, Publish):
             current.forwarder.forward_tile(node_id, message)
+        elif isinstance(message, messages.TilesProven):
+            if statements := current.replays.handle_proofs(node_id, message):
+                self.audits.on_aggregates(current.round_id, statements)
         elif isinstance(message, messages.DocumentMissing):
             current.resend_documents(node_id)
         else:

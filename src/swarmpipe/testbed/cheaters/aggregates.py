@@ -13,6 +13,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import Heartbeat, TilesAggregated
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement
+from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.cheaters.interception import Interceptor, Message
 from swarmpipe.testbed.cheaters.updates import RandomUpdate
@@ -31,9 +32,9 @@ class ForgedMomentum(Dishonest, Averager):
     forged_step: int | None = None
 
     def compute_aggregate(
-        self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None
+        self, tile: Tile, inputs: Sequence[AggregateInput], total: Floats, state: Blob | None
     ) -> tuple[bytes, bytes]:
-        payload, next_state = super().compute_aggregate(tile, inputs, state)
+        payload, next_state = super().compute_aggregate(tile, inputs, total, state)
         step = self.context.saved_step + 1
         if payload and self.forged_step in (None, step) and self.try_cheat(step=step):
             self.forged_step, forged = step, decode_state(tile, next_state)
@@ -47,14 +48,12 @@ class EmptyTiles(Dishonest, Averager):
 
     is_observable = True
 
-    def compute_aggregate(
-        self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None
-    ) -> tuple[bytes, bytes]:
-        assert self.round and isinstance(inputs, list)
+    def compute_sum(self, tile: Tile, inputs: list[AggregateInput]) -> Floats:
+        assert self.round
         is_first = tile.index <= min(self.round.machine.own_indices, default=tile.index)
         if not is_first and self.try_cheat(step=self.context.saved_step + 1):
             inputs.clear()  # The caller signs this list.
-        return super().compute_aggregate(tile, inputs, state)
+        return super().compute_sum(tile, inputs)
 
 
 class DeferredRandomUpdate(RandomUpdate):
@@ -75,13 +74,14 @@ class MomentumHandover(Interceptor):
 
 
 class WithholdEvidence(Interceptor):
-    """Serves none of the inputs that an audit of its aggregates requests."""
+    """Serves none of the inputs or sums that an audit of its aggregates requests."""
 
     _withheld_roots: frozenset[bytes] = frozenset()
 
     def intercept_send(self, contact: Contact, message: Message) -> Iterator[Message]:
         if isinstance(message, TilesAggregated) and self.plan.is_active():
-            self._withheld_roots |= {signed.read(AggregateStatement).inputs_root for signed in message.statements}
+            statements = (signed.read(AggregateStatement) for signed in message.statements)
+            self._withheld_roots |= {item.sum_root or item.inputs_root for item in statements}
         yield message
 
     def intercept_incoming(self, handler: Callable[..., Any], connection: Connection, message: Message) -> Any:

@@ -16,6 +16,7 @@ from swarmpipe.testbed.cheaters import (
     rounds,
     routing,
     sessions,
+    sketches,
     tactics,
     updates,
     waste,
@@ -101,6 +102,10 @@ COMPONENTS: dict[str, tuple[type[Dishonest], ...]] = {
     "inflated_offset": (evasion.InflatedOffset,),
     "decoy_check": (aggregates.DeferredRandomUpdate, evasion.DecoyCheck),
     "empty_tiles": (aggregates.EmptyTiles,),
+    "false_sketch": (sketches.FalseSketch,),
+    "withheld_sketch": (sketches.WithheldSketch,),
+    "forged_sum": (sketches.ForgedSum,),
+    "sketch_collusion": (sketches.SketchCollusion,),
     "flood_fetches": (rounds.FloodFetches,),
     "flood_downloads": (rounds.FloodDownloads,),
 }

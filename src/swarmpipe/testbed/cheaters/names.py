@@ -80,6 +80,9 @@ STRATEGIES = (
     "empty_tiles",
     *TWIN_STRATEGIES,
 )
+# These need rounds with sketches, so a scenario that names one sets emulated_size_ratio.
+SKETCH_STRATEGIES = ("false_sketch", "withheld_sketch", "forged_sum", "sketch_collusion")
+SKETCHED_SIZE_RATIO = 1e4
 
 # These split their count between a stage and the next one.
 ADJACENT_STRATEGIES = ("collude_adjacent", "zero_gradient_pay")

@@ -111,9 +111,9 @@ class BadAggregate(Dishonest, Averager):
     forged_value = "aggregate"
 
     def compute_aggregate(
-        self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None
+        self, tile: Tile, inputs: Sequence[AggregateInput], total: Floats, state: Blob | None
     ) -> tuple[bytes, bytes]:
-        payload, next_state = super().compute_aggregate(tile, inputs, state)
+        payload, next_state = super().compute_aggregate(tile, inputs, total, state)
         if payload and self.try_cheat(step=self.context.saved_step + 1):
             payload = negate_tile(tile, payload, get_published_bits(self.config, tile))
         return payload, next_state

@@ -4,7 +4,16 @@ import random
 from dataclasses import dataclass, field
 from typing import Any, cast
 
-from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, STRATEGIES, TWIN_STRATEGIES, get_eligible_stages
+from msgspec.structs import replace
+
+from swarmpipe.testbed.cheaters.names import (
+    ADJACENT_STRATEGIES,
+    SKETCH_STRATEGIES,
+    SKETCHED_SIZE_RATIO,
+    STRATEGIES,
+    TWIN_STRATEGIES,
+    get_eligible_stages,
+)
 from swarmpipe.testbed.scenario import CheaterGroup, Scenario, SwarmTable
 
 # The smallest model that the production arithmetic accepts. Its passes, codecs and replays are all real.
@@ -34,6 +43,7 @@ TACTICS_RUN_OPTIONS: dict[str, list[Any]] = {
 }
 TACTICS_DURATION_S = 40.0
 WIDE_STAGE_FRACTION = 0.05
+SKETCHED_FRACTION = 0.3
 CONTROL_PERIOD = 64  # Of the seeds with a control, which cost ten times the others.
 CONTROLLED_WORKER_COUNT = 20  # For each cheater.
 CONTROLLED_DURATION_S = 100.0
@@ -94,6 +104,10 @@ def sample_settings(seed: int) -> SimulationSettings:
         "probe_rate": 0.05,
     }
     run |= _sample_shape(shapes)
+    if (sketches := random.Random(f"sketches {seed}")).random() < SKETCHED_FRACTION:
+        run |= {"emulated_size_ratio": SKETCHED_SIZE_RATIO, "contribution_bits": 8}
+        if cheaters and sketches.random() < SKETCHED_FRACTION:
+            cheaters = [replace(group, strategy=sketches.choice(SKETCH_STRATEGIES)) for group in cheaters]
     has_tactics = any(group.strategy == "combine_tactics" for group in cheaters)
     if has_tactics:
         run |= {key: generator.choice(options) for key, options in TACTICS_RUN_OPTIONS.items()}

@@ -144,6 +144,8 @@ class EvidenceStore:
 
         blobs begins with the inputs and the next optimizer state.
         """
+        with self._lock:
+            blobs = list(map(self._register_stored, blobs))
         key, next_state = BundleKey(blobs[0].root + blobs[1].root, round_step), blobs[1]
         unstored_blob = next_state if blobs.count(next_state) == 1 else None  # It can equal the parent state.
         with self._lock:

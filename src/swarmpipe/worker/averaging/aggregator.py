@@ -6,8 +6,9 @@ import random
 from collections.abc import Callable, Sequence
 
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.sketches import decode_sum, encode_sum
 from swarmpipe.optimization.state import decode_state, get_state_size
-from swarmpipe.protocol.blobs import Blob, hash_bytes
+from swarmpipe.protocol.blobs import Blob, hash_bytes, hash_chunks
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, Publish
@@ -15,15 +16,18 @@ from swarmpipe.protocol.round_schedule import GRACE_S, list_publication_groups, 
 from swarmpipe.protocol.session_messages import RoundPlan, TilesAggregated
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement
+from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.worker.averaging.machine import AggregateTile
+from swarmpipe.worker.averaging.prover import AggregatedTile, Prover
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
 from swarmpipe.worker.averaging.tile_states import TileStates
 from swarmpipe.worker.context import ReplicaContext
 
-ComputeAggregate = Callable[[Tile, Sequence[AggregateInput], Blob | None], tuple[bytes, bytes]]
+ComputeSum = Callable[[Tile, list[AggregateInput]], Floats]
+ComputeAggregate = Callable[[Tile, Sequence[AggregateInput], Floats, Blob | None], tuple[bytes, bytes]]
 
 CONCURRENT_TILE_COUNT = 2  # beside passes, one thread gets about half a core, and falls behind the contributions
 
@@ -37,16 +41,21 @@ class Aggregator:
         plan: RoundPlan,
         sender: TileSender,
         tile_states: TileStates,
+        prover: Prover,
+        compute_sum: ComputeSum,
         compute_aggregate: ComputeAggregate,
     ) -> None:
+        self.prover = prover
         self.closed_tiles: asyncio.Queue[AggregateTile] = asyncio.Queue()
         self._context = context
         self._plan = plan
         self._sender = sender
         self._tile_states = tile_states
+        self._compute_sum = compute_sum
         self._compute_aggregate = compute_aggregate
         self._tiles = [tile for tile in context.layout.tiles if plan.tiles[tile.index].aggregator_id == context.node_id]
-        self._statements: list[tuple[Signed, bytes]] = []  # with the id of each one's evidence
+        self._statements: list[tuple[Signed, bytes]] = []  # with the id of each one's evidence, unless it has a sum
+        self._unproven: list[AggregatedTile] = []
         self._next_states: dict[int, Blob] = {}  # by tile index
         self._fetches: dict[int, asyncio.Task[None]] = {}  # of the parent states, by tile index
         self._slots = asyncio.Semaphore(CONCURRENT_TILE_COUNT)
@@ -76,8 +85,14 @@ class Aggregator:
         try:
             await asyncio.gather(*tasks)
             await context.evidence.sync_bundles()  # No crash excuses the evidence of a reported tile.
-            statements = [signed for signed, evidence_id in self._statements if context.evidence.is_synced(evidence_id)]
+            statements = [signed for signed, key in self._statements if not key or context.evidence.is_synced(key)]
             context.session.send(TilesAggregated(plan.round_id, statements))
+            unproven, self._unproven = self._unproven, []
+            if unproven:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(asyncio.shield(self.prover.seed), plan.schedule.timeout_s)
+                    await self.prover.prove_tiles(unproven)
+                unproven.clear()
             await asyncio.gather(publishing, *map(self._store_state, list(self._next_states)))
         except OSError as error:
             raise UnavailableError(f"cannot aggregate: {error}") from error
@@ -125,22 +140,31 @@ class Aggregator:
         parent_state = await self._tile_states.load(parent_root) if parent_root else None
         if parent_root and parent_state is None:
             return b""
-        statement, payload, state, blobs = await context.compute.run_beside(
+        item, payload = await context.compute.run_beside(
             "averaging", self._sign_aggregate, context.layout.tiles[index], closed.inputs, parent_state
         )
-        evidence_id = context.evidence.retain_aggregate(self._plan.step, blobs, self._plan.round_id)
-        self._tile_states.add(state)
-        self._statements.append((statement, evidence_id))
-        self._next_states[index] = state
+        evidence_id = b""
+        if item.sum_payload:
+            self._unproven.append(item)
+        else:
+            blobs = [item.inputs_blob, item.state, *item.other_blobs]
+            evidence_id = context.evidence.retain_aggregate(self._plan.step, blobs, self._plan.round_id)
+        self._tile_states.add(item.state)
+        self._statements.append((item.statement, evidence_id))
+        self._next_states[index] = item.state
         return payload
 
     def _sign_aggregate(
         self, tile: Tile, inputs: list[AggregateInput], parent_state: Blob | None
-    ) -> tuple[Signed, bytes, Blob, list[Blob]]:
-        """Return the signed statement, the published payload, the next state and the blobs that an audit needs."""
-        context = self._context
-        payload, state_bytes = self._compute_aggregate(tile, inputs, parent_state)
-        inputs_blob, state = context.evidence.register_chunks(map(encode, inputs)), Blob([state_bytes])
+    ) -> tuple[AggregatedTile, bytes]:
+        """Also return the published payload."""
+        context, total = self._context, self._compute_sum(tile, inputs)
+        if sum_payload := encode_sum(total) if self._plan.is_sketched and inputs else b"":
+            total, inputs_blob = decode_sum(tile, sum_payload), Blob((), hash_chunks(map(encode, inputs)))
+        else:
+            inputs_blob = context.evidence.register_chunks(map(encode, inputs))
+        payload, state_bytes = self._compute_aggregate(tile, inputs, total, parent_state)
+        state, sum_blob = Blob([state_bytes]), Blob([sum_payload]) if sum_payload else None
         statement = AggregateStatement(
             self._plan.round_id,
             context.stage_index,
@@ -150,11 +174,10 @@ class Aggregator:
             parent_state.root if parent_state else b"",
             state.root,
             hash_bytes(payload),
+            sum_blob.root if sum_blob else b"",
         )
-        blobs = [
-            context.evidence.register(blob) for blob in (inputs_blob, state, parent_state, Blob([payload])) if blob
-        ]
-        return context.signer.sign(statement), payload, state, blobs
+        signed, blobs = context.signer.sign(statement), [blob for blob in (parent_state, sum_blob) if blob]
+        return AggregatedTile(tile, signed, inputs, inputs_blob, state, sum_payload, blobs), payload
 
     async def _publish_to_replicas(self) -> None:
         node_id, groups = self._context.node_id, list_publication_groups(self._plan.replicas)

@@ -1,17 +1,27 @@
 """Starts a replica's parts of each averaging round, and checks and routes the round's messages."""
 
+import functools
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import distribute_bits
 from swarmpipe.optimization.contributions import encode_contribution
-from swarmpipe.optimization.outer import aggregate_tile
+from swarmpipe.optimization.outer import apply_sum, sum_contributions
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS
-from swarmpipe.protocol.peer_messages import Chunks, Contribute, FetchPublished, Publish
-from swarmpipe.protocol.session_messages import ContributorLost, RoundPlan, RoundResult, StatesHeld, TilesDue
+from swarmpipe.protocol.peer_messages import Chunks, Contribute, FetchPublished, Publish, RequestSketches, Sketches
+from swarmpipe.protocol.session_messages import (
+    ContributorLost,
+    ProveTiles,
+    RoundPlan,
+    RoundResult,
+    StatesHeld,
+    TilesDue,
+)
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement
+from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
@@ -21,6 +31,7 @@ from swarmpipe.worker.averaging.contributor import Contributor
 from swarmpipe.worker.averaging.documents import DocumentReceiver
 from swarmpipe.worker.averaging.driver import RoundDriver
 from swarmpipe.worker.averaging.machine import StoreStep
+from swarmpipe.worker.averaging.prover import AggregatedTile, Prover, select_sketches
 from swarmpipe.worker.averaging.sender import TileSender
 from swarmpipe.worker.averaging.tile_states import TileStates
 from swarmpipe.worker.context import Handlers, ReplicaContext
@@ -44,6 +55,8 @@ class Averager:
             **DocumentReceiver(context, self.start_round, self.collect_result).handlers,
             ContributorLost: (self.handle_contributor_lost, COORDINATORS),
             TilesDue: (self.handle_tiles_due, COORDINATORS),
+            ProveTiles: (self.handle_seed, COORDINATORS),
+            RequestSketches: (self.handle_sketch_request, WORKERS),
             Contribute: (self.handle_contribution, WORKERS),
             Publish: (self.handle_publication, WORKERS),
             FetchPublished: (self.handle_fetch, WORKERS),
@@ -66,15 +79,15 @@ class Averager:
         if len(self.states.sizes) < state_count:  # a tile without gradients can have a deleted state again later
             self.report_states()
         sender = TileSender(context.endpoint, plan.schedule.timeout_s)
-        aggregator = Aggregator(context, plan, sender, self.states, self.compute_aggregate)
+        create_own_sketches = functools.partial(self.create_sketches, context.node_id, plan.round_id)
+        prover = Prover(context, plan, create_own_sketches, self.select_sketches)
+        aggregator = Aggregator(context, plan, sender, self.states, prover, self.compute_sum, self.compute_aggregate)
         self.round = driver = RoundDriver(context, plan, aggregator, sender, self._store_if_current)
         if (previous := self._previous_round) and get_repetition_id(previous.plan.round_id) == plan.round_id:
             driver.reuse_contributions(previous)
         else:
             tiles = self.tiles[plan.step % len(self.tiles) :] + self.tiles[: plan.step % len(self.tiles)]
             self._bit_ratios = distribute_bits(tiles, plan.bit_ratios.get(context.node_id, 1))
-        if previous:
-            previous.machine.inputs.clear()
         if driver.machine.own_indices:
             driver.start_task(aggregator.run(lambda message: driver.add_published(context.node_id, message)))
         admitted_ids = [update_id for update_id, _ in plan.contributors.get(context.node_id, ())]
@@ -82,16 +95,21 @@ class Averager:
         if updates and len(updates) == len(admitted_ids):
             update_ids = [update_id.hex() for update_id in admitted_ids]
             context.events.emit("contributed", step=plan.step, round_id=plan.round_id, update_ids=update_ids)
-            contributor = Contributor(
+            driver.contributor = contributor = Contributor(
                 context, plan, sender, lambda tile: self.encode_contribution(tile, updates), driver.delivered_indices
             )
+            if previous and previous.contributor:
+                messages = previous.contributor.messages
+                contributor.messages = {index: messages[index] for index in driver.delivered_indices & messages.keys()}
             driver.start_task(contributor.run(driver.add_input))
+        if previous:
+            previous.release_inputs()
         driver.perform_effects()
         self._round_changes.notify()
 
     def release_inputs(self, saved_step: int) -> None:
         if self.round and self.round.plan.step <= saved_step:
-            self.round.machine.inputs.clear()
+            self.round.release_inputs()
 
     def collect_result(self, result: RoundResult) -> None:
         """A result without tiles needs no plan."""
@@ -116,6 +134,28 @@ class Averager:
             driver.stop_awaiting(list(driver.plan.contributors))
             driver.aggregator.cancel_fetches()
 
+    def handle_seed(self, connection: Connection, message: ProveTiles) -> None:
+        if (driver := self.find_round(message.round_id)) and not driver.aggregator.prover.seed.done():
+            driver.aggregator.prover.seed.set_result(message.seed)
+
+    async def handle_sketch_request(self, connection: Connection, message: RequestSketches) -> Sketches:
+        return await self.create_sketches(connection.peer.node_id, message.round_id, message.seed)
+
+    async def create_sketches(self, aggregator_id: int, round_id: bytes, seed: bytes) -> Sketches:
+        driver = self.find_round(round_id)
+        return (
+            await driver.contributor.create_sketches(aggregator_id, seed)
+            if driver and driver.contributor
+            else Sketches([])
+        )
+
+    def get_own_input(self, tile_index: int) -> AggregateInput | None:
+        """Return what the tile's aggregator has received from this replica in the latest round."""
+        if not (self.round and self.round.contributor and (message := self.round.contributor.messages.get(tile_index))):
+            return None
+        hop_counts = [hop_count for _, hop_count in self.round.plan.contributors[self.context.node_id]]
+        return AggregateInput(message.statement, hop_counts, message.payload)
+
     async def handle_contribution(self, connection: Connection, message: Contribute) -> None:
         try:
             statement = message.statement.verify(ContributionStatement, connection.peer.public_key)
@@ -139,11 +179,19 @@ class Averager:
         hop_counts = [len(update.header.batch_ids) for update in updates]
         return encode_contribution(self.config, tile, payloads, hop_counts, self._bit_ratios[tile.index])
 
+    def compute_sum(self, tile: Tile, inputs: list[AggregateInput]) -> Floats:
+        return sum_contributions(self.config, tile, [(item.payload, item.hop_counts) for item in inputs])[0]
+
     def compute_aggregate(
-        self, tile: Tile, inputs: Sequence[AggregateInput], state: Blob | None
+        self, tile: Tile, inputs: Sequence[AggregateInput], total: Floats, state: Blob | None
     ) -> tuple[bytes, bytes]:
-        contributions = [(item.payload, item.hop_counts) for item in inputs]
-        return aggregate_tile(self.config, tile, contributions, state.chunks[0] if state else None)
+        hop_counts = [item.hop_counts for item in inputs]
+        return apply_sum(self.config, tile, total, hop_counts, state.chunks[0] if state else None)
+
+    def select_sketches(
+        self, item: AggregatedTile, seed: bytes, sketches: Mapping[int, Signed]
+    ) -> tuple[list[Signed | None], list[Signed]]:
+        return select_sketches(self.context, item, seed, sketches)
 
     def _store_if_current(self, effect: StoreStep) -> None:
         if effect.result is self.result:

@@ -5,11 +5,15 @@ import random
 from collections.abc import Callable
 
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.peer_messages import Contribute
+from swarmpipe.protocol.peer_messages import Contribute, Sketches
 from swarmpipe.protocol.session_messages import RoundPlan
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import ContributionStatement
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.verification.sum_proofs import SumChecker
 from swarmpipe.worker.averaging.sender import Phase, TileSender, Transfer
 from swarmpipe.worker.context import ReplicaContext
 
@@ -20,7 +24,7 @@ MAX_ENCODING_COUNT = 3
 
 
 class Contributor:
-    """Tiles are encoded only when the window admits them, so the contribution is never held whole."""
+    """Tiles are encoded only when the window admits them. They stay in messages until the step is saved."""
 
     def __init__(
         self,
@@ -31,7 +35,9 @@ class Contributor:
         delivered_indices: set[int],
     ) -> None:
         """The tiles in delivered_indices are skipped, and each tile that its aggregator acknowledges is added."""
+        self.messages: dict[int, Contribute] = {}  # by tile index
         self._delivered_indices = delivered_indices
+        self._sketched_ids: set[int] = set()  # of the aggregators that have had their sketches
         self._context = context
         self._plan = plan
         self._sender = sender
@@ -44,7 +50,8 @@ class Contributor:
                 self._assignments.setdefault(contacts[duty.aggregator_id], []).append(tile)
 
     async def run(self, add_own_input: Callable[[int, Contribute], None]) -> None:
-        assignments = self._assignments
+        assignments, budget = self._assignments, self._context.evidence.heap_budget
+        await asyncio.to_thread(budget.reserve_bytes, self, get_contribution_size(self._context.layout))
 
         async def contribute_to(contact: Contact) -> None:
             if contact.node_id != self._context.node_id:
@@ -59,6 +66,28 @@ class Contributor:
         contacts = random.sample(list(assignments), len(assignments))
         contacts.sort(key=lambda contact: sum(tile.size for tile in assignments[contact]) <= max_load)
         await asyncio.gather(*map(contribute_to, contacts))
+
+    def release_messages(self) -> None:
+        self.messages = {}
+        self._context.evidence.heap_budget.release_bytes(self)
+
+    async def create_sketches(self, aggregator_id: int, seed: bytes) -> Sketches:
+        """A statement is true for any seed, so the aggregator's word suffices."""
+        context, duties = self._context, self._plan.tiles
+        if aggregator_id in self._sketched_ids or not self._plan.is_sketched:
+            raise UnavailableError(f"node {aggregator_id} is owed no sketches")
+        self._sketched_ids.add(aggregator_id)
+        messages = [item for index, item in self.messages.items() if duties[index].aggregator_id == aggregator_id]
+        async with self._encoding_slots:
+            return Sketches(await context.compute.run_beside("averaging", self._sign_sketches, messages, seed))
+
+    def _sign_sketches(self, messages: list[Contribute], seed: bytes) -> list[Signed]:
+        context, statements = self._context, []
+        for message in messages:
+            statement = message.statement.read(ContributionStatement)
+            checker = SumChecker(context.config, context.layout.tiles[statement.tile_index], seed)
+            statements.append(context.signer.sign(checker.add_sketch(statement, message.payload)))
+        return statements
 
     async def _send_tiles(self, contact: Contact, tiles: list[Tile]) -> None:
         mean_size = sum(tile.size for tile in tiles) // len(tiles)
@@ -79,7 +108,8 @@ class Contributor:
         await self._sender.send(transfer)
 
     async def _create_message(self, tile: Tile) -> Contribute:
-        return await self._context.compute.run_beside("averaging", self._sign_tile, tile)
+        self.messages[tile.index] = message = await self._context.compute.run_beside("averaging", self._sign_tile, tile)
+        return message
 
     def _sign_tile(self, tile: Tile) -> Contribute:
         plan, payload = self._plan, self._encode_tile(tile)

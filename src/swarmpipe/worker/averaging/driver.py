@@ -16,6 +16,7 @@ from swarmpipe.protocol.session_messages import RoundPlan, TilesMissing
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.worker.averaging.aggregator import Aggregator
+from swarmpipe.worker.averaging.contributor import Contributor
 from swarmpipe.worker.averaging.machine import AggregateTile, FetchTile, RoundMachine, StoreStep, ValidateTiles
 from swarmpipe.worker.averaging.sender import TileSender
 from swarmpipe.worker.context import ReplicaContext
@@ -37,6 +38,7 @@ class RoundDriver:
         # The first replicas are the aggregators, to which this one has connections already.
         self.sources = [item for item in plan.replicas[:MAX_AGGREGATOR_COUNT] if item.node_id != context.node_id]
         self.delivered_indices: set[int] = set()  # of the tiles whose aggregators have this replica's contribution
+        self.contributor: Contributor | None = None
         self.is_cancelled = False
         self._context = context
         self.aggregator = aggregator
@@ -56,6 +58,11 @@ class RoundDriver:
         node_id = self._context.node_id
         if self.plan.contributors.get(node_id) == first.plan.contributors.get(node_id):
             self.delivered_indices = {index for index in first.delivered_indices if self.plan.tiles[index].has_inputs}
+
+    def release_inputs(self) -> None:
+        self.machine.inputs.clear()
+        if self.contributor:
+            self.contributor.release_messages()
 
     def cancel_tasks(self) -> None:
         self.is_cancelled = True

@@ -1,0 +1,114 @@
+"""An aggregator's proofs in a round with sketches: it collects them, opens the other inputs, and syncs the evidence."""
+
+import asyncio
+import contextlib
+import math
+import random
+import time
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+from swarmpipe.model.layout import Tile
+from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.peer_messages import RequestSketches, Sketches
+from swarmpipe.protocol.round_schedule import GRACE_S
+from swarmpipe.protocol.session_messages import RoundPlan, TilesProven
+from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import AggregateInput, ContributionStatement, ProofStatement
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.verification.sum_proofs import SumChecker
+from swarmpipe.worker.context import ReplicaContext
+
+
+@dataclass(frozen=True)
+class AggregatedTile:
+    tile: Tile
+    statement: Signed
+    inputs: list[AggregateInput]
+    inputs_blob: Blob  # With a sum, it has only the digests.
+    state: Blob
+    sum_payload: bytes
+    other_blobs: list[Blob]  # of the evidence
+
+
+# Returns the sketch of each input, or None to open it, and the sketches that are false.
+SelectSketches = Callable[[AggregatedTile, bytes, Mapping[int, Signed]], tuple[list[Signed | None], list[Signed]]]
+
+
+def select_sketches(
+    context: ReplicaContext, item: AggregatedTile, seed: bytes, sketches: Mapping[int, Signed]
+) -> tuple[list[Signed | None], list[Signed]]:
+    """sketches has verified statements by contributor id. Blocking."""
+    entries = [sketches.get(term.statement.signer_id) for term in item.inputs]
+    statements = [signed.read(ContributionStatement) if signed else None for signed in entries]
+    checker = SumChecker(context.config, item.tile, seed)
+    used_indices, false_indices = checker.select_sketches(item.sum_payload, item.inputs, statements)
+    false_sketches = [signed for index, signed in enumerate(entries) if signed and index in false_indices]
+    return [signed if index in used_indices else None for index, signed in enumerate(entries)], false_sketches
+
+
+class Prover:
+    def __init__(
+        self,
+        context: ReplicaContext,
+        plan: RoundPlan,
+        create_own_sketches: Callable[[bytes], Awaitable[Sketches]],
+        select_entries: SelectSketches,
+    ) -> None:
+        self.seed: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()  # ProveTiles brings it.
+        self._context = context
+        self._plan = plan
+        self._create_own_sketches = create_own_sketches
+        self._select_entries = select_entries
+        self._sketches: dict[int, dict[int, Signed]] = {}  # by tile index and contributor id
+
+    async def prove_tiles(self, tiles: Sequence[AggregatedTile]) -> None:
+        context, plan, seed = self._context, self._plan, await self.seed
+        self._sketches = {item.tile.index: {} for item in tiles}
+        await self._collect_sketches({term.statement.signer_id for item in tiles for term in item.inputs}, seed)
+        proofs, evidence_ids, false_sketches = [], [], []
+        for item in tiles:
+            arguments = item, seed, self._sketches.pop(item.tile.index)
+            entries, false_entries = await context.compute.run_beside("averaging", self._select_entries, *arguments)
+            opened = [b"" if signed else encode(term) for signed, term in zip(entries, item.inputs, strict=True)]
+            sketches_blob = Blob([encode(entries)])
+            blobs = [Blob(opened, item.inputs_blob.digests), item.state, sketches_blob, *item.other_blobs]
+            evidence_ids.append(context.evidence.retain_aggregate(plan.step, blobs, plan.round_id))
+            proofs.append(context.signer.sign(ProofStatement(item.statement.compute_id(), seed, sketches_blob.root)))
+            false_sketches += false_entries
+        await context.evidence.sync_bundles()  # No crash excuses the evidence of a proven tile.
+        if all(map(context.evidence.is_synced, evidence_ids)):
+            context.session.send(TilesProven(plan.round_id, proofs, random.choice(false_sketches or [None])))
+
+    async def _collect_sketches(self, contributor_ids: set[int], seed: bytes) -> None:
+        """Wait for the missing sketches no longer than the upload of their inputs would take."""
+        contacts = [contact for contact in self._plan.replicas if contact.node_id in contributor_ids]
+        pending = {asyncio.create_task(self._request_sketches(contact, seed)) for contact in contacts}
+        input_s, end_time = self._plan.schedule.contribution_s / len(contacts), math.inf
+        try:
+            while pending:
+                end_time = min(end_time, time.monotonic() + GRACE_S + input_s * len(pending))
+                timeout_s = end_time - time.monotonic()
+                done, pending = await asyncio.wait(pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+                if not done:
+                    break
+        finally:
+            for task in pending:
+                task.cancel()
+
+    async def _request_sketches(self, contact: Contact, seed: bytes) -> None:
+        context, plan = self._context, self._plan
+        with contextlib.suppress(UnavailableError, ProtocolError):
+            if contact.node_id == context.node_id:
+                reply, public_key = await self._create_own_sketches(seed), context.signer.public_key
+            else:
+                connection = await context.endpoint.connect(contact)
+                reply = await connection.call(RequestSketches(plan.round_id, seed), Sketches, plan.schedule.timeout_s)
+                public_key = connection.peer.public_key
+            max_count = sum(duty.aggregator_id == context.node_id for duty in plan.tiles)
+            for signed in reply.statements[:max_count]:
+                statement = signed.verify(ContributionStatement, public_key)
+                if signed.signer_id == contact.node_id and signed.body == encode(statement):  # This bounds its size.
+                    self._sketches.get(statement.tile_index, {})[contact.node_id] = signed

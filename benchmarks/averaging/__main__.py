@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     coordinator.add_argument("--limited-fraction", type=float, default=0.0, help="of replicas with 200 connections")
     coordinator.add_argument("--busy", action="store_true", help="each replica also multiplies matrices throughout")
     coordinator.add_argument("--hop-interval-s", type=float, default=0.0, help="0 sends no activations or gradients")
+    coordinator.add_argument("--memoized", action="store_true", help="see memoization.py")
     coordinator.add_argument("--seed", type=int, default=0)
     return parser.parse_args()
 
@@ -52,7 +53,7 @@ def main() -> None:
             node_id, listen_port = FIRST_WORKER_ID + arguments.index, port + 1 + arguments.index
             return run_event_loop(run_replica(node_id, coordinator, listen_port, authority, Path(directory)))
         experiment = Experiment(
-            config=create_config({"model": "20b", "stage_count": 24, **arguments.config}),
+            config=create_config({"model": "20b", "stage_count": 24, "audit_rate": 0, **arguments.config}),
             replica_count=arguments.replica_count,
             round_count=arguments.round_count,
             aggregator_fraction=arguments.aggregator_fraction,
@@ -64,6 +65,7 @@ def main() -> None:
             limited_fraction=arguments.limited_fraction,
             is_busy=arguments.busy,
             hop_interval_s=arguments.hop_interval_s,
+            is_memoized=arguments.memoized,
             seed=arguments.seed,
         )
         run_event_loop(run_coordinator(experiment, port, authority, Path(directory)))

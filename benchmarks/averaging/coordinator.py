@@ -1,4 +1,4 @@
-"""Drives the production Round, makes replicas depart, and reports when each replica holds all published tiles."""
+"""Drives the production Round, makes replicas depart, and reports when the tiles have arrived and passed."""
 
 import asyncio
 import json
@@ -18,11 +18,14 @@ from benchmarks.averaging.protocol import (
     Collected,
     Depart,
     Enrol,
+    GetUsage,
     Setup,
     Stop,
+    Usage,
     issue_credentials,
 )
 from swarmpipe.config.run import RunConfig
+from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
@@ -30,8 +33,10 @@ from swarmpipe.coordinator.supervisor.round import Failed, Round, Storing
 from swarmpipe.coordinator.supervisor.state_records import create_tile_records
 from swarmpipe.model.layout import create_layout, get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
-from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, WORKERS, Contact
+from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, REFEREE_ID, WORKERS, Contact
 from swarmpipe.protocol.encoding import encode, unpack_ids
+from swarmpipe.protocol.peer_messages import Publish
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.session_messages import (
     DocumentMissing,
@@ -39,6 +44,7 @@ from swarmpipe.protocol.session_messages import (
     StatesHeld,
     TilesAggregated,
     TilesMissing,
+    TilesProven,
 )
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog import entries
@@ -50,7 +56,9 @@ TICK_S = 0.05
 ENROL_TIMEOUT_S = 120.0
 COLLECTION_TIMEOUT_RATIO = 3  # of the time until the result; replicas that are then unfinished are reported
 CONNECTION_COUNTS = 200, 512  # of a limited replica and of the others
-ROUND_GAP_S = 5.0  # optimizer-state backups finish in it
+ROUND_GAP_S = 5.0
+AVERAGING_MESSAGES = "Contribute", "Publish"
+VERIFICATION_MESSAGES = "RequestSketches", "Sketches", "TilesProven", "FetchChunks", "Chunks", "AuditReport"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -67,6 +75,7 @@ class Experiment:
     limited_fraction: float  # of the replicas, which have few connections
     is_busy: bool
     hop_interval_s: float
+    is_memoized: bool
     seed: int
 
 
@@ -76,6 +85,9 @@ class Observations:
 
     cutoff_time: float
     lab_bytes: int = 0
+    referee_count: int = 0  # of the tiles that no replica passed
+    proven_s: float = 0.0  # of the latest proof
+    passed_s: float = 0.0  # of the latest pass
     collected: dict[int, tuple[float, Collected]] = field(default_factory=dict)
     upload_rates: list[float] = field(default_factory=list)  # of every heartbeat
     report_times_s: list[int] = field(default_factory=list)  # of the aggregators
@@ -102,16 +114,26 @@ class Driver:
         self.contacts: dict[int, Contact] = {}
         self.round: Round | None = None
         self.custody = TileCustody(self.stage)
+        self.audits = AuditScheduler(self.stage)
         self.observations = Observations(0.0)
+        endpoint.register(Publish, lambda *_: None, WORKERS)  # A supervisor forwards these to the referee.
+        endpoint.register(AuditReport, self.handle_report, WORKERS)
         endpoint.register(Enrol, self.handle_enrol, WORKERS)
         endpoint.register(Alive, self.handle_alive, WORKERS)
         endpoint.register(StatesHeld, self.handle_states, WORKERS)
-        for message_type in (TilesAggregated, TilesMissing, DocumentMissing, Collected):
+        for message_type in (TilesAggregated, TilesProven, TilesMissing, DocumentMissing, Collected):
             endpoint.register(message_type, self.handle_round_message, WORKERS)
 
     def send_message(self, node_id: int, message: msgspec.Struct) -> None:
         self.observations.lab_bytes += len(encode(message))
-        self.endpoint.send(self.contacts[node_id], message)
+        if node_id in self.contacts:
+            self.endpoint.send(self.contacts[node_id], message)
+        self.observations.referee_count += node_id == REFEREE_ID and isinstance(message, AuditAssignment)
+
+    def handle_report(self, connection: Connection, message: AuditReport) -> None:
+        self.stage.now = time.monotonic()
+        self.observations.passed_s = self.stage.now - self.observations.cutoff_time
+        self.audits.handle(connection.peer.node_id, message)
 
     def handle_states(self, connection: Connection, message: StatesHeld) -> None:
         if member := self.stage.members.get(connection.peer.node_id):
@@ -127,13 +149,14 @@ class Driver:
             upload_mbps /= 2
         rtt_ms = self.stage.random.uniform(*experiment.rtt_range_ms)
         is_limited = self.stage.random.random() < experiment.limited_fraction
-        load = experiment.is_busy, experiment.hop_interval_s, CONNECTION_COUNTS[not is_limited]
+        load = experiment.is_busy, experiment.hop_interval_s, CONNECTION_COUNTS[not is_limited], experiment.is_memoized
         return Setup(experiment.config, upload_mbps, experiment.download_mbps, rtt_ms, *load)
 
     def handle_alive(self, connection: Connection, message: Alive) -> None:
         stage, node_id = self.stage, connection.peer.node_id
         if self.round is None and node_id not in stage.members:
             member = stage.members[node_id] = Member(self.contacts[node_id], str(node_id), "", 0, 0, is_accepting=True)
+            member.step = self.experiment.round_count
             member.pipeline = PipelineReport(upload_rate=message.upload_rate)
             member.max_connection_count = message.max_connection_count
             for sequence, update_id in enumerate(message.update_ids):
@@ -148,7 +171,9 @@ class Driver:
             self.round.resend_documents(node_id)
 
     def handle_round_message(
-        self, connection: Connection, message: TilesAggregated | TilesMissing | DocumentMissing | Collected
+        self,
+        connection: Connection,
+        message: TilesAggregated | TilesProven | TilesMissing | DocumentMissing | Collected,
     ) -> None:
         current, observations, node_id = self.round, self.observations, connection.peer.node_id
         if current is None or message.round_id != current.round_id or node_id not in current.replicas:
@@ -157,6 +182,9 @@ class Driver:
         if isinstance(message, TilesAggregated):
             current.handle_aggregates(node_id, message)
             observations.report_times_s.append(round(self.stage.now - observations.cutoff_time))
+        elif isinstance(message, TilesProven):
+            current.replays.handle_proofs(node_id, message)
+            observations.proven_s = self.stage.now - observations.cutoff_time
         elif isinstance(message, TilesMissing):
             current.handle_storage(node_id, message)
         elif isinstance(message, DocumentMissing):
@@ -185,7 +213,14 @@ class Driver:
         admissions = {member.node_id: NodeAdmission(0, list(member.submitted.values())) for member in replicas}
         self.round = current = Round(stage, replicas, admissions, self.custody.assign_tiles(replicas, ()))
         replica_count, departure_times_s = len(stage.members), sorted(self.experiment.departure_times_s)
-        while not isinstance(current.phase, Failed) and current.replicas.keys() - observations.list_finished_ids():
+        self.audits.follow_replays(current.replays)
+
+        def is_waiting() -> bool:
+            owner_ids = {current.plan.tiles[index].aggregator_id for index in current.statements}
+            is_passed = all(map(current.replays.has_passed, owner_ids & current.replicas.keys()))
+            return not is_passed or bool(current.replicas.keys() - observations.list_finished_ids())
+
+        while not isinstance(current.phase, Failed) and is_waiting():
             await asyncio.sleep(TICK_S)
             stage.now = time.monotonic()
             if departure_times_s and stage.now >= observations.cutoff_time + departure_times_s[0]:
@@ -196,6 +231,7 @@ class Driver:
                     del stage.members[member.node_id]
                     current.remove_replica(member.node_id)
             current.advance_phase()
+            self.audits.tick()
             if isinstance(phase := current.phase, Storing):
                 reports = observations.collected.items()
                 observations.collected = {
@@ -207,9 +243,28 @@ class Driver:
             stage.members.pop(node_id, None)
         lineage = stage.state.stages[STAGE_INDEX].optimizer  # the next round starts from this one's states
         previous = lineage.list_tiles(len(stage.layout.tiles))
-        lineage.tiles = create_tile_records(stage, previous, current.assignments, current.statements)
+        lineage.tiles = create_tile_records(
+            stage, previous, current.assignments, current.statements, current.replays.auditor_ids
+        )
         failure = current.phase.reason if isinstance(current.phase, Failed) else ""
-        return {"replica_count": replica_count, "failure": failure, **self.summarize_round(current)}
+        usage = await self.summarize_usage()
+        return {"replica_count": replica_count, "failure": failure, **self.summarize_round(current), **usage}
+
+    async def summarize_usage(self) -> dict[str, object]:
+        """The bound is the time of the mean replica's contributions and publications at the nominal upload rate."""
+        calls = (self.endpoint.call(item.contact, GetUsage(), Usage, 30.0) for item in self.stage.members.values())
+        usages, observations = await asyncio.gather(*calls), self.observations
+        sent_mb = _average_fields([dict(usage.sent_bytes) for usage in usages], 1e6)
+        averaging_mb, verification_mb = (
+            sum(sent_mb.get(name, 0) for name in names) for names in (AVERAGING_MESSAGES, VERIFICATION_MESSAGES)
+        )
+        end_s = max([observations.passed_s, *(time_s for time_s, _ in observations.collected.values())])
+        return {
+            "mean_cpu_s": _average_fields([usage.cpu_s for usage in usages], 1),
+            "mean_sent_mb": sent_mb,
+            "verification_ratio": round(verification_mb / averaging_mb, 4),
+            "time_ratio": round(end_s * (self.experiment.upload_mbps or 0) / 8 / averaging_mb, 3),
+        }
 
     def remove_aggregator(self) -> None:
         departed_ids = self.observations.departed_ids
@@ -230,6 +285,11 @@ class Driver:
             "remaining_count": len(self.stage.members),
             "aggregator_count": len({duty.aggregator_id for duty in current.plan.tiles}),
             "result_s": round(current.phase_times.get("result_s", 0.0), 1),
+            "is_sketched": current.plan.is_sketched,
+            "proven_s": round(observations.proven_s, 1),
+            "passed_s": round(observations.passed_s, 1),
+            "passed_count": len(current.replays.auditor_ids),
+            "referee_count": observations.referee_count,
             "report_counts_by_s": Counter(observations.report_times_s),
             "tile_count": len(layout.tiles),
             "round_mb": round((get_contribution_size(layout) + published_bytes) / 1e6, 1),
@@ -248,8 +308,6 @@ class Driver:
                 "p95_s": round(collected[len(collected) * 95 // 100][0], 1),
                 "last_s": round(collected[-1][0], 1),
                 "distinct_root_count": len({report.update_root for report in reports}),
-                "mean_cpu_s": _average_fields([report.cpu_s for report in reports], 1),
-                "mean_sent_mb": _average_fields([dict(report.sent_bytes) for report in reports], 1e6),
             }
             limited_ids = {
                 key for key, item in current.replicas.items() if item.max_connection_count < CONNECTION_COUNTS[1]

@@ -28,6 +28,7 @@ class Setup(msgspec.Struct, frozen=True):
     is_busy: bool
     hop_interval_s: float  # 0: no hop traffic
     max_connection_count: int
+    is_memoized: bool
 
 
 class Alive(msgspec.Struct, frozen=True):
@@ -54,9 +55,16 @@ class Collected(msgspec.Struct, frozen=True):
     revision: int
     update_root: bytes
     connection_count: int
+    hop_delays_s: list[float]  # until each Hop of this round was acknowledged
+
+
+class GetUsage(msgspec.Struct, frozen=True):
+    """Reply: Usage."""
+
+
+class Usage(msgspec.Struct, frozen=True):
     cpu_s: dict[str, float]  # cumulative, by kind of work
     sent_bytes: dict[str, int]  # since the plan arrived, by message
-    hop_delays_s: list[float]  # until each Hop of this round was acknowledged
 
 
 class Stop(msgspec.Struct, frozen=True):

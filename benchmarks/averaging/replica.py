@@ -1,4 +1,4 @@
-"""A replica that runs the production averager on synthetic local updates. It holds no weights."""
+"""A replica that runs the production averager and auditor on synthetic local updates. It holds no weights."""
 
 import asyncio
 import contextlib
@@ -10,9 +10,11 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 
+from benchmarks.averaging.memoization import memoize_computations
 from benchmarks.averaging.protocol import (
     HOPS_PER_UPDATE,
     STAGE_INDEX,
@@ -20,9 +22,11 @@ from benchmarks.averaging.protocol import (
     Collected,
     Depart,
     Enrol,
+    GetUsage,
     Hop,
     Setup,
     Stop,
+    Usage,
     issue_credentials,
 )
 from swarmpipe.compression.activations import get_nominal_size
@@ -32,14 +36,17 @@ from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
 from swarmpipe.protocol.encoding import encode_blob
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import RoundPlan, StageView
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import UpdateHeader
+from swarmpipe.replication.download import select_chunks
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
-from swarmpipe.transport.endpoint import Endpoint, Priority
+from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.worker.audit.evidence import EvidenceStore
+from swarmpipe.worker.auditor import Auditor
 from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.averaging.machine import StoreStep
 from swarmpipe.worker.compute import ComputeThread
@@ -51,11 +58,12 @@ from swarmpipe.worker.work_items import LocalUpdate
 ENROL_ATTEMPT_COUNT = 60
 FREEZE_S = 20.0
 HOP_TIMEOUT_S = 30.0
+HEAP_BYTES = 4 << 30
 
 
-def create_update(layout: StageLayout, signer: Signer, sequence: int) -> LocalUpdate:
+def create_update(layout: StageLayout, signer: Signer, sequence: int, seed: int) -> LocalUpdate:
     """Return Gaussian noise that repeats one payload for all tiles of a shape, so that it needs no storage."""
-    generator = np.random.default_rng([signer.node_id, sequence])
+    generator = np.random.default_rng([seed, sequence])
     shapes = [(tile.row_count, tile.column_count) for tile in layout.tiles]
     payloads = {
         shape: encode_tile(generator.standard_normal(shape, np.float32), layout.config.optimizer.update_bits)
@@ -142,19 +150,28 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
         device="cpu",
         view=StageView([], -1, b"", False, setup.config.optimizer.step_interval_s, 0.0, 1.0),
     )
+    context.evidence.heap_budget.max_bytes = HEAP_BYTES
+    if setup.is_memoized:
+        memoize_computations()
     updates = [
-        create_update(context.layout, context.signer, sequence)
+        create_update(context.layout, context.signer, sequence, 0 if setup.is_memoized else node_id)
         for sequence in range(setup.config.optimizer.local_steps)
     ]
     averager = MeteredAverager(context, lambda: updates)
     hop_delays_s: list[float] = []
 
     def report_update(effect: StoreStep) -> None:
-        result, cpu_s = effect.result, {**context.compute.cpu_seconds, "event_loop": time.thread_time()}
         socket_count = sum(1 + connection.stream.subflow_count for connection in endpoint._node.connections)
-        usage = socket_count, cpu_s, dict(endpoint.sent_bytes - averager.initial_bytes)
-        session.send(Collected(result.round_id, result.revision, effect.update.root, *usage, hop_delays_s.copy()))
+        result = effect.result
+        session.send(Collected(result.round_id, result.revision, effect.update.root, socket_count, hop_delays_s.copy()))
         hop_delays_s.clear()
+
+    def get_usage(*_: object) -> Usage:
+        cpu_s = {**context.compute.cpu_seconds, "event_loop": time.thread_time(), "process": time.process_time()}
+        return Usage(cpu_s, dict(endpoint.sent_bytes - averager.initial_bytes))
+
+    async def handle_fetch(connection: Connection, request: FetchChunks) -> Chunks:
+        return select_chunks(context.evidence.get(request.root) or await averager.states.load(request.root), request)
 
     async def send_heartbeats() -> None:
         is_reconnected = False
@@ -172,7 +189,10 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
         shutil.rmtree(directory, ignore_errors=True)
         os._exit(0)
 
-    for message_type, (handler, roles) in averager.handlers.items():
+    auditor = Auditor(context, mock.Mock(), mock.Mock(), averager)  # The replay of a tile reads no weights.
+    handlers = {**averager.handlers, **auditor.handlers, FetchChunks: (handle_fetch, WORKERS)}
+    endpoint.register(GetUsage, get_usage, COORDINATORS)
+    for message_type, (handler, roles) in handlers.items():
         endpoint.register(message_type, handler, roles, REPLY_PRIORITIES.get(message_type, Priority.CONTROL))
     averager.store_step = report_update
     endpoint.register(Depart, lambda *_: exit_process(FREEZE_S), COORDINATORS)

@@ -75,7 +75,7 @@ def _get_sum_shape(value_count: int) -> tuple[int, int]:
 
 
 def count_proof_bytes(layout: StageLayout, contributor_count: int, is_sketched: bool) -> float:
-    """Return what a stage's replicas upload to show the auditors the sums of all tiles. An auditor has its own input."""
+    """Return what a stage's replicas upload to prove the sums of all tiles. An auditor has its own input."""
     ratio = layout.config.verification.emulated_size_ratio
     if not is_sketched:
         return ratio * max(0, contributor_count - 1) * get_contribution_size(layout)

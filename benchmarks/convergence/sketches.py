@@ -22,7 +22,7 @@ from swarmpipe.config.presets import PRESETS
 from swarmpipe.optimization import outer
 from swarmpipe.optimization.contributions import decode_contribution
 from swarmpipe.optimization.matrices import scale_to_rms
-from swarmpipe.optimization.sketches import decode_sum, encode_sum
+from swarmpipe.optimization.proof_format import decode_sum, encode_sum
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement

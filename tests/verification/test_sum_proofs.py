@@ -12,13 +12,8 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.native.kernels import list_instruction_sets, restrict_kernels
 from swarmpipe.optimization.contributions import quantize_contribution
 from swarmpipe.optimization.outer import get_rms_bound, sum_contributions
-from swarmpipe.optimization.sketches import (
-    Projection,
-    count_verification_bytes,
-    decode_sum,
-    encode_sum,
-    prefers_sketches,
-)
+from swarmpipe.optimization.proof_format import count_verification_bytes, decode_sum, encode_sum, prefers_sketches
+from swarmpipe.optimization.sketches import Projection
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Sequence
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.optimization.outer import apply_sum, sum_contributions
-from swarmpipe.optimization.sketches import SIGNED_SKETCH_BYTES, get_sum_size
+from swarmpipe.optimization.proof_format import SIGNED_SKETCH_BYTES, get_sum_size
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.audit_messages import TileTask
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, hash_bytes

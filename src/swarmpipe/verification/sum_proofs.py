@@ -18,7 +18,8 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contributions import decode_contribution
 from swarmpipe.optimization.outer import get_rms_bound, measure_concentration, sum_contributions
-from swarmpipe.optimization.sketches import SKETCH_BYTES, Projection, decode_sum, encode_sum
+from swarmpipe.optimization.proof_format import SKETCH_BYTES, decode_sum, encode_sum
+from swarmpipe.optimization.sketches import Projection
 from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement
 from swarmpipe.runtime.arrays import Floats, Payload

@@ -17,7 +17,7 @@ from swarmpipe.coordinator.audit.logged_checks import CheckLog, Origin
 from swarmpipe.coordinator.audit.peers import select_peer
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.optimization.contribution_format import get_tile_contribution_size
-from swarmpipe.optimization.sketches import get_sum_size
+from swarmpipe.optimization.proof_format import get_sum_size
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.audit_messages import (
     AuditAssignment,

@@ -11,7 +11,7 @@ from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.coordinator.supervisor.uplink_reports import StageUplinks
 from swarmpipe.model.layout import get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
-from swarmpipe.optimization.sketches import prefers_sketches
+from swarmpipe.optimization.proof_format import prefers_sketches
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.hosts import select_independent

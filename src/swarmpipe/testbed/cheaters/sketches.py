@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.outer import get_rms_bound
-from swarmpipe.optimization.sketches import Projection, decode_sum
+from swarmpipe.optimization.proof_format import decode_sum
+from swarmpipe.optimization.sketches import Projection
 from swarmpipe.protocol.peer_messages import Sketches
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement

@@ -6,7 +6,7 @@ import random
 from collections.abc import Callable, Sequence
 
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.sketches import decode_sum, encode_sum
+from swarmpipe.optimization.proof_format import decode_sum, encode_sum
 from swarmpipe.optimization.state import decode_state, get_state_size
 from swarmpipe.protocol.blobs import Blob, hash_bytes, hash_chunks
 from swarmpipe.protocol.contact import Contact

@@ -52,6 +52,13 @@ def test_time_scale_divides_durations_and_multiplies_rates(scenario):
     )
 
 
+def test_experts_shorten_the_passes_and_not_the_work_of_a_step(scenario):
+    dense = compute_stage_costs(scenario.emulation, 24, 5)
+    experts = compute_stage_costs(msgspec.structs.replace(scenario.emulation, model="20b-moe", hop_s=3), 24, 5)
+    assert sum(experts.pass_s.values()) == pytest.approx(sum(dense.pass_s.values()) / 4)
+    assert (experts.load_s, experts.step_s) == pytest.approx((dense.load_s, dense.step_s))
+
+
 def test_tensor_is_charged_at_the_emulated_size(scenario):
     config = scenario.create_run_config()
     values = np.random.default_rng(0).standard_normal((config.microbatch_tokens, config.model.width), np.float32)

@@ -1,6 +1,9 @@
 """Selects each token's experts. This runs on the CPU for every device; native/experts.h defines the bits."""
 
+import contextlib
 import itertools
+from collections.abc import Iterator
+from contextvars import ContextVar
 from typing import NamedTuple
 
 import numpy as np
@@ -9,6 +12,10 @@ from swarmpipe.config.model import ModelConfig
 from swarmpipe.model.operations import Indices
 from swarmpipe.native.kernels import get_kernels
 from swarmpipe.runtime.arrays import Floats
+
+NEAR_TIE_MARGIN = 0.1  # of two logits, which the local steps of another replica may reorder
+
+_reverses_near_ties = ContextVar("reverses_near_ties", default=False)
 
 
 class Routing(NamedTuple):
@@ -34,8 +41,24 @@ class ExpertGroups(NamedTuple):
         return [(expert, slice(start, stop)) for expert, (start, stop) in pairs if start < stop]
 
 
+@contextlib.contextmanager
+def reverse_near_ties() -> Iterator[None]:
+    """Make this thread's passes decide each near tie the other way, which shows how much those ties matter."""
+    token = _reverses_near_ties.set(True)
+    try:
+        yield
+    finally:
+        _reverses_near_ties.reset(token)
+
+
 def route_tokens(config: ModelConfig, logits: Floats) -> Routing:
     """Of equal logits, the lower index is selected. Overwrites logits."""
+    if _reverses_near_ties.get():
+        logits[np.arange(len(logits))[:, None], _select_experts(config, logits.copy()).experts] -= NEAR_TIE_MARGIN
+    return _select_experts(config, logits)
+
+
+def _select_experts(config: ModelConfig, logits: Floats) -> Routing:
     shape = len(logits), config.active_expert_count
     routing = Routing(logits, np.empty(shape, np.int64), np.empty(shape, np.float32))
     get_kernels().route_tokens(*routing, config.routing_scale, config.is_routing_normalized)

@@ -7,7 +7,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.model.evaluation_size import count_evaluated_sequences
 from swarmpipe.model.layout import create_layout, get_published_size, get_quantized_size
 from swarmpipe.planning.reference_stage import REFERENCE_STAGE
-from swarmpipe.planning.requirements import count_segments
+from swarmpipe.planning.requirements import count_pass_operations, count_segments
 from swarmpipe.planning.roofline import Swarm
 from swarmpipe.replication.retention import (
     RECENT_SNAPSHOT_COUNT,
@@ -60,7 +60,8 @@ def estimate_lab_requirements(config: RunConfig, swarm: Swarm, step_count: int, 
     token_count = count_evaluated_sequences(config) * config.model.sequence_length
     activation_bytes = 3 * 4 * token_count * config.model.width
     replay_bytes = 2 * count_referee_replays(layouts) * max(map(estimate_check_bytes, layouts))  # for each urgency
-    evaluation_core_s = 4 / 3 * token_count * parameter_count * REFERENCE_STAGE.product_core_s  # a third is for norms
+    product_count = token_count * sum(map(count_pass_operations, layouts)) / (2 * config.microbatch_tokens)
+    evaluation_core_s = 4 / 3 * product_count * REFERENCE_STAGE.product_core_s  # a third is for norms
     return LabRequirements(
         state_bytes=state_bytes,
         referee_memory_bytes=PROCESS_BYTES

@@ -19,6 +19,7 @@ from swarmpipe.verification.memory import estimate_check_bytes
 from swarmpipe.worker.memory import MAX_MEMORY_SHARE, estimate_memory_bytes
 
 RECOMPUTED_PASS_COUNT = 4
+EXPERT_BLOCK_COST = 1.35  # an operation's time in 20b-moe over that in 20b; journal/expert-kernels.md
 HOP_BYTES_PER_S = 40e6 / 8  # of inputs; a worker under a disk cap exceeds this rate only if the cap leaves room
 
 
@@ -50,10 +51,12 @@ def count_hop_passes(layout: StageLayout, kept_fraction: float) -> float:
 
 
 def count_pass_operations(layout: StageLayout) -> float:
-    """Return the FLOP of one forward pass."""
+    """Return the FLOP of one forward pass. Those of a block with experts count more, since they take longer."""
     config, model = layout.config, layout.config.model
-    attention_count = count_blocks(layout) * model.sequence_length * model.query_width
-    return 2 * config.microbatch_tokens * (count_active_parameters(layout) + attention_count)
+    head_products = layout.is_last * model.vocabulary_size * model.width
+    attention_products = count_blocks(layout) * model.sequence_length * model.query_width
+    block_products = count_active_parameters(layout) - head_products + attention_products
+    return 2 * config.microbatch_tokens * (head_products + (EXPERT_BLOCK_COST if model.expert_count else 1) * block_products)
 
 
 def count_hop_operations(layout: StageLayout, kept_fraction: float = 0.0) -> float:

@@ -1,0 +1,100 @@
+"""Train a dense model or a mixture of experts of the same size in a real swarm, with churn and a cheater.
+
+    python benchmarks/expert_swarms.py --size 1.6M --kind dense --duration-s 600 --dataset DIR --output-directory DIR
+
+Links are fast, so compute limits the swarm. Give each run its own 8 cores with `taskset`. journal/experts.md has the
+results.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+# Like the two presets, a mixture has half the width, and about a fifth of its parameters are active.
+SHAPES = {
+    "0.4M": {
+        "dense": {"width": 128, "feed_forward_width": 352},
+        "experts": {"width": 64, "feed_forward_width": 960, "expert_count": 15, "active_expert_count": 2},
+    },
+    "1.6M": {
+        "dense": {"width": 256, "feed_forward_width": 688},
+        "experts": {"width": 128, "feed_forward_width": 1920, "expert_count": 15, "active_expert_count": 2},
+    },
+    "6.3M": {
+        "dense": {"width": 512, "feed_forward_width": 1376},
+        "experts": {"width": 256, "feed_forward_width": 3840, "expert_count": 15, "active_expert_count": 2},
+    },
+}
+RUN_VALUES = {
+    "model": "small",
+    "stage_count": 2,
+    "query_key_norm": True,
+    "head_width": 32,
+    "sequence_length": 128,
+    "microbatch_size": 4,
+}
+SCENARIO = """seed = {seed}
+duration_s = {duration_s}
+{dataset}
+[run]
+{run}
+[swarm]
+replicas_per_stage = 4
+churn_per_hour = 3
+pin_cores = false
+[[profiles]]
+upload_mbps = 10000
+download_mbps = 10000
+rtt_ms = [1, 2]
+[[cheaters]]
+strategy = "skip_layers"
+stage = 0
+start_s = {cheat_s}
+"""
+
+
+def run_swarm(arguments):
+    values = RUN_VALUES | SHAPES[arguments.size][arguments.kind] | arguments.config
+    path = arguments.output_directory.with_name(f"{arguments.output_directory.name}.toml")
+    path.write_text(
+        SCENARIO.format(
+            seed=arguments.seed,
+            duration_s=arguments.duration_s,
+            dataset=f"dataset = {json.dumps(str(arguments.dataset.resolve()))}" if arguments.dataset else "",
+            run="\n".join(f"{key} = {json.dumps(value)}" for key, value in values.items()),
+            cheat_s=arguments.duration_s / 4,
+        )
+    )
+    command = ["local", "--scenario", path, "--output-directory", arguments.output_directory]
+    subprocess.run([sys.executable, "-m", "swarmpipe", *command], stdout=subprocess.DEVNULL, check=False)
+    report = json.loads((arguments.output_directory / "report.json").read_text())
+    total_core_s, losses = sum(report["core_s"].values()), report["heldout_loss"]
+    return {
+        **{key: getattr(arguments, key) for key in ("size", "kind", "seed", "duration_s")},
+        "step_count": report["saved_step_count"],
+        "token_count": losses[-1]["tokens"],
+        "loss": round(losses[-1]["loss"], 4),
+        "flagged": [cheater["flagged_s"] is not None for cheater in report["cheaters"]],
+        "honest_flagged_count": report["honest_flagged_count"],
+        "violation_count": len(report["promise_violations"]),
+        "core_shares": {key: round(value / total_core_s, 2) for key, value in report["core_s"].items()},
+        "losses": [(round(item["seconds"]), round(item["loss"], 3)) for item in losses],
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--size", choices=SHAPES, required=True)
+    parser.add_argument("--kind", choices=["dense", "experts"], required=True)
+    parser.add_argument("--duration-s", type=float, required=True)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--config", type=json.loads, default={}, help="JSON overrides of run keys")
+    parser.add_argument("--dataset", type=Path)
+    parser.add_argument("--output-directory", type=Path, required=True)
+    print(json.dumps(run_swarm(parser.parse_args())))
+
+
+if __name__ == "__main__":
+    main()

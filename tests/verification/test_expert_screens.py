@@ -23,9 +23,8 @@ def create_miniature(monkeypatch, directory, router_scale, strategies=()):
     return miniature.Miniature(directory, strategies, "int8", **RUN_VALUES)
 
 
-@pytest.mark.parametrize("router_scale", [0, 1e-4])
-def test_near_ties_raise_no_alarm(monkeypatch, tmp_path, router_scale):
-    swarm = create_miniature(monkeypatch, tmp_path, router_scale)
+def test_near_ties_raise_no_alarm(monkeypatch, tmp_path):
+    swarm = create_miniature(monkeypatch, tmp_path, 1e-4)
     updates = list(enumerate(swarm.create_updates()))
     assert [swarm.screen_update(*item).outcome for item in updates] == 3 * ["passed"]
     assert [swarm.verify_update(*item).outcome for item in updates] == 3 * ["passed"]

@@ -34,6 +34,7 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     norm_epsilon: Annotated[float, Meta(ge=1e-12, le=1)] = 1e-5
     rope_theta: Positive = 10_000.0
     blocks_per_stage: Count
+    end_stage_blocks: Count | None = None  # None: blocks_per_stage, less the size of the vocabulary matrix in blocks
     block_count: Count | None = None  # of the whole model; it replaces blocks_per_stage and need not divide evenly
     sequence_length: Count
     vocabulary_size: Count = 256

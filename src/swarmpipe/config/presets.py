@@ -69,8 +69,9 @@ PRESETS: dict[str, dict[str, Any]] = {
 }
 PRESETS["20b-moe"] = PRESETS["20b"] | {  # journal/experts.md compares other shapes.
     "width": 3072,
-    "feed_forward_width": 40960,
-    "expert_count": 40,
+    "feed_forward_width": 43008,
+    "expert_count": 42,
     "active_expert_count": 6,
     "key_value_head_count": 8,
+    "end_stage_blocks": 1,  # The head takes as long as two blocks.
 }

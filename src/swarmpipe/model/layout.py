@@ -102,16 +102,18 @@ def create_layout(config: RunConfig, stage_index: int) -> StageLayout:
 
 def get_block_indices(config: RunConfig, stage_index: int) -> range:
     """Return the stage's blocks. An end stage trades blocks for its vocabulary matrix, but keeps at least one."""
-    block_columns = 2 * (config.model.query_width + config.model.key_value_width) + 3 * config.model.feed_forward_width
-    vocabulary_blocks = config.model.vocabulary_size / block_columns
-    if config.model.block_count is None:
-        counts = [config.model.blocks_per_stage] * config.model.stage_count
-        counts[0] = counts[-1] = max(1, config.model.blocks_per_stage - round(vocabulary_blocks))
+    model = config.model
+    attention_columns = 2 * (model.query_width + model.key_value_width)
+    if model.block_count is None:
+        vocabulary_blocks = model.vocabulary_size / (attention_columns + 3 * model.feed_forward_width)
+        counts = [model.blocks_per_stage] * model.stage_count
+        counts[0] = counts[-1] = model.end_stage_blocks or max(1, model.blocks_per_stage - round(vocabulary_blocks))
     else:
-        counts = [1] * config.model.stage_count
-        extra_blocks = [vocabulary_blocks, *[0.0] * (config.model.stage_count - 2), vocabulary_blocks]
-        for _ in range(config.model.block_count - config.model.stage_count):
-            counts[min(range(config.model.stage_count), key=lambda index: counts[index] + extra_blocks[index])] += 1
+        vocabulary_blocks = model.vocabulary_size / (attention_columns + 3 * model.active_width)
+        counts = [1] * model.stage_count
+        extra_blocks = [vocabulary_blocks, *[0.0] * (model.stage_count - 2), vocabulary_blocks]
+        for _ in range(model.block_count - model.stage_count):
+            counts[min(range(model.stage_count), key=lambda index: counts[index] + extra_blocks[index])] += 1
     return range(sum(counts[:stage_index]), sum(counts[: stage_index + 1]))
 
 

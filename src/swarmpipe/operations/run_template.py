@@ -55,6 +55,7 @@ KEY_DESCRIPTIONS = {
         "norm_epsilon": "Added to the mean square in RMSNorm.",
         "rope_theta": "Base of the rotary embedding.",
         "blocks_per_stage": "Transformer blocks in each stage.",
+        "end_stage_blocks": "Blocks of the first and the last stage. Unset: fewer if the vocabulary is large.",
         "block_count": "Blocks of the whole model, instead of blocks_per_stage; at least stage_count.",
         "arithmetic": "Operands of matrix products: int8, bf16 or fp32. Each gives the same bits on every CPU.",
         "inexact_accounts": "Accounts that may compute on GPUs; * is all. Their work is audited with tolerances.",

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from swarmpipe.config.rates import TOKENS_PER_PARAMETER
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
+from swarmpipe.planning.comparison import render_comparison
 from swarmpipe.planning.lab_requirements import estimate_lab_requirements
 from swarmpipe.planning.requirements import Requirements, estimate_requirements
 from swarmpipe.planning.roofline import Estimate, Swarm, estimate_run
@@ -35,11 +36,11 @@ def render_plan(
     parameter_count = sum(layout.parameter_count for layout in layouts)
     tile_count = sum(len(layout.tiles) for layout in layouts)
     share = -(-len(layouts) // referee_count) / len(layouts)
-    columns = []
-    for swarm in swarms.values():
+    columns, token_counts = [], {}
+    for name, swarm in swarms.items():
         estimate = estimate_run(config, swarm)
-        run_token_count = token_count or _estimate_token_count(config, estimate, parameter_count)
-        columns.append(_describe_swarm(config, swarm, estimate, run_token_count, tile_count, share))
+        token_counts[name] = token_count or _estimate_token_count(config, estimate, parameter_count)
+        columns.append(_describe_swarm(config, swarm, estimate, token_counts[name], tile_count, share))
     rows = [("", *swarms), *((label, *(column[label] for column in columns)) for label in columns[0])]
     needs = estimate_worker_requirements(config)
     fixed_rows = [
@@ -53,7 +54,8 @@ def render_plan(
         f"{config.model.preset}: {parameter_count:,} parameters in {config.model.stage_count} stages. "
         "Every figure is projected."
     )
-    return "\n\n".join([heading, format_table(rows, "<" + ">" * len(columns)), format_table(fixed_rows, "<<")])
+    tables = [format_table(rows, "<" + ">" * len(columns)), format_table(fixed_rows, "<<")]
+    return "\n\n".join([heading, *tables, *render_comparison(config, swarms, token_counts)])
 
 
 def _estimate_token_count(config: RunConfig, estimate: Estimate, parameter_count: int) -> float:

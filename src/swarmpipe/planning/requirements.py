@@ -56,7 +56,11 @@ def count_pass_operations(layout: StageLayout) -> float:
     head_products = layout.is_last * model.vocabulary_size * model.width
     attention_products = count_blocks(layout) * model.sequence_length * model.query_width
     block_products = count_active_parameters(layout) - head_products + attention_products
-    return 2 * config.microbatch_tokens * (head_products + (EXPERT_BLOCK_COST if model.expert_count else 1) * block_products)
+    return (
+        2
+        * config.microbatch_tokens
+        * (head_products + (EXPERT_BLOCK_COST if model.expert_count else 1) * block_products)
+    )
 
 
 def count_hop_operations(layout: StageLayout, kept_fraction: float = 0.0) -> float:

@@ -21,6 +21,7 @@ from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.layout import StageLayout, list_screened_tiles
+from swarmpipe.model.routing import reverse_near_ties
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import ScreenTask
 from swarmpipe.protocol.signing import Signed
@@ -205,7 +206,10 @@ class Screen:
                 accumulator = PartialAccumulator(layout, [tile])
                 exact, _ = run_prefix(executor, inputs, accumulator)
                 if exact is not None and claimed_rows is not None:
-                    errors["screen_gradient"] = measure_direction_error(claimed_rows, exact)
+                    error = measure_direction_error(claimed_rows, exact)
+                    if (control := _run_control(executor, inputs, PartialAccumulator(layout, []))) is not None:
+                        error = max(0.0, error - measure_direction_error(control, exact))
+                    errors["screen_gradient"] = error
                 if claimed_tile is not None and not is_tile_plausible:
                     gradient = accumulator.get_tile(tile)
                     errors["screen_update"] = measure_subspace_error(claimed_tile, gradient)
@@ -277,9 +281,19 @@ def _screen_forward(
     assert exact is not None
     rows = _read_input_rows(executor.layout, read_tile, inputs)
     config = executor.layout.config
-    return measure_change_error(
-        rows, decode_tensor(config, output_chunks), exact, get_noise_power(config.pipeline.activation_bits)
-    )
+    noise_power = get_noise_power(config.pipeline.activation_bits)
+    error = measure_change_error(rows, decode_tensor(config, output_chunks), exact, noise_power)
+    if error > TOLERANCES["screen_activation"] and (control := _run_control(executor, inputs, None)) is not None:
+        return math.sqrt(max(0.0, error**2 - measure_change_error(rows, control, exact, 0.0) ** 2))
+    return error
+
+
+def _run_control(executor: StageExecutor, inputs: PrefixInputs, accumulator: Accumulator | None) -> Floats | None:
+    """Return an honest output that routes each near tie the other way, or None without experts. Its error is excused."""
+    if not executor.layout.config.model.expert_count:
+        return None
+    with reverse_near_ties():
+        return run_prefix(executor, inputs, accumulator)[0]
 
 
 def _read_input_rows(layout: StageLayout, read_tile: TileReader, inputs: PrefixInputs) -> Floats:

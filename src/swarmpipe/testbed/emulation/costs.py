@@ -24,7 +24,9 @@ class StageCosts:
 def get_overhead_scale(emulation: EmulationTable) -> float:
     """Slower instruction sets lengthen the passes, but hardly the work of a step; journal/step-costs.md."""
     config = emulation.create_config(3)  # Experts shorten only the passes.
-    own, dense = (create_layout(item, 1) for item in (config, config.replace_values(expert_count=0, active_expert_count=0)))
+    own, dense = (
+        create_layout(item, 1) for item in (config, config.replace_values(expert_count=0, active_expert_count=0))
+    )
     return min(1.0, emulation.hop_s * count_pass_operations(dense) / count_pass_operations(own) / REFERENCE_STAGE.hop_s)
 
 

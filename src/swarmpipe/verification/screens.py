@@ -289,7 +289,7 @@ def _screen_forward(
 
 
 def _run_control(executor: StageExecutor, inputs: PrefixInputs, accumulator: Accumulator | None) -> Floats | None:
-    """Return an honest output that routes each near tie the other way, or None without experts. Its error is excused."""
+    """Return an honest output that routes each near tie the other way, or None without experts."""
     if not executor.layout.config.model.expert_count:
         return None
     with reverse_near_ties():

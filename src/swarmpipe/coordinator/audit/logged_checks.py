@@ -332,6 +332,8 @@ class CheckLog:
     def _iterate_open_events(self, check: LoggedCheck) -> Iterator[CheckOpened | CheckProgress]:
         if not (logged := self.find_logged(check)):
             yield check.opened
+        if not (check.state in PAUSING_STATES or check.attestations or (logged and logged.state)):
+            return  # as for most of a stage's checks, which are all read five times a second
         if (progress := check.create_progress()) != replace(read_progress(logged), entry_count=0):
             state = encode(replace(progress, entry_count=self.stage.state.entry_count))
             yield CheckProgress(check.task_id, check.node_id, state, is_held=check.state == "held")

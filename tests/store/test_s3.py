@@ -15,12 +15,13 @@ import pytest
 from swarmpipe.data.writer import write_dataset
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import map_concurrently
-from swarmpipe.store import s3
-from swarmpipe.store.s3 import S3Store
+from swarmpipe.storage import s3_client
+from swarmpipe.store.s3 import S3Store, parse_url
 from swarmpipe.testbed.launch.preparation import find_free_ports
 from swarmpipe.testbed.s3_server import BUCKET, PORT_COUNT, S3Server
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
+from tests.data.corpora import prepare_digest, write_corpus
 from tests.store.contract import check_contract, check_paged_listing, run_async, set_environment
 
 pytestmark = pytest.mark.swarm
@@ -113,10 +114,27 @@ async def test_server_errors_are_retried_and_then_reported(server, url):
         assert await S3Store(url, environment).get("a/1") == b"1"
 
 
+def test_corpus_in_a_bucket_gives_the_dataset_of_its_local_copy(server, url, tmp_path, monkeypatch):
+    write_corpus(corpus := tmp_path / "corpus")
+    client = s3_client.create_s3_client(url, BUCKET, tmp_path.name, server.environment)
+    for path in corpus.rglob("*.*"):
+        client.put(str(path.relative_to(corpus)), path)
+    for name, value in server.environment.items():
+        monkeypatch.setenv(name, value)
+    assert prepare_digest(tmp_path / "remote", url) == prepare_digest(tmp_path / "local", corpus)
+    assert prepare_digest(tmp_path / "a", f"{url}/b.txt") == prepare_digest(tmp_path / "b", corpus / "b.txt")
+    options = "--output-directory", tmp_path / "other"
+    assert f"{url}/absent" in get_error("data", "prepare", f"{url}/absent", *options)
+    client.put("c.txt", b"version https://git-lfs.github.com/spec/v1\noid sha256:0\n")
+    assert "c.txt is not a part of the corpus" in get_error("data", "prepare", url, *options)
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    assert "AWS_SECRET_ACCESS_KEY" in get_error("data", "prepare", "s3://other-bucket/corpus", *options)
+
+
 @run_async
 async def test_frozen_server_times_out_and_recovers(server, url, monkeypatch):
     store = S3Store(url, server.environment)
-    monkeypatch.setattr(s3, "REQUEST_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(s3_client, "REQUEST_TIMEOUT_S", 0.5)
     server.send_signal(signal.SIGSTOP)
     try:
         await expect_failures(S3Store(url, server.environment), "failed to")
@@ -169,7 +187,7 @@ async def test_missing_bucket_and_damaged_object_prove_no_absence(server, url):
 @pytest.mark.parametrize("text", ["s3://key:secret@bucket/run", "s3://bucket/run?key=secret", "gs://secret", "s3://"])
 def test_invalid_url_is_refused_without_being_repeated(text):
     with pytest.raises(UserError, match="must be s3://BUCKET/PREFIX") as error:
-        s3.parse_url(text)
+        parse_url(text)
     assert "secret" not in str(error.value)
 
 

@@ -1,4 +1,4 @@
-"""The `data prepare` command."""
+"""The `data` commands."""
 
 import argparse
 import os
@@ -8,7 +8,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from swarmpipe.cli.arguments import parse_count
+from swarmpipe.cli.arguments import add_command, parse_count, parse_path
 from swarmpipe.runtime.errors import UserError
 
 if TYPE_CHECKING:
@@ -28,9 +28,10 @@ def add_commands(subparsers: "argparse._SubParsersAction[argparse.ArgumentParser
     parser.add_argument(
         "inputs",
         metavar="INPUT",
-        type=Path,
+        type=lambda text: text if "://" in text else parse_path(text),
         nargs="+",
-        help="a file or directory; .gz, .zst, .bz2 and .xz are read too",
+        help="a file or directory, s3://BUCKET/PREFIX or hf://datasets/OWNER/NAME[@REVISION][/PATH]; "
+        ".gz, .zst, .bz2 and .xz are read too",
     )
     parser.add_argument(
         "--output-directory",
@@ -68,7 +69,32 @@ def add_commands(subparsers: "argparse._SubParsersAction[argparse.ArgumentParser
         help="share of the documents in each of the two held-out splits (default: 0.01)",
     )
     parser.add_argument("--jobs", metavar="N", type=parse_count, help="processes that tokenize (default: one a CPU)")
+    parser.add_argument(
+        "--part", metavar="I/N", type=parse_part, help="prepare only part I of N, from 1, for `data merge`"
+    )
     parser.set_defaults(run=run_prepare)
+
+    parser = add_command(commands, "merge", "join the parts of `data prepare --part` into the dataset of one machine")
+    parser.add_argument("directories", metavar="PART", type=Path, nargs="+", help="every part, in any order")
+    parser.add_argument("--output-directory", metavar="DIR", type=Path, required=True, help="absent or empty")
+    parser.set_defaults(run=run_merge)
+
+
+def parse_part(text: str) -> tuple[int, int]:
+    index, _, count = text.partition("/")
+    if not (index.isdecimal() and count.isdecimal() and 1 <= int(index) <= int(count)):
+        raise argparse.ArgumentTypeError(f"{text!r} is not I/N with 1 <= I <= N")
+    return int(index), int(count)
+
+
+def run_merge(arguments: argparse.Namespace) -> None:
+    from swarmpipe.data.dataset import Dataset
+    from swarmpipe.data.parts import merge_parts
+
+    for split, token_count in merge_parts(arguments.directories, directory := arguments.output_directory).items():
+        print(f"{split + ' tokens':<16} {token_count:,}")
+    print(f"digest           {Dataset.open(str(directory)).digest.hex()}")
+    print(f"Wrote {directory}.")
 
 
 class ProgressLog:
@@ -98,6 +124,7 @@ def run_prepare(arguments: argparse.Namespace) -> None:
     from swarmpipe.data.file_copies import remove_copies
     from swarmpipe.data.input_files import list_input_files
     from swarmpipe.data.manifest import HELDOUT_DIRECTORY
+    from swarmpipe.data.parts import select_part
     from swarmpipe.data.preparation import prepare_dataset
     from swarmpipe.data.tokenization import create_encoder
     from swarmpipe.runtime.formatting import escape_text
@@ -112,6 +139,7 @@ def run_prepare(arguments: argparse.Namespace) -> None:
     files, skipped_paths = list_input_files(arguments.inputs, options.format, arguments.output_directory)
     encoder, directory = create_encoder(arguments.tokenizer, arguments.end_token), arguments.output_directory
     files, copied_paths = remove_copies(files, options)
+    files, plan = select_part(files, *arguments.part) if arguments.part else (files, None)
     result = prepare_dataset(
         arguments.inputs,
         files,
@@ -119,12 +147,14 @@ def run_prepare(arguments: argparse.Namespace) -> None:
         directory,
         arguments.jobs or count_usable_cpus(),
         ProgressLog(sum(file.byte_count for file in files)).report_progress,
+        plan,
     )
     for split, token_count in result.token_counts.items():
         print(f"{split + ' tokens':<16} {token_count:,}")
     print(f"vocabulary size  {encoder.vocabulary_size:,}")
     print(f"end token        {encoder.end_token!r}")
-    print(f"digest           {Dataset.open(str(directory)).digest.hex()}")
+    if not plan:
+        print(f"digest           {Dataset.open(str(directory)).digest.hex()}")
     print(f"documents        {result.document_count:,} from {len(files):,} files")
     print(f"skipped records  {result.null_count:,} null, {result.blank_count:,} blank")
     if result.changed_count:
@@ -137,5 +167,5 @@ def run_prepare(arguments: argparse.Namespace) -> None:
         if paths:
             names = [*map(str, paths[:LISTED_PATH_COUNT]), *(["..."] if paths[LISTED_PATH_COUNT:] else [])]
             print(f"{label:<16} {len(paths):,}: {escape_text(', '.join(names))}")
-    print(f"Wrote {directory}.")
+    print(f"Wrote {directory}." + " Pass it to `swarmpipe data merge` with the other parts." * bool(plan))
     print(f"Keep {directory / HELDOUT_DIRECTORY} private: only coordinators and the referee need it.")

@@ -8,12 +8,16 @@ import sys
 import zlib
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, TypeVar, cast
+
+from swarmpipe.data.remote_files import RemotePath
 
 if sys.version_info >= (3, 14):
     from compression import zstd
 else:
     from backports import zstd
+
+P = TypeVar("P", bound=Path | RemotePath)
 
 READ_BYTES = 1 << 18
 DECOMPRESSION_ERRORS = (OSError, EOFError, zlib.error, lzma.LZMAError, zstd.ZstdError)
@@ -60,5 +64,5 @@ DECOMPRESSORS: dict[str, Callable[[BinaryIO], Any]] = {
 }
 
 
-def remove_compression_suffix(path: Path) -> Path:
-    return path.with_suffix("") if path.suffix.lower() in DECOMPRESSORS else path
+def remove_compression_suffix(path: P) -> P:
+    return cast(P, path.with_suffix("")) if path.suffix.lower() in DECOMPRESSORS else path

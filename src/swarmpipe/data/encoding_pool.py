@@ -9,11 +9,11 @@ from collections.abc import Generator, Iterable, Iterator
 from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor
 from dataclasses import dataclass
 from itertools import chain, islice
-from pathlib import Path
 from typing import ClassVar
 
 from swarmpipe.data import documents
 from swarmpipe.data.documents import InputOptions, Segment, parse_segment, select_documents
+from swarmpipe.data.input_files import InputPath
 from swarmpipe.data.manifest import Split
 from swarmpipe.data.tokenization import DocumentEncoder
 from swarmpipe.data.writer import select_split
@@ -51,7 +51,7 @@ class SegmentEncoder:
         null_count = records.count(None)
         return EncodedSegment(tokens, len(texts), null_count, len(records) - len(texts) - null_count, changed_count)
 
-    def encode_documents(self, texts: list[str], path: Path) -> tuple[list[bytes], int]:
+    def encode_documents(self, texts: list[str], path: InputPath) -> tuple[list[bytes], int]:
         """Return the tokens of each text, and how many texts cannot be recovered from them."""
         results = self.encoder.encode_documents(texts)
         changes = self.encoder.describe_changes(texts, results)

@@ -9,14 +9,14 @@ import blake3
 
 from swarmpipe.data.decompression import remove_compression_suffix
 from swarmpipe.data.documents import InputOptions, read_documents
-from swarmpipe.data.input_files import InputFile
+from swarmpipe.data.input_files import InputFile, InputPath
 from swarmpipe.runtime.errors import UserError
 
 HEAD_DOCUMENT_COUNT = 16  # Only files that agree in their first documents are read completely.
 HEAD_SEGMENT_LENGTH = 1 << 13
 
 
-def remove_copies(files: Sequence[InputFile], options: InputOptions) -> tuple[list[InputFile], list[Path]]:
+def remove_copies(files: Sequence[InputFile], options: InputOptions) -> tuple[list[InputFile], list[InputPath]]:
     """Return the first file with each sequence of documents, and the paths of the others.
 
     Raise UserError for files that are two versions of one, since neither is known to be the intended one.
@@ -59,7 +59,7 @@ def _check_versions(originals: dict[tuple[bytes, str], InputFile], options: Inpu
     ends: dict[bytes, list[tuple[str, InputFile]]] = {}
     for (digest, text), file in originals.items():
         ends.setdefault(digest, []).append((text, file))
-    by_name: dict[Path, InputFile] = {}
+    by_name: dict[InputPath, InputFile] = {}
     for file in originals.values():
         prefixes = (
             other

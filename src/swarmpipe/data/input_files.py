@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.data.decompression import DECOMPRESSORS, remove_compression_suffix
-from swarmpipe.data.manifest import HELDOUT_DIRECTORY, MANIFEST_NAME
+from swarmpipe.data.manifest import HELDOUT_DIRECTORY, MANIFEST_NAME, PART_NAME
+from swarmpipe.data.remote_files import RemotePath, list_remote_files
 from swarmpipe.runtime.errors import UserError
 
 FORMATS_BY_SUFFIX = {".txt": "lines", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl", ".parquet": "parquet"}
@@ -22,6 +23,7 @@ DESCRIPTION_PATTERN = re.compile(
     r"|(README|LICEN[CS]E)[-_.][A-Za-z][\w.-]*(?<!\.json)(?<!\.jsonl)(?<!\.ndjson)(?<!\.parquet)"
 )
 UNFINISHED_SUFFIXES = (".incomplete", ".crdownload", ".aria2", ".partial", ".part")
+DATASET_MARKERS = (f"{HELDOUT_DIRECTORY}/{MANIFEST_NAME}", PART_NAME)
 HEAD_BYTES = 1024
 # The start of a file that stands for content which is elsewhere, by what it is and its remedy.
 PLACEHOLDER_PATTERNS = {
@@ -36,28 +38,31 @@ PLACEHOLDER_PATTERNS = {
 }
 WEB_PAGE_PATTERN = re.compile(rb"\s*<(!doctype html|html[\s>])", re.IGNORECASE)
 
+InputPath = Path | RemotePath
+
 
 @dataclass(frozen=True)
 class InputFile:
-    path: Path
+    path: InputPath
     format: str  # lines, files, jsonl or parquet
     byte_count: int
-    modification_time_ns: int
+    version: int | str  # It changes with the content: a local file's modification time, or RemotePath.version.
     revision: Path | None = None  # its directory under snapshots/ of a Hub cache, if the arguments name none
 
 
 def list_input_files(
-    paths: Sequence[Path], file_format: str | None, output_directory: Path | None = None
-) -> tuple[list[InputFile], list[Path]]:
+    paths: Sequence[Path | str], file_format: str | None, output_directory: Path | None = None
+) -> tuple[list[InputFile], list[InputPath]]:
     """Return the files to read and the skipped paths. Directories are expanded recursively, in name order.
 
-    file_format=None selects by file name suffix. With "files", a README is a document like any other text file.
+    A string is a URL. file_format=None selects by file name suffix. With "files", a README is a document too.
     output_directory and every other prepared dataset under a directory are skipped: their shards, the held-out ones
     included, are not documents. Of several paths to one file or directory, the first is used.
     """
     files: list[InputFile] = []
-    skipped_paths: list[Path] = []
+    skipped_paths: list[InputPath] = []
     first_paths: dict[Path, Path] = {}  # by resolved path
+    remote_paths: set[RemotePath] = set()
 
     def add_path(path: Path, revision: Path | None) -> None:
         if not (path.is_dir() or path.is_file()):
@@ -87,8 +92,27 @@ def list_input_files(
             else:
                 add_path(entry, entry if is_snapshots else revision)
 
+    def add_url(url: str) -> None:
+        items = list_remote_files(url)
+        datasets = {parts[:-2] for _, parts in items if "/".join(parts[-2:]) in DATASET_MARKERS}
+        datasets |= {parts[:-1] for path, parts in items if parts and path.suffix == ".tokens"}
+        for path, parts in items:
+            is_in_dataset = any(parts[:count] in datasets for count in range(len(parts)))
+            is_description = bool(parts) and _is_description(path, file_format)
+            if is_in_dataset or is_description or any(map(METADATA_PATTERN.fullmatch, parts)):
+                skipped_paths.append(path)
+            elif path.suffix.lower() in UNFINISHED_SUFFIXES and parts:
+                raise UserError(f"{path} is an unfinished upload; complete it, delete it or pass it as an input")
+            elif path not in remote_paths:
+                remote_paths.add(path)
+                files.append(InputFile(path, file_format or _select_format(path), path.byte_count, path.version))
+                _check_content(path, file_format)
+
     try:
         for path in paths:
+            if isinstance(path, str):
+                add_url(path)
+                continue
             if output_directory is not None and path.resolve().is_relative_to(output_directory.resolve()):
                 raise UserError(f"input {path} is in --output-directory={output_directory}; choose another directory")
             add_path(path, None)
@@ -101,10 +125,15 @@ def _is_metadata(entry: Path, file_format: str | None, output_directory: Path | 
     if METADATA_PATTERN.fullmatch(entry.name):
         return True
     if not entry.is_dir():
-        return file_format != "files" and bool(DESCRIPTION_PATTERN.fullmatch(remove_compression_suffix(entry).name))
+        return _is_description(entry, file_format)
     is_output = output_directory is not None and entry.resolve() == output_directory.resolve()
     is_public_copy = (entry / MANIFEST_NAME).exists() and any(entry.glob("?" * 64 + ".tokens"))
-    return is_output or is_public_copy or any((entry / HELDOUT_DIRECTORY).glob("*.tokens"))
+    is_part = (entry / PART_NAME).exists()
+    return is_output or is_public_copy or is_part or any((entry / HELDOUT_DIRECTORY).glob("*.tokens"))
+
+
+def _is_description(path: InputPath, file_format: str | None) -> bool:
+    return file_format != "files" and bool(DESCRIPTION_PATTERN.fullmatch(remove_compression_suffix(path).name))
 
 
 def _is_hub_cache(directory: Path) -> bool:
@@ -112,7 +141,7 @@ def _is_hub_cache(directory: Path) -> bool:
     return has_store and (directory / "snapshots").is_dir()
 
 
-def _check_content(path: Path, file_format: str | None) -> None:
+def _check_content(path: InputPath, file_format: str | None) -> None:
     """Refuse a file that stands for a part of the corpus. Skipping it would give an incomplete dataset."""
     with path.open("rb") as stream:
         head = stream.read(HEAD_BYTES).removeprefix(b"\xef\xbb\xbf")
@@ -129,7 +158,7 @@ def _check_content(path: Path, file_format: str | None) -> None:
         )
 
 
-def _is_link_target(path: Path, content: str) -> bool:
+def _is_link_target(path: InputPath, content: str) -> bool:
     """Where Git cannot create a symbolic link, it writes the target's path without a newline. It may be absent."""
     if re.fullmatch(r"\.\.?/[\w .,()+@=/-]{1,500}(?<![ .,])", content):
         return True
@@ -138,10 +167,11 @@ def _is_link_target(path: Path, content: str) -> bool:
     is_corpus_path = remove_compression_suffix(Path(content)).suffix.lower() in FORMATS_BY_SUFFIX
     has_link_suffix = bool(path.suffix) and content.endswith(path.suffix)
     is_absolute = content.startswith("/") and content.count("/") > 1
-    return is_corpus_path or has_link_suffix or is_absolute or (path.parent / content).is_file()
+    is_sibling = isinstance(path, Path) and (path.parent / content).is_file()
+    return is_corpus_path or has_link_suffix or is_absolute or is_sibling
 
 
-def _select_format(path: Path) -> str:
+def _select_format(path: InputPath) -> str:
     if (file_format := FORMATS_BY_SUFFIX.get(remove_compression_suffix(path).suffix.lower())) is None:
         raise UserError(f"{path}: the suffix is not one of {', '.join(FORMATS_BY_SUFFIX)}; specify --format")
     return file_format

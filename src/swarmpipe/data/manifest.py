@@ -15,6 +15,7 @@ MANIFEST_NAME = "manifest.json"
 RULES_NAME = "rules.json"
 TOKENIZER_NAME = "tokenizer.json"
 HELDOUT_DIRECTORY = "heldout"
+PART_NAME = f"{HELDOUT_DIRECTORY}/part.json"  # instead of the manifests, in the output of `data prepare --part`
 BYTE_VOCABULARY_SIZE = 256
 MAX_SHARD_TOKEN_COUNT = 1 << 24
 

@@ -7,15 +7,18 @@ from contextlib import closing
 from itertools import accumulate, islice
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from swarmpipe.data.documents import Segment, parse_segment, read_segments, select_documents
 from swarmpipe.data.encoding_pool import EncodedSegment, SegmentEncoder, encode_segments
 from swarmpipe.data.input_files import InputFile
-from swarmpipe.data.manifest import compute_digest
+from swarmpipe.data.manifest import PART_NAME, compute_digest
+from swarmpipe.data.parts import Part, PartPlan
 from swarmpipe.data.resumption import CheckpointFile, Position
 from swarmpipe.data.writer import DatasetWriter, open_output_directory
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.files import write_durably
 
 CHECKPOINT_INTERVAL_S = 30.0
 SAMPLE_FILE_COUNT = 16
@@ -23,14 +26,15 @@ SAMPLE_LENGTH = 1 << 16  # characters of each file
 
 
 def prepare_dataset(
-    paths: Sequence[Path],
+    paths: Sequence[Path | str],
     files: Sequence[InputFile],
     segment_encoder: SegmentEncoder,
     output_directory: Path,
     process_count: int,
     report_progress: Callable[[Position, int], None],
+    plan: PartPlan | None = None,
 ) -> Position:
-    """Return the final counts. files are those of paths.
+    """Return the final counts. files are those of paths, or those of one part, with its plan.
 
     report_progress receives the position and the number of input bytes read, after each segment.
     """
@@ -39,7 +43,12 @@ def prepare_dataset(
         raise UserError(f"--heldout-fraction={heldout_fraction} must be above 0 and below 0.5")
     _check_tokenizer(files, segment_encoder)
     writer = DatasetWriter(output_directory, encoder.vocabulary_size, encoder.tokenizer_json)
-    checkpoint = CheckpointFile(output_directory, files, _describe_settings(paths, segment_encoder))
+    settings, inputs = (
+        _describe_settings(segment_encoder),
+        [p if isinstance(p, str) else str(p.resolve()) for p in paths],
+    )
+    selection = {"INPUT": ascii(inputs)} | ({"--part": f"{plan.index}/{plan.count}"} if plan else {})
+    checkpoint = CheckpointFile(output_directory, files, selection | settings)
     file_indices = {id(file): index for index, file in enumerate(files)}
     file_offsets = list(accumulate((file.byte_count for file in files), initial=0))
 
@@ -78,10 +87,22 @@ def prepare_dataset(
                     checkpoint.save(writer, *file_starts, position)
                     file_starts, save_time = [], time.monotonic()
                 report_progress(position, file_offsets[file_index] + segment.read_byte_count)
-        if position.document_count == 0:
+        if position.document_count == 0 and not plan:
             raise UserError(f"the inputs contain no documents, and {position.null_count} null texts")
         shards = writer.sync_shards()
-        writer.write_manifests(shards, position.document_count, heldout_fraction)
+        if plan:
+            part = Part(
+                plan=plan,
+                settings=settings,
+                vocabulary_size=encoder.vocabulary_size,
+                tokenizer_json=encoder.tokenizer_json,
+                heldout_fraction=heldout_fraction,
+                document_count=position.document_count,
+                shards=shards,
+            )
+            write_durably(output_directory / PART_NAME, [msgspec.json.encode(part)], private=True)
+        else:
+            writer.write_manifests(shards, position.document_count, heldout_fraction)
         checkpoint.path.unlink(missing_ok=True)
         writer.delete_other_shards(shards)
     return position
@@ -97,10 +118,9 @@ def _check_tokenizer(files: Sequence[InputFile], segment_encoder: SegmentEncoder
             segment_encoder.encoder.check_source_ids(texts)
 
 
-def _describe_settings(paths: Sequence[Path], segment_encoder: SegmentEncoder) -> dict[str, str]:
+def _describe_settings(segment_encoder: SegmentEncoder) -> dict[str, str]:
     encoder, options = segment_encoder.encoder, segment_encoder.options
     settings = {
-        "INPUT": [str(path.resolve()) for path in paths],
         "--tokenizer": encoder.tokenizer_json and compute_digest(encoder.tokenizer_json.encode())[:16],
         "--end-token": encoder.end_token,
         "--format": options.format,

@@ -48,8 +48,8 @@ class CheckpointFile:
             checkpoint = msgspec.json.decode(self.path.read_bytes(), type=_Checkpoint)
         except msgspec.DecodeError as error:
             raise UserError(f"{self.path} is damaged ({error}); delete {self._directory} to start again") from error
-        for name, value in self._settings.items():
-            if (previous := checkpoint.settings.get(name)) != value:
+        for name in self._settings | checkpoint.settings:
+            if (previous := checkpoint.settings.get(name)) != (value := self._settings.get(name)):
                 raise UserError(
                     f"{self._directory} is an unfinished dataset with {name}={previous}, not {value}; "
                     "repeat the earlier arguments to resume, or delete it"
@@ -84,4 +84,4 @@ class CheckpointFile:
 
 
 def _extend_fingerprint(fingerprint: str, file: InputFile) -> str:
-    return compute_digest(ascii((fingerprint, file.path.name, file.byte_count, file.modification_time_ns)).encode())
+    return compute_digest(ascii((fingerprint, file.path.name, file.byte_count, file.version)).encode())

@@ -1,0 +1,57 @@
+"""A client of an S3-compatible service, configured by environment variables alone."""
+
+import os
+import re
+from collections.abc import Mapping
+from datetime import timedelta
+from typing import Any
+from urllib.parse import urlsplit
+
+from swarmpipe.runtime.errors import UserError
+
+CREDENTIAL_VARIABLES = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+CONNECT_TIMEOUT_S = 5.0
+REQUEST_TIMEOUT_S = 30.0
+BATCH_JOB_FACTOR = 4  # of the request's timeout and the retries, since no caller repeats the request
+
+
+def create_s3_client(
+    subject: str, bucket: str, prefix: str = "", environment: Mapping[str, str] = os.environ, is_batch_job: bool = False
+) -> Any:
+    """subject names the bucket in an error."""
+    from obstore import store  # Workers do not install it.
+
+    if missing_names := [name for name in CREDENTIAL_VARIABLES if not environment.get(name)]:
+        # Without explicit keys, obstore would ask the instance metadata service.
+        raise UserError(f"{subject} needs the environment variable {' and '.join(missing_names)}")
+    config: Any = {
+        "access_key_id": environment["AWS_ACCESS_KEY_ID"],
+        "secret_access_key": environment["AWS_SECRET_ACCESS_KEY"],
+        "session_token": environment.get("AWS_SESSION_TOKEN"),
+        "endpoint": environment.get("AWS_ENDPOINT_URL"),
+        "region": environment.get("AWS_REGION"),
+    }
+    factor = BATCH_JOB_FACTOR if is_batch_job else 1
+    return store.S3Store(
+        bucket,
+        prefix=prefix or None,
+        config={name: value for name, value in config.items() if value},  # type: ignore[arg-type]
+        client_options={
+            "allow_http": urlsplit(config["endpoint"] or "").scheme == "http",
+            "connect_timeout": timedelta(seconds=CONNECT_TIMEOUT_S),
+            "timeout": timedelta(seconds=factor * REQUEST_TIMEOUT_S),
+        },
+        retry_config={"max_retries": 3 * factor, "retry_timeout": timedelta(seconds=factor * CONNECT_TIMEOUT_S)},
+    )
+
+
+def describe_s3_error(error: Exception, environment: Mapping[str, str] = os.environ) -> str:
+    """Omit credentials. Also omit durations and request ids, so that equal failures have equal messages."""
+    text = str(error).partition("\n\nDebug source")[0]
+    if match := re.search(r"status code: ([^:]+):(?:.*<Code>(.*)</Code>\s*<Message>(.*)</Message>)?", text, re.DOTALL):
+        text = ": ".join(filter(None, match.groups()))
+    else:
+        text = text.rpartition(" - ")[2]
+    for secret in filter(None, map(environment.get, ("AWS_SESSION_TOKEN", *reversed(CREDENTIAL_VARIABLES)))):
+        text = text.replace(secret, "***")
+    return text[:400]

@@ -232,6 +232,8 @@ def test_new_sequence_length_applies_from_a_saved_step_and_no_work_crosses_it():
         ({"decay_start_step": 1000}, "must be below total_steps"),
         ({"sequence_length": 100}, "must be a multiple"),
         ({"width": 128, "seed": 1}, "seed, width cannot change"),
+        ({"audit_rate": 0.5, "step_interval_s": 9}, ""),
+        ({"audit_rate": 0}, "to or from 0"),
         ({"min_wire_version": 99}, "upgrade the lab first"),
     ],
 )

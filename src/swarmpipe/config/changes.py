@@ -12,6 +12,7 @@ from swarmpipe.runtime.errors import UserError
 IMMEDIATE_KEYS = (
     "queue_factor",
     "critical_batch_tokens",
+    "audit_rate",
     "probation_audit_rate",
     "learning_rate",
     "total_tokens",
@@ -25,6 +26,7 @@ IMMEDIATE_KEYS = (
 )
 # Passes depend on these. They change when a step is saved, and no work of an earlier version is accepted afterwards.
 PASS_KEYS = (
+    "step_interval_s",  # The timeouts of workers follow it.
     "sequence_length",
     "microbatch_size",
     "arithmetic",

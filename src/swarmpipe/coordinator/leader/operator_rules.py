@@ -119,6 +119,8 @@ def _find_settings_rejection(state: RunState, entry: entries.SettingsChanged, is
         return str(error)
     if (version := config.membership.min_wire_version) > WIRE_VERSION:
         return f"min_wire_version={version} is above the leader's {WIRE_VERSION}; upgrade the lab first"
+    if (config.verification.audit_rate > 0) != (state.config.verification.audit_rate > 0):
+        return "audit_rate cannot change to or from 0, at which no credit is held in escrow"
     digests = [record.digest for record in state.data_phases[-1].datasets]
     if entry.datasets and [record.digest for record in entry.datasets[: len(digests)]] != digests:
         return "another command has changed the datasets; repeat this one"

@@ -46,6 +46,7 @@ class LogRules(LogPosition):
         self._optimizer = OptimizerRules(findings)
         self._trusted_invite_ids: set[bytes] = set()
         self._owners: dict[int, str | int] = {}  # the account, or the node id if the operator vouches for its host
+        self._min_audit_rate = 1.0  # so far
         self._unsampled_counts: dict[int, int] = {}  # of each node's latest saved updates
         self._stage_masks: dict[int, int] = {}  # batch id -> the stages that saved it
         self._old_batches: defaultdict[int, int] = defaultdict(int)  # a bitmap by page, of the other saved batches
@@ -179,14 +180,12 @@ class LogRules(LogPosition):
 
     def _check_sampling(self, node_id: int, is_sampled: bool) -> None:
         count = self._unsampled_counts[node_id] = 0 if is_sampled else self._unsampled_counts.get(node_id, 0) + 1
-        if (
-            1 - self.config.verification.audit_rate
-        ) ** count < MIN_UNSAMPLED_PROBABILITY and count > MIN_UNSAMPLED_COUNT:
+        rate = self._min_audit_rate = min(self._min_audit_rate, self.config.verification.audit_rate)
+        if (1 - rate) ** count < MIN_UNSAMPLED_PROBABILITY and count > MIN_UNSAMPLED_COUNT:
             self._unsampled_counts[node_id] = 0
             self._findings.add_violation(
                 Rule.NO_SELF_ASSESSMENT,
-                f"none of {count} updates of node {node_id} "
-                f"was sampled at audit_rate={self.config.verification.audit_rate}",
+                f"none of {count} updates of node {node_id} was sampled at audit_rate={rate}",
             )
 
     def _mark_saved(self, batch_id: int, stage_index: int) -> int:

@@ -24,6 +24,7 @@ UpdateKey = tuple[int, int]  # The node id and the sequence.
 class OutcomeRules:
     def __init__(self, config: RunConfig, observations: Observations, truth: GroundTruth, findings: Findings) -> None:
         self._config = config
+        self._min_audit_rate = config.verification.audit_rate
         self._observations = observations
         self._truth = truth
         self._findings = findings
@@ -46,6 +47,8 @@ class OutcomeRules:
         if isinstance(entry, entries.NodesFlagged):
             self._forfeiture_steps.update({flag.node_id: self._step for flag in entry.flags})
             self._flagged_ids.update(flag.node_id for flag in entry.flags)
+        elif isinstance(entry, entries.SettingsChanged):
+            self._min_audit_rate = min(self._min_audit_rate, entry.values.get("audit_rate", 1.0))
         elif isinstance(entry, entries.AuditsRecorded):
             self._add_audits(entry.audits)
         elif isinstance(entry, entries.StepSaved):
@@ -58,7 +61,7 @@ class OutcomeRules:
     def check_end(self) -> None:
         for key in sorted(self._forged_updates.keys() & self._pass_steps.keys()):
             self._check_passed_forgery(key, self._forged_updates[key])
-        rate = self._config.verification.audit_rate
+        rate = self._min_audit_rate
         for (node_id, value), steps in self._forged_steps.items():
             probability = (1 - rate) ** max(0, len(steps) - MAX_VERDICT_STEPS)
             if probability < MIN_ESCAPE_PROBABILITY and node_id not in self._flagged_ids:

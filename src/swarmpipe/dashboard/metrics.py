@@ -2,8 +2,9 @@
 
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from typing import get_args
 
-from swarmpipe.dashboard.status import RunStatus
+from swarmpipe.dashboard.status import AlertKind, RunStatus
 
 CONDITIONS = ("working", "syncing", "idle", "suspended")
 
@@ -34,6 +35,11 @@ def render_metrics(status: RunStatus) -> str:
         ("flagged_nodes", "Workers with a flag.", status.flag_count),
     ]
     lines = [line for name, summary, value in scalars for line in _render_family(name, summary, {"": value})]
+    alert_counts = Counter(alert.kind for alert in status.alerts)
+    alerts = {f'{{kind="{kind}"}}': alert_counts[kind] for kind in get_args(AlertKind)}
+    lines += _render_family("alert", "The faults of each kind that need the operator.", alerts)
+    scores = {f'{{metric="{_escape_label(name)}"}}': points[-1][1] for name, points in status.benchmarks.items()}
+    lines += _render_family("benchmark_score", "The score of the latest evaluated step.", scores)
     credit = {f'{{state="{state}"}}': amount for state, amount in status.credit.items()}
     lines += _render_family("credit", "Credit of all nodes, in hops.", credit)
     releases = {f'{{release="{release}"}}': count for release, count in status.release_counts.items()}
@@ -62,6 +68,10 @@ def render_metrics(status: RunStatus) -> str:
         samples = {f'{{stage="{stage.stage_index}"}}': getattr(stage, field) for stage in status.stages}
         lines += _render_family(name, summary, samples)
     return "\n".join(lines) + "\n"
+
+
+def _escape_label(text: str) -> str:
+    return text.replace("\\", r"\\").replace('"', r"\"").replace("\n", r"\n")
 
 
 def _render_family(name: str, summary: str, samples: Mapping[str, float | None]) -> Iterator[str]:

@@ -1,0 +1,97 @@
+"""The webhook, and the files for Prometheus and Grafana."""
+
+import asyncio
+import json
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from aiohttp import test_utils, web
+
+from swarmpipe.dashboard.metrics import render_metrics
+from swarmpipe.dashboard.webhook import REMINDER_INTERVAL_S, AlertNotifier
+from swarmpipe.runlog import entries
+
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
+
+
+def run_promtool(*arguments, text=None):
+    executable = shutil.which("promtool") or shutil.which("promtool", path=Path(sys.executable).parent)
+    assert executable, "promtool is not on PATH; `make test` installs it"
+    result = subprocess.run([executable, *arguments], input=text, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_webhook_gets_each_incident_once_despite_failures(small_run):
+    posts, errors, failure_statuses = [], [], [500, 302]
+    healthy = small_run.get_status()
+    small_run.observed = {"live_indices": [0, 1]}
+    faulty = small_run.get_status()
+    small_run.observed = {"log_error": "no quorum"}
+    isolated = small_run.get_status()
+
+    async def receive_post(request):
+        if failure_statuses:
+            return web.Response(status=failure_statuses.pop())
+        posts.append(await request.json())
+        return web.Response(status=204)
+
+    async def post_changes():
+        application, notifier = web.Application(), AlertNotifier("coordinator 0", errors.append)
+        application.router.add_post("/secret", receive_post)
+        async with test_utils.TestServer(application) as server:
+            later = REMINDER_INTERVAL_S + 10
+            for now, status, is_leader, expected in [
+                (0, faulty, False, []),
+                (1, faulty, True, []),
+                (2, faulty, True, []),
+                (3, faulty, True, ["coordinator firing"]),
+                (4, healthy, True, []),
+                (5, faulty, True, []),
+                (later, faulty, True, ["coordinator firing"]),
+                (later + 100, isolated, False, ["quorum firing"]),
+                (later + 200, healthy, False, ["coordinator resolved", "quorum resolved"]),
+                (later + 300, healthy, True, []),
+            ]:
+                post_count = len(posts)
+                await notifier.post_changes(str(server.make_url("/secret")), status, is_leader, now)
+                assert [f"{post['kind']} {post['status']}" for post in posts[post_count:]] == expected, now
+
+    asyncio.run(post_changes())
+    assert "Coordinator 2 at coordinator-2.example.org:7400 is down. Restart it" in posts[0]["text"]
+    assert len(errors) == 2 and "secret" not in str(errors)
+
+
+def test_rules_and_panels_are_valid_and_name_existing_metrics(small_run, tmp_path):
+    small_run.log.append_entry(entries.BenchmarksMeasured(1, {'a"b\\/acc': 0.5}))
+    run_promtool("check", "metrics", text=(metrics := render_metrics(small_run.get_status())))
+    assert 'swarmpipe_benchmark_score{metric="a\\"b\\\\/acc"} 0.5' in metrics
+    run_promtool("check", "config", DEPLOY_DIRECTORY / "prometheus.yml")
+    panels = json.loads((DEPLOY_DIRECTORY / "grafana-dashboard.json").read_text())["panels"]
+    rules = [{"record": f"panel_{i}", "expr": item["expr"]} for i, p in enumerate(panels) for item in p["targets"]]
+    (path := tmp_path / "panels.yml").write_text(json.dumps({"groups": [{"name": "panels", "rules": rules}]}))
+    run_promtool("check", "rules", "--lint=none", path)
+    names = set(
+        re.findall(r"swarmpipe_\w+", path.read_text() + (DEPLOY_DIRECTORY / "prometheus-rules.yml").read_text())
+    )
+    assert names <= set(re.findall(r"# TYPE (\w+)", metrics))
+
+
+def test_rules_fire_for_the_metrics_of_a_stalled_run_only(small_run, tmp_path):
+    def create_case(status, expected_alerts):
+        samples = [line.rpartition(" ") for line in render_metrics(status).splitlines() if not line.startswith("#")]
+        series = [{"series": name, "values": f"{value}+0x40"} for name, _, value in samples]
+        expected = [{"labels": labels, "value": 1} for labels in expected_alerts]
+        check = {"expr": "count by (alertname, kind) (ALERTS)", "eval_time": "35m", "exp_samples": expected}
+        series.append({"series": 'up{job="swarmpipe"}', "values": "1+0x40"})
+        return {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
+
+    cases = [
+        create_case(small_run.get_status(), []),
+        create_case(small_run.get_status(10**5), ['{alertname="SwarmpipeNotSaving",kind="saving"}']),
+    ]
+    document = {"rule_files": [str(DEPLOY_DIRECTORY / "prometheus-rules.yml")], "tests": cases}
+    (path := tmp_path / "test.yml").write_text(json.dumps(document))
+    run_promtool("test", "rules", path)

@@ -139,6 +139,11 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [goodput-window](goodput-window.md): the goodput after a stall or a pause
 - [run-length](run-length.md): `total_tokens`, and the defaults that follow from the length
 
+## Launch
+
+- [signup](signup.md): one account for each identity, from a process that can do nothing else
+- [staged-evaluation](staged-evaluation.md): benchmarks of a model that exceeds the memory
+
 ## Testing
 
 - [testbed](testbed.md): processes, fault injection and collection

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import ml_dtypes
 import numpy as np
 from safetensors import SafetensorError
 from safetensors.numpy import save_file
@@ -30,6 +31,8 @@ from swarmpipe.storage.files import (
 )
 
 EXPERT_ALIGNMENT = 8  # `transformers` fails on experts of another width, so they get hidden units of zeros
+DTYPES: dict[str, Any] = {"float32": np.float32, "bfloat16": ml_dtypes.bfloat16}
+MODEL_CARD_NAME = "README.md"
 STAGING_DIRECTORY_NAME = ".unfinished-export"
 MOVED_NAMES_FILE_NAME = ".moved-names"
 # Files that an export writes, and those that `transformers` may prefer to them.
@@ -47,9 +50,14 @@ MODEL_FILE_PATTERNS = (
 
 
 def export_model(
-    config: RunConfig, get_weights: Callable[[int], Floats], tokenizer: StoredTokenizer | None, output_directory: Path
-) -> None:
-    """Write one safetensors shard a stage, so that one stage is resident at a time.
+    config: RunConfig,
+    get_weights: Callable[[int], Floats],
+    tokenizer: StoredTokenizer | None,
+    output_directory: Path,
+    dtype: str = "float32",
+    model_card: str = "",
+) -> list[str]:
+    """Write one safetensors shard a stage, so that one stage is resident at a time. Return the model's file names.
 
     tokenizer=None selects the byte tokenizer. No existing file is replaced, and a failure leaves no file behind.
     """
@@ -62,16 +70,9 @@ def export_model(
     weight_map: dict[str, str] = {}
     total_size = 0
     with _stage_files(output_directory) as directory:
-        export_tokenizer(
-            tokenizer,
-            config.model.sequence_length,
-            directory,
-            source.tokenizer_config,
-            source.post_processor,
-            source.batch_options,
-        )
+        write_tokenizer(config, tokenizer, directory)
         for stage_index, name in enumerate(names):
-            sizes = _write_shard(create_layout(config, stage_index), get_weights(stage_index), directory / name)
+            sizes = _write_shard(create_layout(config, stage_index), get_weights(stage_index), directory / name, dtype)
             # safetensors renames a temporary file with mode 0600, whatever the umask is.
             shutil.copymode(directory / TOKENIZER_NAME, directory / name)
             weight_map |= dict.fromkeys(sizes, name)
@@ -79,10 +80,20 @@ def export_model(
         documents = {
             "model.safetensors.index.json": {"metadata": {"total_size": total_size}, "weight_map": weight_map},
             "generation_config.json": _add_end_token(source.generation_config, end_token_id),
-            "config.json": _create_model_config(config, end_token_id, source.model_config),
+            "config.json": _create_model_config(config, end_token_id, source.model_config) | {"torch_dtype": dtype},
         }
         for name, document in documents.items():
             write_atomically(directory / name, [json.dumps(document, indent=2).encode(), b"\n"])
+        file_names = [path.name for path in _list_staged_files(directory)]
+        if model_card and not (output_directory / MODEL_CARD_NAME).exists():
+            write_atomically(directory / MODEL_CARD_NAME, [model_card.encode()])
+    return sorted(file_names + [MODEL_CARD_NAME] * bool(model_card))
+
+
+def write_tokenizer(config: RunConfig, tokenizer: StoredTokenizer | None, directory: Path) -> None:
+    source = SourceMetadata.decode_json(config.model.initial_weights_metadata)
+    options = source.tokenizer_config, source.post_processor, source.batch_options
+    export_tokenizer(tokenizer, config.model.sequence_length, directory, *options)
 
 
 @contextlib.contextmanager
@@ -156,7 +167,7 @@ def _check_output_directory(output_directory: Path) -> None:
         )
 
 
-def _write_shard(layout: StageLayout, weights: Floats, path: Path) -> dict[str, int]:
+def _write_shard(layout: StageLayout, weights: Floats, path: Path, dtype: str) -> dict[str, int]:
     """Write a stage's matrices and RMSNorm gains. Return each tensor's size in bytes."""
     config = layout.config
     norm_names = [
@@ -171,6 +182,7 @@ def _write_shard(layout: StageLayout, weights: Floats, path: Path) -> dict[str, 
         if ".experts." in name and (padding := (0, -config.model.expert_width % EXPERT_ALIGNMENT))[1]:
             values = np.pad(values, ((0, 0), padding) if "down_proj" in name else (padding, (0, 0)))
         tensors[name] = np.ascontiguousarray(offset + factor * values if offset or factor != 1 else values)
+    tensors = {name: tensor.astype(DTYPES[dtype], copy=False) for name, tensor in tensors.items()}
     save_file(tensors, path, metadata={"format": "pt"})
     return {name: tensor.nbytes for name, tensor in tensors.items()}
 
@@ -213,7 +225,6 @@ def _create_model_config(config: RunConfig, end_token_id: int | None, source_con
         "tie_word_embeddings": False,
         "bos_token_id": None,
         "eos_token_id": end_token_id,
-        "torch_dtype": "float32",
         **({"sliding_window": None} if architecture == "Mistral" else {}),
         **source_config,
         "max_position_embeddings": max(config.model.sequence_length, source_config.get("max_position_embeddings") or 0),

@@ -1,0 +1,24 @@
+# Signup
+
+## Problem
+
+An account was any string, and an invite needed the admin key. A flagged volunteer could return under another name, and a lab had to build its own form with full rights.
+
+## Options
+
+| Decision | Options | Choice and reason |
+|---|---|---|
+| Where the page runs | In the coordinator, like `--public-dashboard`; a process with the admin key; a process with a role of its own | The last. In the coordinator, each visitor's request takes time from the event loop that saves, and an HTTP or OAuth bug is next to the authority's key |
+| Who enforces the limits | The portal, in SQLite; the leader, from the log | The leader. The portal then needs no backup, and a stolen portal key is bound by the same limits |
+| The account's name | The provider's user name; the email address; a hash of issuer and subject | The hash. Names and addresses change and are reused, and a chosen name would let the portal request an invite for `lab`. The hash also survives a restore that loses the signup |
+| A lost invite | Replace it; add another | Add another. A revocation disconnects the nodes of the invite, so losing a string would stop running machines |
+| The waiting list | Admit on return, in order; assign a date at signup; a counter of admitted indices | The counter. With the first, an absent visitor blocks the list. With the second, a higher limit moves nobody. The price: an absent visitor uses one admission |
+| `alert_webhook` | A run key; a setting of the lab | It is written in `[run]`, but kept out of the run configuration, which every worker and every evidence file gets. A webhook's path is its password |
+
+The leader handles one signup at a time, and then idles for as long as that took, but at least 0.1 s. A save therefore waits for one append at most, whatever the disk's speed.
+
+## Wrong guesses
+
+- The first queue applied the current `daily_limit` to past days, so raising it from 0 after ten days would have admitted ten days' worth at once. The queue now stores its limit.
+- `oidc-provider-mock` looked like the obvious test provider. Its last release for Python 3.11 fails with Authlib 1.10, and it is built on the same library as the client. Django OAuth Toolkit is independent, and checks the secret, the redirect URI and PKCE.
+- `create_repo(exist_ok=True)` of the Hub's client succeeds with a wrong token if the repository exists, so `export --push-to-hub` failed only after the export. It now checks write access first.

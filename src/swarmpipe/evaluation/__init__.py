@@ -1,0 +1,1 @@
+"""Benchmarks and samples of a saved step, with lm-evaluation-harness."""

@@ -1,0 +1,41 @@
+"""Publishes an export on the Hugging Face Hub."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+import httpx2
+from huggingface_hub import HfApi
+
+from swarmpipe.runtime.errors import UserError
+
+
+def create_repository(name: str, is_private: bool) -> str:
+    """Return its full name. This precedes the export, so that a wrong name or token costs no time."""
+    with _report_errors(f"cannot create or open repository={name!r}; `hf auth login` or HF_TOKEN supplies the token"):
+        api = HfApi()
+        name = api.create_repo(name, private=is_private, exist_ok=True).repo_id
+        api.auth_check(name, write=True)  # Any token passes create_repo if the repository exists.
+        if is_private and not api.model_info(name).private:
+            raise UserError(f"repository={name!r} exists and is public; make it private, or omit --private")
+        return name
+
+
+def upload_files(name: str, directory: Path, file_names: Sequence[str], step: int) -> None:
+    """This also deletes the shards of an earlier upload that have other names."""
+    with _report_errors(f"cannot upload to repository={name!r}; {directory} has the whole export for `hf upload`"):
+        HfApi().upload_folder(
+            repo_id=name,
+            folder_path=directory,
+            allow_patterns=list(file_names),
+            delete_patterns=["model*.safetensors"],
+            commit_message=f"Upload step {step}",
+        )
+
+
+@contextmanager
+def _report_errors(summary: str) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, ValueError, RuntimeError, httpx2.HTTPError) as error:
+        raise UserError(f"{summary}: {' '.join(str(error).split())}") from error

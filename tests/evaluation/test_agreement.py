@@ -1,5 +1,6 @@
 """The staged model agrees with lm-evaluation-harness on the export."""
 
+import json
 import weakref
 
 import numpy as np
@@ -13,9 +14,9 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.data.manifest import StoredTokenizer
 from swarmpipe.data.tokenizer_export import _create_byte_tokenizer
 from swarmpipe.evaluation import staged_model
-from swarmpipe.evaluation.harness import HarnessModel
+from swarmpipe.evaluation.harness import Benchmarks, HarnessModel
 from swarmpipe.evaluation.staged_model import StagedModel
-from swarmpipe.model.export import export_model
+from swarmpipe.model.export import export_model, write_tokenizer
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.stage import StageExecutor
 from tests.evaluation.tasks import TASKS, write_tasks
@@ -45,6 +46,20 @@ def test_every_response_equals_that_of_the_export(tmp_path, values):
     assert actual.pop("local_generation") == expected["local_generation"] and any(expected["local_generation"])
     for task, responses in actual.items():
         np.testing.assert_allclose(np.array(responses, float), np.array(expected[task], float), rtol=1e-4)
+
+
+def test_group_reports_only_its_aggregate(tmp_path):
+    group = {
+        "group": "local_group",
+        "task": ["local_choice", "local_word"],
+        "aggregate_metric_list": [{"metric": "acc"}],
+    }
+    (write_tasks(tmp_path / "tasks") / "group.yaml").write_text(json.dumps(group))
+    weights = create_weights(config := create_config({"model": "tiny", "stage_count": 2}))
+    write_tokenizer(config, None, tmp_path)
+    model = HarnessModel(StagedModel(config, weights.__getitem__, "fp32", 1), AutoTokenizer.from_pretrained(tmp_path))
+    metrics = Benchmarks(["local_group", "local_rolling"], tmp_path / "tasks", 0, None).measure_model(model)
+    assert [metric.name for metric in metrics] == ["local_group/acc, 0-shot", "local_rolling/bits_per_byte, 0-shot"]
 
 
 def test_large_model_has_one_stage_in_memory_and_the_same_scores(monkeypatch):

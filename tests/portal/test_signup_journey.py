@@ -22,6 +22,7 @@ from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.endpoint import Endpoint
 from tests.cli.commands import run_command
 from tests.cli.deployment import Deployment
+from tests.cli.stored_lab import read_state
 from tests.portal.provider import TERMS, log_in, open_browser, serve_provider, set_secret, sign_up, start_portal
 
 
@@ -132,6 +133,29 @@ def test_flood_with_the_key_of_the_portal_reaches_the_log_at_a_bounded_rate(site
         call_coordinator(site.lab / "portal", requests[first_index : first_index + 30], SignupResult)
     duration_s = time.monotonic() - start_time
     assert 0 < sum(subject.startswith("flood-") for subject in list_signups(site)) <= 1 + 10 * duration_s
+
+
+def test_new_lab_logs_its_terms_and_its_restore_keeps_accounts_and_secrets(site, tmp_path):
+    (tmp_path / "terms.txt").write_bytes(b"\xef\xbb\xbf" + TERMS.replace("\n", "\r\n").encode())
+    table = site.path.read_text().rpartition("\n[signup]")[2]
+    settings = f'\nalert_webhook = "http://127.0.0.1:{site.port + 15}/secret"\n[signup]{table}'
+    dataset, results = LabDirectory.open(site.lab / "admin").description.dataset, []
+    with Deployment(tmp_path, dataset, settings=settings) as deployment:
+        for index in range(2):
+            assert not any(
+                "/secret" in (deployment.lab / name / "run.json").read_text() for name in ("portal", "relay-0")
+            )
+            deployment.start_lab("coordinator-0", "referee")
+            deployment.wait_for_status(lambda status: any(row["is_leader"] for row in status["coordinators"]))
+            request = RequestInvite(Identity(site.issuer, "ada"), hash_terms(TERMS), b"%32d" % index, "")
+            results += call_coordinator(deployment.lab / "portal", [request], SignupResult)
+            for name in ("coordinator-0", "referee"):
+                deployment.stop_process(name)
+            assert read_state(deployment.lab).lab_settings.signup.terms == TERMS
+            restored_lab = tmp_path / f"restored-{index}"
+            run_command("admin", "restore", deployment.lab, deployment.path, "--output-directory", restored_lab)
+            deployment.lab = restored_lab
+    assert results[0].account == results[1].account != "" and [item.is_returning for item in results] == [False, True]
 
 
 def test_key_of_the_portal_can_do_nothing_else_and_is_replaceable(site):

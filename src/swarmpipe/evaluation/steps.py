@@ -102,6 +102,8 @@ def evaluate_periodically(
         except (UnavailableError, UserError) as error:
             if isinstance(error, UserError) and evaluated_step < 0:  # The settings have never worked.
                 raise
+            if isinstance(error, UserError):  # The leader would refuse these scores again.
+                evaluation = None
             if str(error) != previous_error:
                 print(f"swarmpipe: {error}; retrying", file=sys.stderr, flush=True)
             previous_error = str(error)

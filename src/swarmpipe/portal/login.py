@@ -47,7 +47,12 @@ class Provider:
             client_id=settings.client_id,
             client_secret=client_secret or None,
             server_metadata_url=f"{settings.issuer.rstrip('/')}/.well-known/openid-configuration",
-            client_kwargs={"scope": "openid email", "code_challenge_method": "S256", "timeout": PROVIDER_TIMEOUT_S},
+            client_kwargs={
+                "scope": "openid email",
+                "code_challenge_method": "S256",
+                "timeout": PROVIDER_TIMEOUT_S,
+                "verify": httpx2.create_ssl_context(),  # Otherwise each login loads the certificates, in 44 ms.
+            },
         )
 
     async def start_login(self) -> tuple[str, LoginAttempt]:

@@ -44,10 +44,10 @@ system-packages:
 $(BIN)/python:
 	$(PYTHON) -m venv .venv
 
-.venv/.installed: pyproject.toml $(wildcard src/swarmpipe/native/*.[ch]) | $(BIN)/python
+.venv/.installed: pyproject.toml $(wildcard src/swarmpipe/native/*.[ch] src/swarmpipe/native/gpu/*) | $(BIN)/python
 	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable ".[lab]"
 	touch $@
 
-.venv/.installed-test: pyproject.toml $(wildcard src/swarmpipe/native/*.[ch]) | $(BIN)/python
+.venv/.installed-test: pyproject.toml $(wildcard src/swarmpipe/native/*.[ch] src/swarmpipe/native/gpu/*) | $(BIN)/python
 	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable ".[test]"
 	touch .venv/.installed $@

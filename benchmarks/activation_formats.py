@@ -22,7 +22,7 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
-from swarmpipe.model.hardware import configure_process, select_precision
+from swarmpipe.model.hardware import configure_process
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.matrices import orthogonalize_matrix, scale_to_rms
@@ -108,7 +108,7 @@ class Link:
 def train_model(config, dataset, link, step_count):
     """Return the held-out loss without and with quantized links, and the last step's activations and gradients."""
     layouts = [create_layout(config, index) for index in range(config.model.stage_count)]
-    stages = [StageExecutor(layout, select_precision()) for layout in layouts]
+    stages = [StageExecutor(layout, "bf16") for layout in layouts]
     weights = [create_initial_weights(layout) for layout in layouts]
     momenta = [np.zeros_like(values) for values in weights]
 

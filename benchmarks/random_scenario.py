@@ -61,7 +61,7 @@ def sample_profile(generator: random.Random, fraction: float) -> dict:
         "upload_mbps": generator.choice([2, 4, 10]),
         "rtt_ms": [10, generator.choice([40, 120, 300])],
         "slowdown": generator.choice([1.0, 1.5, 3.0]),
-        "kernels": generator.choice(["native", "avx2", "torch_fp32", "torch_bf16"]),
+        "kernels": generator.choice(["native", "avx2", "avx2", "native"]),
     }
 
 

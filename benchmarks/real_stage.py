@@ -65,13 +65,12 @@ class Benchmark:
         self.context = SimpleNamespace(
             config=self.config,
             layout=self.layout,
-            precision=self.config.model.arithmetic,
-            device="cpu",
             view=SimpleNamespace(rate_factor=1.0, min_version=0),
             signer=self.peers.signers[self.peers.node_id],
             evidence=self.evidence,
             compute=self.compute,
             changes=Notifier(),
+            events=SimpleNamespace(emit=lambda *_, **fields: None),
             announce_other_job=contextlib.nullcontext,
             will_be_fresh=lambda version: True,
             depends_on_flagged=lambda path: False,
@@ -203,7 +202,7 @@ class Benchmark:
             TimedReplayer(self.context, self.trainer, is_screen=False),
             {node_id: signer.public_key for node_id, signer in self.peers.signers.items()},
             self.peers.signers[0].public_key,
-            self.context.precision,
+            self.config.model.arithmetic,
         )
         verdict = await verify_task(UpdateTask(self.layout.stage_index, signed_header), b"seed", materials)
         assert verdict.outcome == "passed", verdict.reason

@@ -92,7 +92,7 @@ def measure_stage(arguments, model, stage, kernels, precision, thread_count):
     if kernels in INSTRUCTION_SETS:
         operations = NativeOperations(precision, kernels, thread_count)
     else:
-        operations = create_operations(precision, kernels)
+        operations = create_operations(precision)
     train_microbatch = create_training_step(
         config,
         layout.stage_index,
@@ -118,7 +118,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--model", nargs="+", default=["tiny", "small", "medium"])
     parser.add_argument("--stage", nargs="+", choices=STAGE_INDICES, default=["middle"])
-    parser.add_argument("--kernels", nargs="+", choices=["cpu", "torch", "cuda", *INSTRUCTION_SETS], default=["cpu"])
+    parser.add_argument("--kernels", nargs="+", choices=["cpu", *INSTRUCTION_SETS], default=["cpu"])
     parser.add_argument("--precision", nargs="+", choices=["int8", "bf16", "fp32"], default=[None])
     parser.add_argument("--thread-count", nargs="+", type=int, default=[1])
     parser.add_argument("--keep-activations", action="store_true", help="instead of recomputing them")

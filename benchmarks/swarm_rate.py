@@ -25,7 +25,6 @@ from stage_rate import create_training_step, measure_seconds
 from swarm_usage import UsageMonitor
 
 from swarmpipe.model.hardware import configure_process
-from swarmpipe.model.stage import select_precision
 from swarmpipe.testbed.history import read_history
 from swarmpipe.testbed.plan import create_plan
 from swarmpipe.testbed.scenario import read_scenario
@@ -54,7 +53,7 @@ def measure_core_rates(config, core, barrier):
     """Return a middle stage's tokens a second on core: the median of three repetitions, without recomputation."""
     os.sched_setaffinity(0, [core])
     configure_process(1)
-    train_microbatch = create_training_step(config, 1, select_precision(), keep_activations=True)
+    train_microbatch = create_training_step(config, 1, "bf16", keep_activations=True)
     rates = []
     for _ in range(3):
         barrier.wait()

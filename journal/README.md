@@ -65,6 +65,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [disk-wear](disk-wear.md): keeping local updates off the disk within 12 GB of memory
 - [real-20b-swarm](real-20b-swarm.md): three stages at the full width, on separate machines
 - [initial-weights](initial-weights.md): starting from a pretrained model
+- [exact-gpu](exact-gpu.md): a GPU with the bits of a CPU, its emulator, and the tests of a faulty card
 
 ## Coordination and faults
 

@@ -146,8 +146,6 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
         session=session,
         compute=ComputeThread(),
         evidence=EvidenceStore(directory / "evidence"),
-        precision="fp32",
-        device="cpu",
         view=StageView([], -1, b"", False, setup.config.optimizer.step_interval_s, 0.0, 1.0),
     )
     context.evidence.heap_budget.max_bytes = HEAP_BYTES

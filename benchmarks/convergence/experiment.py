@@ -9,7 +9,6 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.evaluation import compute_heldout_loss
-from swarmpipe.model.stage import select_precision
 from swarmpipe.runtime.arrays import Floats, Tokens
 
 HELDOUT_TOKEN_COUNT = 131_072
@@ -53,4 +52,4 @@ def read_heldout_tokens(config: RunConfig, dataset: Dataset) -> Tokens:
 
 def measure_heldout_loss(config: RunConfig, dataset: Dataset, weights: list[Floats]) -> float:
     tokens = read_heldout_tokens(config, dataset)
-    return round(compute_heldout_loss(config, weights.__getitem__, tokens, select_precision()), 4)
+    return round(compute_heldout_loss(config, weights.__getitem__, tokens, "bf16"), 4)

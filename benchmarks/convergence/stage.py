@@ -10,7 +10,7 @@ import numpy as np
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.accumulator import get_sum_type
 from swarmpipe.model.layout import StageLayout, create_initial_weights, create_layout
-from swarmpipe.model.stage import StageExecutor, select_precision
+from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.contributions import quantize_contribution
 from swarmpipe.optimization.local import compute_local_tile, encode_local_update, encode_offset, sum_updates
 from swarmpipe.optimization.outer import Contribution, aggregate_tile
@@ -31,7 +31,7 @@ class Update(NamedTuple):
 class Replica:
     def __init__(self, layout: StageLayout) -> None:
         self._layout = layout
-        self._executor = StageExecutor(layout, select_precision("cpu", layout.config.model.arithmetic))
+        self._executor = StageExecutor(layout, layout.config.model.arithmetic)
         self._updates: list[Update] = []
         self._is_loaded = False
         self.accumulator = np.zeros(layout.parameter_count, get_sum_type(self._executor.arithmetic))

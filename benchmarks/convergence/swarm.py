@@ -13,7 +13,7 @@ from swarmpipe.compression.activations import normalize_gradient
 from swarmpipe.compression.dither import add_gradient_dither
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.layout import create_layout
-from swarmpipe.model.stage import StageExecutor, select_precision
+from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.runtime.arrays import Floats
 
@@ -82,7 +82,7 @@ class SwarmEmulator:
         tokens = read_heldout_tokens(self._config, self._dataset)
         values: Any = tokens[:, :-1]
         for stage_index, saved in enumerate(weights):
-            executor = StageExecutor(create_layout(self._config, stage_index), select_precision())
+            executor = StageExecutor(create_layout(self._config, stage_index), "bf16")
             executor.load_weights(saved)
             if stage_index < len(weights) - 1:
                 values = self._link.transmit_activations(executor.forward(values), tokens[:, :-1])

@@ -15,7 +15,7 @@ from benchmarks.convergence.processes import Mailbox
 from benchmarks.convergence.stage import WHOLE_MATRIX_ROWS
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.layout import Tile, create_initial_weights, create_layout
-from swarmpipe.model.stage import StageExecutor, select_precision
+from swarmpipe.model.stage import StageExecutor
 from swarmpipe.optimization.outer import compute_direction
 from swarmpipe.optimization.schedule import get_outer_rate_ratio, get_rate_factor
 from swarmpipe.optimization.state import TileState, decode_state, get_sketch_shape
@@ -48,7 +48,7 @@ class SynchronousTrainer:
 
     def run_training(self, mailbox: Mailbox) -> dict[str, Any] | None:
         config = self._config
-        executors = [StageExecutor(layout, select_precision()) for layout in self._layouts]
+        executors = [StageExecutor(layout, "bf16") for layout in self._layouts]
         accumulators = [gradients[mailbox.rank] for gradients in self._gradients]
         owned_indices = range(mailbox.rank, len(executors), mailbox.process_count)
         for step in range(1, config.optimizer.total_steps + 1):

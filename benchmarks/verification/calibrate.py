@@ -1,11 +1,11 @@
-"""Audits every update of a swarm with mixed CPUs, faults and cheaters, and prints the errors of honest nodes."""
+"""Audits every update of a swarm with mixed CPUs, faults and cheaters, and prints honest screens' errors."""
 
 from collections import Counter, defaultdict
 
 import numpy as np
 from swarm_runs import create_parser, print_table, run_scenario
 
-from swarmpipe.verification.tolerances import TOLERANCES
+from swarmpipe.verification.screen_errors import ALARM_THRESHOLDS
 
 
 def create_scenario(model: str, duration_s: int, seed: int) -> dict:
@@ -24,13 +24,7 @@ def create_scenario(model: str, duration_s: int, seed: int) -> dict:
         "swarm": {"replicas_per_stage": 6, "pin_cores": False},
         "profiles": [
             fast | {"fraction": fraction, "kernels": kernels}
-            for kernels, fraction in {
-                "native": 0.4,
-                "avx512": 0.15,
-                "avx2": 0.15,
-                "torch_fp32": 0.1,
-                "torch_bf16": 0.2,
-            }.items()
+            for kernels, fraction in {"native": 0.4, "avx512": 0.3, "avx2": 0.3}.items()
         ],
         "cheaters": [
             {"strategy": strategy, "stage": index % 3, "start_s": duration_s * (index + 1) // 5}
@@ -53,11 +47,11 @@ def main() -> None:
         for kind, error in verdict["errors"].items():
             errors[kind].append(error)
     rows = [
-        [kind, len(errors[kind]), *np.percentile(errors[kind], [50, 99.9, 100]).tolist(), tolerance]
-        for kind, tolerance in TOLERANCES.items()
+        [kind, len(errors[kind]), *np.percentile(errors[kind], [50, 99.9, 100]).tolist(), threshold]
+        for kind, threshold in ALARM_THRESHOLDS.items()
         if errors[kind]
     ]
-    print_table(["Error", "Tasks", "Median", "99.9%", "Maximum", "Tolerance"], rows)
+    print_table(["Error", "Tasks", "Median", "99.9%", "Maximum", "Threshold"], rows)
     print(dict(Counter(f"{verdict['task']} {verdict['outcome']}" for verdict in verdicts)))
     hop_count = sum(v["hop_count"] for v in verdicts if (v["task"], v["outcome"]) == ("UpdateTask", "passed"))
     print(f"audited_hop_count={hop_count}, final_loss={run.report['heldout_loss'][-1]['loss']:.3f}")

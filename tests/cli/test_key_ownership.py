@@ -14,7 +14,7 @@ from swarmpipe.protocol.session_messages import JoinReply
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.transport.anonymous import call_anonymously
-from swarmpipe.volunteer.suitability import probe_run, request_offer
+from swarmpipe.volunteer.suitability import probe_run
 from swarmpipe.worker.identity import IDENTITY_FILE_NAME, create_join_request, open_identity, read_identity
 from swarmpipe.worker.settings import WorkerSettings
 from tests.cli.commands import get_error, run_command
@@ -25,8 +25,7 @@ pytestmark = pytest.mark.swarm
 
 @pytest.fixture(scope="module")
 def run(tmp_path_factory, dataset):
-    settings = 'inexact_accounts = ["gpu-owner", "other-gpu-owner"]\n'
-    with Deployment(tmp_path_factory.mktemp("run"), dataset, settings=settings) as run:
+    with Deployment(tmp_path_factory.mktemp("run"), dataset) as run:
         run.start_without_referee("coordinator-0")
         run.wait_for_status(lambda status: any(row["is_leader"] for row in status["coordinators"]))
         yield run
@@ -127,12 +126,6 @@ def test_invite_file_in_another_encoding_or_a_missing_one_is_named(tmp_path):
     assert "is not the name of a file" in get_error("doctor", path)
     path.write_text("swarmpipe1-abc", "utf-16")
     assert "save it as UTF-8" in get_error("doctor", path)
-
-
-@pytest.mark.parametrize(("account", "expected_names"), [("gpu-owner", ("gpu-owner",)), ("stranger", ())])
-def test_offer_names_no_other_account(run, account, expected_names):
-    offer = run_event_loop(request_offer(parse_invite(run.create_invite(account))))
-    assert offer.config.model.inexact_accounts == expected_names
 
 
 @pytest.mark.parametrize("command", [["join"], ["volunteer", "install"]])

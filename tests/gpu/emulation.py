@@ -1,5 +1,7 @@
 """Builds emulator.cpp, which stands in for the library of NVIDIA's driver."""
 
+import contextlib
+import ctypes
 import functools
 import subprocess
 from pathlib import Path
@@ -37,3 +39,13 @@ def build_emulator():
             subprocess.run(["g++", *FLAGS, f"-I{NATIVE_DIRECTORY}", SOURCE_PATH, "-o", directory / "new"], check=True)
             (directory / "new").rename(path)
     return path
+
+
+@contextlib.contextmanager
+def set_emulator_value(name, value):
+    variable = ctypes.c_size_t.in_dll(ctypes.CDLL(str(build_emulator())), name)
+    previous, variable.value = variable.value, value
+    try:
+        yield
+    finally:
+        variable.value = previous

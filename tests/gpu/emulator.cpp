@@ -184,7 +184,7 @@ INLINE bool is_allocated(uint64_t address, size_t size) {
 
 extern "C" {
 size_t emulated_memory_bytes = size_t(8) << 30;
-int emulated_capability = 8;
+size_t emulated_capability = 8;
 
 int cuInit(unsigned) { return SUCCESS; }
 int cuGetErrorString(int, const char **text) { return *text = "emulated error", SUCCESS; }

@@ -38,12 +38,12 @@ def create_weights(layout):
 
 
 def create_stage(config, stage_index, backend="cpu", precision="fp32", thread_count=1):
-    """backend is a device or an instruction set."""
+    """backend is "cpu" or an instruction set."""
     layout = create_layout(config, stage_index)
     if backend in list_instruction_sets():
         executor = StageExecutor(layout, precision, operations=NativeOperations(precision, backend, thread_count))
     else:
-        executor = StageExecutor(layout, precision, backend)
+        executor = StageExecutor(layout, precision)
     weights = create_weights(layout)
     executor.load_weights(weights)
     return executor, weights

@@ -93,12 +93,6 @@ def test_builds_agree_on_partial_blocks_of_tokens(precision, token_count):
     assert len(results) == 1
 
 
-def test_chunks_on_torch_match_whole_passes():
-    actual, expected = (compute_results("torch", "fp64", 1, bounds)[0] for bounds in ((0, 32, 96), None))
-    for actual_values, expected_values in zip(actual, expected, strict=True):
-        assert np.linalg.norm(actual_values - expected_values) < 1e-6 * np.linalg.norm(expected_values)
-
-
 @pytest.mark.parametrize("precision", EXPECTED_DIGESTS)
 def test_deferred_gradient_is_independent_of_later_weights_and_frees_its_memory(precision):
     stage, weights = create_stage(CONFIG.replace_values(arithmetic=precision), 1, precision=precision)

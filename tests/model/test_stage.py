@@ -1,27 +1,21 @@
 import numpy as np
 import pytest
-import torch
 
 from swarmpipe.config.defaults import create_config
-from swarmpipe.model import stage_pass, torch_operations, weight_gradients
+from swarmpipe.model import stage_pass, weight_gradients
 from swarmpipe.model.evaluation import compute_heldout_loss
-from swarmpipe.model.hardware import select_precision
-from swarmpipe.runtime.errors import UserError
 from tests.model.reference import compute_reference
 from tests.model.stages import NEW_BLOCK, create_stage
 
 TOLERANCES = {
-    "fp64": 5e-7,
     "fp32": 5e-6,
     "bf16": 4e-2,
     "int8": 0.15,
 }  # stage boundaries and the accumulator are always float32
 BACKENDS = [
-    ("cpu", "fp32"),  # test_exactness.py compares the other builds with these three
+    ("cpu", "fp32"),  # test_exactness.py compares the other builds, and tests/gpu the GPU, with these three
     ("cpu", "bf16"),
     ("cpu", "int8"),
-    *(("torch", precision) for precision in ("fp64", "fp32", "bf16")),
-    *(("cuda", precision) for precision in ("fp32", "bf16") if torch.cuda.is_available()),
 ]
 SHAPES = {
     "tiny": ({}, 5, 128),
@@ -78,7 +72,6 @@ def test_pipeline_gradients_match_a_single_process_model(shape, backend, precisi
 def test_banded_logits_and_weight_gradients_match_the_reference(monkeypatch, backend, precision):
     monkeypatch.setattr(stage_pass, "HEAD_BAND_ROWS", 30)
     monkeypatch.setattr(weight_gradients, "MAX_SLICE_PARAMETERS", 64 * 40)
-    monkeypatch.setattr(torch_operations, "_PRODUCT_BAND_SIZE", 64 * 50)
     check_pipeline(CONFIG, 2, 50, backend, precision)
 
 
@@ -96,7 +89,7 @@ def test_backward_adds_to_the_accumulator_and_accepts_read_only_arguments(backen
     np.testing.assert_array_equal([inputs, gradient], create_activations(2, 2, 32))
 
 
-@pytest.mark.parametrize(("backend", "precision"), BACKENDS[:3])
+@pytest.mark.parametrize(("backend", "precision"), BACKENDS)
 def test_native_outputs_depend_only_on_the_sequence_prefix(backend, precision):
     stage, _ = create_stage(CONFIG, 1, backend, precision)
     inputs = create_activations(6, 128)
@@ -123,11 +116,7 @@ def test_non_finite_weights_give_a_non_finite_loss(backend, precision):
 
 def test_sequence_of_8192_tokens_matches_float64():
     config = create_config({"model": "tiny", "stage_count": 3, "sequence_length": 8192, "key_value_head_count": 1})
-    results = []
-    for backend, precision in (("cpu", "fp32"), ("torch", "fp64")):
-        stage, weights = create_stage(config, 1, backend, precision)
-        results.append(stage.backward(*create_activations(2, 1, 8192), weights))
-    assert measure_error(*results) < TOLERANCES["fp32"]
+    check_pipeline(config, 1, 8192, "cpu", "fp32")
 
 
 def test_load_tile_replaces_only_that_tile():
@@ -164,9 +153,3 @@ def test_token_outside_the_vocabulary_is_rejected(token):
 def test_wrong_input_shape_is_rejected(shape):
     with pytest.raises(ValueError, match="shape="):
         create_stage(CONFIG, 1)[0].forward(np.zeros(shape, np.float32))
-
-
-@pytest.mark.parametrize("device", ["cuda:99", "gpu"])
-def test_unavailable_device_is_a_user_error(device):
-    with pytest.raises(UserError, match=device):
-        select_precision(device)

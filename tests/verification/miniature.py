@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from swarmpipe.config.defaults import create_config
+from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol.audit_messages import RetainEvidence, ScreenTask, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
@@ -38,8 +39,7 @@ TEXT = np.frombuffer(
 class Miniature:
     """strategies maps a stage index to a strategy. Cheaters are honest until is_cheating is set."""
 
-    def __init__(self, directory, strategies=(), precision="fp32", device="cpu", **overrides):
-        self.device = device
+    def __init__(self, directory, strategies=(), precision="fp32", **overrides):
         self.directory = directory
         overrides.setdefault("arithmetic", precision)
         self.config = create_config({"model": "tiny", "stage_count": 3, "microbatch_size": 2, **overrides})
@@ -53,8 +53,6 @@ class Miniature:
         context = SimpleNamespace(
             config=self.config,
             layout=layout,
-            precision=precision,
-            device=self.device,
             saved_step=0,
             view=SimpleNamespace(rate_factor=1.0),
             signer=self.signers[NODE_IDS[stage_index]],
@@ -75,6 +73,8 @@ class Miniature:
         saved = SavedWeights(layout)
         saved.reset(0, create_initial_weights(layout))
         trainer = trainer_class(context, saved, itertools.count())
+        if precision != self.config.model.arithmetic:
+            trainer._set_operations(create_operations(precision))
         trainer.load_local_weights(0)
         return trainer
 

@@ -208,14 +208,14 @@ def sync_passes(swarm, stage_index=1):
     swarm.run_backward(hops := swarm.run_forward())
     results = [result for result in hops[stage_index].list_passes() if result.output]
     for result in results:
-        store.sync_pass(swarm.config, hops[stage_index], result, is_exact=swarm.device == "cpu")
+        store.sync_pass(swarm.config, hops[stage_index], result)
     return [ReceiptTask(stage_index, result.signed_receipt) for result in results]
 
 
-@pytest.mark.parametrize(("stage_index", "device"), [(0, "cpu"), (1, "cpu"), (2, "cpu"), (1, "torch")])
-def test_sent_pass_survives_a_power_cut_for_as_long_as_a_check_can_open(tmp_path, is_large, stage_index, device):
+@pytest.mark.parametrize("stage_index", range(3))
+def test_sent_pass_survives_a_power_cut_for_as_long_as_a_check_can_open(tmp_path, is_large, stage_index):
     with Injector(tmp_path, "worker").install_hooks():
-        tasks = sync_passes(swarm := Miniature(tmp_path, device=device, inexact_accounts=["*"]), stage_index)
+        tasks = sync_passes(swarm := Miniature(tmp_path), stage_index)
         drop_unsynced_writes(tmp_path)
         store, last_step = restart_store(swarm, stage_index), swarm.config.revertible_step_count
         for step, expected in ((0, "passed"), (last_step, "passed"), (last_step + 1, "withheld")):
@@ -250,7 +250,7 @@ def test_pass_fails_on_a_full_disk_until_a_retry_has_synced_it(swarm, monkeypatc
     with monkeypatch.context() as patch:
         fill_disk(patch)
         with pytest.raises(OSError, match="No space left"):
-            store.sync_pass(swarm.config, hop, hop.forward, is_exact=True)
+            store.sync_pass(swarm.config, hop, hop.forward)
         apply_retention(store)
         assert store.has_unsynced_pass
     apply_retention(store)

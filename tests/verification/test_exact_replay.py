@@ -3,9 +3,8 @@
 import msgspec
 import pytest
 
-from swarmpipe.config.defaults import create_config
 from swarmpipe.native.kernels import INSTRUCTION_SETS, SETTINGS
-from swarmpipe.protocol.work import is_arithmetic_allowed
+from swarmpipe.protocol.audit_messages import ReceiptTask
 from tests.verification.miniature import Miniature
 from tests.verification.test_verifier import verify_forged_header
 
@@ -26,7 +25,7 @@ def test_portable_auditor_finds_no_differing_bit(tmp_path, monkeypatch, precisio
 
 @pytest.mark.parametrize("strategy", ["under_tolerance", "partial_weight_gradient"])
 @pytest.mark.parametrize("precision", ["bf16", "int8"])
-def test_cheat_within_the_tolerances_fails(tmp_path, strategy, precision):
+def test_slight_cheat_fails(tmp_path, strategy, precision):
     swarm = Miniature(tmp_path, {1: strategy}, precision=precision)
     verdict = swarm.verify_update(1, swarm.create_updates()[1], is_referee=False)
     assert verdict.outcome == "failed"
@@ -45,12 +44,14 @@ def test_hops_with_alternating_weights_are_replayed_in_the_order_of_the_header(t
     assert (verdict.outcome, verdict.errors) == ("passed", {}), verdict.reason
 
 
-def test_only_the_referee_replays_inexact_work(tmp_path):
-    swarm = Miniature(tmp_path, precision="bf16", device="torch", arithmetic="int8", inexact_accounts=["*"])
-    for stage_index, update in enumerate(swarm.create_updates()):
-        assert swarm.verify_update(stage_index, update, is_referee=False).outcome == "deferred"
-        verdict = swarm.verify_update(stage_index, update)
-        assert verdict.outcome == "passed", verdict.reason
+def test_work_that_declares_no_arithmetic_is_no_evidence(tmp_path):
+    swarm = Miniature(tmp_path)
+    (trainer := swarm.trainers[1]).executor.arithmetic = "inexact"
+    update, hop = swarm.create_updates()[1], swarm.run_forward()[1]
+    trainer.context.evidence.retain_pass(swarm.config, hop, hop.forward)
+    assert swarm.verify_update(1, update, is_referee=False).outcome == "deferred"
+    for verdict in (swarm.verify_update(1, update), swarm.verify(ReceiptTask(1, hop.forward.signed_receipt))):
+        assert verdict.outcome == "withheld" and "0.5.0" in verdict.reason
 
 
 def test_large_stage_leaves_an_arithmetic_that_the_run_refuses_to_the_referee(tmp_path, monkeypatch):
@@ -60,24 +61,8 @@ def test_large_stage_leaves_an_arithmetic_that_the_run_refuses_to_the_referee(tm
     assert outcomes == ["deferred", "passed"]
 
 
-def test_exact_header_cannot_cover_inexact_passes(tmp_path):
-    swarm = Miniature(tmp_path, device="torch")
+def test_header_cannot_cover_passes_of_another_arithmetic(tmp_path):
+    swarm = Miniature(tmp_path, precision="bf16", arithmetic="fp32")
     header = msgspec.structs.replace(swarm.create_updates()[1].header, arithmetic="fp32")
     verdict = verify_forged_header(swarm, header)
-    assert verdict.outcome == "failed" and "has a pass in inexact" in verdict.reason
-
-
-@pytest.mark.parametrize(
-    ("overrides", "expected_names"),
-    [
-        ({}, ["bf16"]),
-        ({"inexact_accounts": ["other"]}, ["bf16"]),
-        ({"inexact_accounts": ["account"]}, ["bf16", "inexact"]),
-        ({"inexact_accounts": ["*"], "arithmetic": "fp32"}, ["fp32", "inexact"]),
-        ({"arithmetic": "inexact"}, ["fp32", "bf16", "inexact"]),
-    ],
-)
-def test_only_allowed_accounts_may_submit_inexact_updates(overrides, expected_names):
-    config = create_config({"model": "tiny", "stage_count": 2, **overrides})
-    names = [name for name in ("fp32", "bf16", "inexact") if is_arithmetic_allowed(config, name, "account")]
-    assert names == expected_names
+    assert verdict.outcome == "failed" and "has a pass in bf16" in verdict.reason

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from swarmpipe.compression.variable_rate import decode_rows, encode_rows, get_noise_power
+from swarmpipe.verification.screen_errors import ALARM_THRESHOLDS
 from swarmpipe.verification.screens import measure_change_error
-from swarmpipe.verification.tolerances import TOLERANCES
 
 
 def measure_severity(bits, change_size, is_honest):
@@ -12,7 +12,7 @@ def measure_severity(bits, change_size, is_honest):
     inputs *= generator.lognormal(0, 0.3, (32, 1)).astype(np.float32)
     exact = inputs + np.float32(change_size) * change
     claimed = decode_rows(encode_rows(exact if is_honest else inputs, bits, False, 32), 64, 32)
-    return measure_change_error(inputs, claimed, exact, get_noise_power(bits)) / TOLERANCES["screen_activation"]
+    return measure_change_error(inputs, claimed, exact, get_noise_power(bits)) / ALARM_THRESHOLDS["screen_activation"]
 
 
 @pytest.mark.parametrize("bits", [3, 4, 6.5])

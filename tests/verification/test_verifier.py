@@ -38,7 +38,6 @@ from swarmpipe.verification.evidence_keys import fetch_evidence_file
 from swarmpipe.verification.materials import MissingWeightsError, create_tile_reader
 from swarmpipe.verification.screens import Screen
 from swarmpipe.verification.stored_evidence import collect_chunks, put_evidence, put_evidence_weights
-from swarmpipe.verification.tolerances import MAX_CONTROL_SEVERITY, get_severity
 from swarmpipe.verification.verifier import list_convictions, verify_task
 from swarmpipe.worker.auditor import WorkerReplayer
 from tests.store.memory import MemoryStore
@@ -56,17 +55,13 @@ def test_every_strategy_has_an_implementation():
     assert set(COMPONENTS) == {*STRATEGIES, *SKETCH_STRATEGIES}
 
 
-@pytest.mark.parametrize(
-    ("worker_precision", "verifier_precision"), [("fp32", "fp32"), ("bf16", "fp32"), ("fp32", "bf16")]
-)
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
 @pytest.mark.parametrize("bits", [4, 8])
-def test_honest_inexact_updates_pass_audits_and_screens(tmp_path, worker_precision, verifier_precision, bits):
-    swarm = Miniature(tmp_path, precision=worker_precision, device="torch", inexact_accounts=["*"], update_bits=bits)
+def test_honest_updates_pass_audits_and_screens(tmp_path, precision, bits):
+    swarm = Miniature(tmp_path, precision=precision, update_bits=bits)
     for stage_index, update in enumerate(swarm.create_updates()):
-        verdict = swarm.verify_update(stage_index, update, precision=verifier_precision)
+        verdict = swarm.verify_update(stage_index, update)
         assert verdict.outcome == "passed", verdict.reason
-        assert verdict.errors
-        assert get_severity(verdict.errors) < MAX_CONTROL_SEVERITY
         assert swarm.screen_update(stage_index, update).outcome == "passed"
 
 
@@ -91,9 +86,8 @@ def test_honest_inexact_updates_pass_audits_and_screens(tmp_path, worker_precisi
         ("false_loss", 2, "loss", False),
     ],
 )
-@pytest.mark.parametrize("device", ["cpu", "torch"])
-def test_cheater_is_convicted_and_its_neighbours_pass(tmp_path, strategy, stage_index, kind, is_screened, device):
-    swarm = Miniature(tmp_path, {stage_index: strategy}, precision="bf16", device=device)
+def test_cheater_is_convicted_and_its_neighbours_pass(tmp_path, strategy, stage_index, kind, is_screened):
+    swarm = Miniature(tmp_path, {stage_index: strategy}, precision="bf16")
     updates = swarm.create_updates()
     for index, update in enumerate(updates):
         verdict = swarm.verify_update(index, update)
@@ -145,14 +139,6 @@ def test_update_names_a_bounded_number_of_local_weights(tmp_path, monkeypatch, i
             swarm.run_microbatch()
     verdict = swarm.verify_update(1, trainer.close_update()[0])
     assert verdict.reason == ("" if is_honest else "update 3 names more local weights than one update may")
-
-
-@pytest.mark.parametrize(("accounts", "expected"), [(["*"], "passed"), (["other"], "withheld")])
-def test_unsubmitted_receipt_gets_tolerances_only_for_a_listed_account(tmp_path, accounts, expected):
-    swarm = Miniature(tmp_path, device="torch", inexact_accounts=accounts)
-    hop = swarm.run_forward()[1]
-    swarm.trainers[1].context.evidence.retain_pass(swarm.config, hop, hop.forward)
-    assert swarm.verify(ReceiptTask(1, hop.forward.signed_receipt)).outcome == expected
 
 
 def test_offset_of_an_update_that_no_supervisor_admitted_is_convicted(swarm):

@@ -69,7 +69,7 @@ def test_weights_read_from_the_snapshot_equal_resident_ones(tmp_path):
 
 
 @pytest.mark.parametrize("stage_index", range(3))
-@pytest.mark.parametrize("precision", ["fp32", "fp64"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
 def test_partial_accumulator_matches_each_matrix_of_a_full_one(stage_index, precision):
     layout, generator = create_layout(CONFIG, stage_index), np.random.default_rng(0)
     executor = StageExecutor(layout, precision)

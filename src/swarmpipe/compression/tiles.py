@@ -5,7 +5,7 @@ bits is 1, 2, 4 or 8, or 0.5, which keeps only the sign of the largest of every 
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 import numpy as np
 
@@ -80,23 +80,6 @@ def decode_magnitudes(payload: Payload, row_count: int, column_count: int, bits:
         column_count = MIN_COLUMN_COUNT
         payload = payload[: get_tile_size(row_count, column_count, bits)]
     return decode_tile(payload, row_count, column_count, bits)
-
-
-def measure_tile_excess(payload: Payload, exact: Floats, bits: int) -> Floats:
-    """Return the distances of exact[rows, columns] from the quantization cells that the codes of payload name.
-
-    They are zero if payload encodes exact, at any scale. Raises ProtocolError like decode_tile.
-    """
-    row_count, column_count = exact.shape
-    claimed = decode_tile(payload, row_count, column_count, bits)
-    scales = np.abs(np.frombuffer(payload, "<f4", row_count))[:, None]
-    levels, half_count = np.divide(claimed, scales, out=np.zeros_like(claimed), where=scales > 0), 2 ** (bits - 1)
-    if bits == 8:
-        steps = np.abs(exact).max(1, keepdims=True) / half_count
-    else:
-        steps = STEPS_PER_RMS[bits] * np.sqrt(np.mean(exact * exact, 1, keepdims=True))
-    saturated = np.clip(exact, -half_count * steps, half_count * steps)
-    return cast(Floats, np.maximum(np.abs(saturated - levels * steps) - steps / 2, 0))
 
 
 def _validate_size(payload: Payload, row_count: int, column_count: int, bits: float) -> None:

@@ -31,7 +31,6 @@ PASS_KEYS = (
     "microbatch_size",
     "arithmetic",
     "gradient_dither",
-    "inexact_accounts",
     "min_wire_version",
     "sequence_chunk_count",
     "weight_gradient_slice_count",

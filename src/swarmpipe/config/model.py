@@ -1,11 +1,17 @@
 """The settings of the model's shape and arithmetic."""
 
-from typing import Annotated
+from collections.abc import Mapping
+from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta
 
 from swarmpipe.config.types import Arithmetic, Count, Index, Positive
+
+
+def replace_inexact(values: Mapping[str, Any]) -> dict[str, Any]:
+    """Convert stored run keys. Up to 0.5.0, a run could leave the arithmetic to its workers, whose CPUs took bf16."""
+    return {**values, "arithmetic": "bf16"} if values.get("arithmetic") == "inexact" else dict(values)
 
 
 class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
@@ -40,7 +46,6 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     vocabulary_size: Count = 256
     tile_rows: Count
     arithmetic: Arithmetic = "bf16"
-    inexact_accounts: tuple[str, ...] = ()  # may compute on GPUs, which are audited with tolerances; "*" is all
 
     def __post_init__(self) -> None:
         if self.query_width % self.head_width or self.head_width % 2:

@@ -9,6 +9,6 @@ Index = Annotated[int, Meta(ge=0)]
 Positive = Annotated[float, Meta(gt=0, le=1e12)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 TileBits = Literal[1, 2, 4, 8]
-Precision = Literal["fp32", "bf16", "int8"]
-# Each name but "inexact" defines the bits of every pass on every CPU. A changed definition must get a new name.
-Arithmetic = Literal["fp32", "bf16", "int8", "inexact"]
+# Each name defines the bits of every pass on every CPU and GPU. A changed definition must get a new name.
+Arithmetic = Literal["fp32", "bf16", "int8"]
+Precision = Arithmetic  # of an evaluation or a screen, which need not be that of the run

@@ -15,13 +15,14 @@ def get_sum_type(arithmetic: Arithmetic) -> type[np.generic]:
 
 
 def expand_sums(sums: Sums) -> Floats:
-    return np.left_shift(sums, 16, dtype=np.uint32).view(np.float32) if sums.dtype == np.uint16 else sums
+    values = np.asarray(sums)  # which may be on a GPU
+    return np.left_shift(values, 16, dtype=np.uint32).view(np.float32) if values.dtype == np.uint16 else values
 
 
 class PartialAccumulator:
     """The gradients of only the matrices that contain `tiles`. A backward pass skips the products of the others."""
 
-    def __init__(self, layout: StageLayout, tiles: Iterable[Tile], arithmetic: Arithmetic = "inexact") -> None:
+    def __init__(self, layout: StageLayout, tiles: Iterable[Tile], arithmetic: Arithmetic = "fp32") -> None:
         self._matrices = layout.matrices
         self.dtype = np.dtype(get_sum_type(arithmetic))
         self.gradients = {

@@ -74,7 +74,7 @@ def create_test_values(*shape: int) -> Floats:
 
 def compute_hop_digests(layout: StageLayout, operations: Operations) -> dict[str, bytes]:
     """Return by name the hashes of the results of one hop, in the run's shapes and sequence chunks."""
-    config, executor = layout.config, StageExecutor(layout, "int8", operations=operations)
+    config, executor = layout.config, StageExecutor(layout, operations.arithmetic, operations=operations)
     model, chunk_count = config.model, config.pipeline.sequence_chunk_count
     shape = config.pipeline.microbatch_size, model.sequence_length, model.width
     noise = create_test_values(max(math.prod(shape), *(tile.size for tile in layout.tiles)) + len(layout.tiles))

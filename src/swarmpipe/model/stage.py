@@ -2,13 +2,12 @@
 
 import functools
 from collections.abc import Callable, Sequence
-from typing import Literal
 
-from swarmpipe.config.types import Precision
+from swarmpipe.config.types import Arithmetic
 from swarmpipe.model.accumulator import Accumulator
 from swarmpipe.model.block import Block
 from swarmpipe.model.expert_matrix import ExpertMatrix
-from swarmpipe.model.hardware import configure_process, create_operations, select_precision
+from swarmpipe.model.hardware import configure_process, create_operations
 from swarmpipe.model.integer_linear import DIRECTIONS, Direction, IntegerLinear, create_linear
 from swarmpipe.model.integer_operands import BLOCK_DEPTH
 from swarmpipe.model.layers import Embedding, Norm, join_columns
@@ -21,31 +20,24 @@ from swarmpipe.model.tile_threads import visit_tiles
 from swarmpipe.model.weight_gradients import Layer
 from swarmpipe.runtime.arrays import Floats, Tokens
 
-__all__ = ["StageExecutor", "configure_process", "select_precision"]
+__all__ = ["StageExecutor", "configure_process"]
 
 
 class StageExecutor:
     """Owns a stage's local weights in compute precision. Every pass is a pure function of them and its arguments.
 
     Inputs are integer tokens [n, t] on the first stage and Floats[n, t, width] elsewhere, with t <= sequence_length.
-    Arguments are never modified, except for the accumulator. Unless arithmetic is "inexact", results have the same
-    bits on every CPU. operations overrides the implementation that precision and device select.
+    Arguments are never modified, except for the accumulator. Results have the same bits on every CPU and GPU.
+    Without operations, it computes on this machine's CPU.
     """
 
     max_recorded_work = 1 << 30  # Beyond this product of parameters and tokens, the interpreter's time is negligible.
 
-    def __init__(
-        self,
-        layout: StageLayout,
-        precision: Precision | Literal["fp64"],
-        device: str = "cpu",
-        *,
-        operations: Operations | None = None,
-    ) -> None:
-        config, operations = layout.config, operations or create_operations(precision, device)
+    def __init__(self, layout: StageLayout, arithmetic: Arithmetic, *, operations: Operations | None = None) -> None:
+        config, operations = layout.config, operations or create_operations(arithmetic)
         self.layout = layout
-        self.precision = precision
-        self.arithmetic = operations.arithmetic
+        self.operations = operations
+        self.arithmetic = arithmetic
         matrices = {matrix.name: matrix for matrix in layout.matrices}
         table = create_rotary_table(config.model.sequence_length, config.model.head_width, config.model.rope_theta)
         rotary, block_indices = operations.import_array(table), get_block_indices(config, layout.stage_index)

@@ -30,7 +30,6 @@ from swarmpipe.operations.messages import (
 from swarmpipe.operations.status_service import StatusService
 from swarmpipe.operations.volunteer_service import VolunteerService
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.work import redact_accounts
 from swarmpipe.runlog.entries import KeysRetired
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.state import RunState
@@ -162,7 +161,7 @@ class OperatorService:
         if request.join_request and (rejection := find_directory_rejection(state, invite, request.join_request)):
             return RunOffer(rejection=rejection)
         return RunOffer(
-            config=redact_accounts(state.config, invite.account),
+            config=state.config,
             account=state.accounts.resolve_name(invite.account),
             free_node_count=max(0, invite.max_node_count - len(state.list_active_ids(invite.account))),
             relays=self._coordinator.lab.description.relays,

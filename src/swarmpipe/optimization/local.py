@@ -4,6 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+import numpy as np
+
 from swarmpipe.compression.norms import compute_rms, measure_rms, sum_row_squares
 from swarmpipe.compression.tiles import Term, decode_magnitudes, encode_tile, sum_tiles
 from swarmpipe.config.run import RunConfig
@@ -34,7 +36,8 @@ def encode_local_update(layout: StageLayout, accumulator: Sums) -> Iterator[byte
 
 
 def get_tile_rows(accumulator: Sums, tile: Tile) -> Sums:
-    return accumulator[tile.start : tile.stop].reshape(tile.row_count, tile.column_count)
+    """The accumulator may be on a GPU."""
+    return np.asarray(accumulator[tile.start : tile.stop]).reshape(tile.row_count, tile.column_count)
 
 
 def compute_matrix_scales(layout: StageLayout, accumulator: Sums) -> dict[int, float]:

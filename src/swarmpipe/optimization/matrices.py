@@ -18,7 +18,7 @@ EPSILON = np.float32(1e-12)
 
 
 def multiply_matrices(left: Floats, right: Floats) -> Floats:
-    product: Floats = create_operations("fp32", "cpu").multiply(left, right)
+    product: Floats = create_operations("fp32").multiply(left, right)
     return product
 
 

@@ -25,7 +25,7 @@ TILE_RECORD_BYTES = 80
 
 
 def estimate_worker_requirements(config: RunConfig) -> Requirements:
-    return estimate_requirements(config, "bf16" if config.model.arithmetic == "inexact" else config.model.arithmetic)
+    return estimate_requirements(config, config.model.arithmetic)
 
 
 def render_plan(

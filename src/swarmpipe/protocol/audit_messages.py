@@ -102,7 +102,7 @@ class Forfeit(Statement, frozen=True):
 class Verdict(Message, frozen=True):
     outcome: Outcome
     reason: Annotated[str, msgspec.Meta(max_length=512)] = ""
-    errors: Annotated[dict[str, float], msgspec.Meta(max_length=32)] = {}  # of a screen or of inexact work, by kind
+    errors: Annotated[dict[str, float], msgspec.Meta(max_length=32)] = {}  # of a screen, by kind
     witness: Digest = b""  # After a pass, this hashes the unquantized results, which no evidence reveals.
     contributions: Annotated[list[Signed], msgspec.Meta(max_length=MAX_SAMPLED_CONTRIBUTIONS)] = []  # of a TileTask
     has_progress: bool = False  # With "unanswered": evidence is arriving, and the verifier resumes its download.

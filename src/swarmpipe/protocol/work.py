@@ -1,6 +1,6 @@
 """Statements that commit a worker to its work, and the rules that link one receipt to the next."""
 
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 
@@ -20,6 +20,9 @@ Digest = Annotated[bytes, msgspec.Meta(max_length=32)]  # b"" means none
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Path = Annotated[bytes, msgspec.Meta(max_length=4096)]  # packed node ids
 PathSignatures = Annotated[bytes, msgspec.Meta(max_length=1 << 16)]  # of one PathLink for each sender, concatenated
+
+# "inexact" is in stored statements of releases up to 0.5.0. No run accepts it, and it cannot be replayed.
+DeclaredArithmetic = Literal[Arithmetic, "inexact"]
 
 
 class Lease(Statement, frozen=True):
@@ -117,7 +120,7 @@ class UpdateHeader(Statement, frozen=True):
     dependencies: bytes  # packed, sorted union of its hops' paths
     tiles_root: Digest  # one chunk a tile
     hops_root: Digest  # one encoded HopRecord a batch, in the order of batch_ids, which is that of accumulation
-    arithmetic: Arithmetic = "inexact"  # of all its passes
+    arithmetic: DeclaredArithmetic = "inexact"  # of all its passes
     offset_root: Digest = b""  # one chunk a tile. An update from before 0.6.0 has none.
 
 
@@ -136,7 +139,7 @@ class WeightsManifest(msgspec.Struct, frozen=True, array_like=True):
     admissions: list[Signed]  # These are the Admission statements of those updates.
     summed_offset_root: Digest  # Before 0.6.0, one offset stood for all of them.
     rate_factor: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0  # of the local learning rate
-    arithmetic: Arithmetic = "inexact"  # of every pass that names these weights
+    arithmetic: DeclaredArithmetic = "inexact"  # of every pass that names these weights
 
 
 class ContributionStatement(Statement, frozen=True):
@@ -183,19 +186,6 @@ class ProofStatement(Statement, frozen=True):
 def is_fresh(version: int, parent_step: int, max_staleness: int) -> bool:
     """Return whether a gradient of this version may enter step parent_step + 1."""
     return 0 <= parent_step - version <= max_staleness
-
-
-def is_arithmetic_allowed(config: RunConfig, arithmetic: Arithmetic, account: str) -> bool:
-    """Return whether a node of account may submit an update that declares this arithmetic."""
-    is_exempt = arithmetic == "inexact" and not {account, "*"}.isdisjoint(config.model.inexact_accounts)
-    return is_exempt or config.model.arithmetic in (arithmetic, "inexact")
-
-
-def redact_accounts(config: RunConfig, account: str) -> RunConfig:
-    """Return config for a volunteer of account, who may not learn the names of other accounts."""
-    if not (names := config.model.inexact_accounts):
-        return config
-    return config.replace_values(inexact_accounts=[name for name in names if name in (account, "*")])
 
 
 def get_step_span(config: RunConfig) -> int:

@@ -11,7 +11,6 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.model.stage import select_precision
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.referee_messages import Evaluation, PathLoss
 from swarmpipe.referee.evaluation import Evaluator
@@ -69,7 +68,7 @@ class Scorer:
     async def _compute_baseline(self, probe: PathLoss) -> float:
         assert probe.probe_index is not None
         step, size = probe.lease_step, self._get_config(probe.lease_step).pipeline.microbatch_size
-        evaluation = Evaluation(step, step, "scoring", probe.probe_index * size, size, select_precision())
+        evaluation = Evaluation(step, step, "scoring", probe.probe_index * size, size, "bf16")
         return await self._evaluator.compute_loss(evaluation)
 
 

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from swarmpipe.config.types import Precision
+from swarmpipe.model.gpu.card import open_card
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import (
@@ -151,7 +152,9 @@ class VerdictService:
         self._grant_public_key = grant_public_key
         self._events = events
         slot_count = count_referee_replays(stage.layout for stage in stages)
-        self._cache = ExecutorCache(device)
+        self._cache, self._card = ExecutorCache(), open_card(device)
+        if self._card:
+            self._card.device.on_failure = lambda error: events.emit("gpu_failed", reason=str(error))
         self._subjects = SubjectClient(client.endpoint, convictions.store, directory / "spill")
         self._task_slots = {is_urgent: asyncio.Semaphore(TASK_SLOT_COUNT) for is_urgent in (True, False)}
         self._replay_slots = {is_urgent: asyncio.Semaphore(slot_count) for is_urgent in (True, False)}
@@ -214,9 +217,11 @@ class VerdictService:
             is_referee=True,
             former_grant_keys=self.state.backups.former_grant_keys,
             select_layout=replayer.select_layout,
-            account=self.state.nodes[assignment.task.node_id].account,
+            card=self._card,
         )
-        attempt = verify_task(assignment.task, assignment.seed, materials, deadline - time.monotonic())
+        attempt = verify_task(
+            assignment.task, assignment.seed, materials, deadline - time.monotonic(), assignment.attestations
+        )
         verdict = await self._subjects.observe_attempt(assignment, fetcher, attempt)
         if not (reasons := list_convictions(task := assignment.task, assignment.attestations, verdict)):
             return verdict, []

@@ -5,7 +5,7 @@ REFUSAL_DESCRIPTIONS = {
     "duplicate_batch": "another replica had used the batch",
     "unleased_batch": "the batch's lease had expired",
     "flagged_dependency": "computed from a flagged node's output",
-    "wrong_arithmetic": "not computed in the run's arithmetic; a GPU needs the operator's permission",
+    "wrong_arithmetic": "not computed in the run's arithmetic",
     "forfeited": "submitted before the node forfeited its escrow",
     "mismatch": "a replay differed slightly; test this machine's memory",
     "undelivered": "under half was uploaded in time",

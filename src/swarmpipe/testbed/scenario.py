@@ -21,7 +21,7 @@ from swarmpipe.model.layout import count_parameters
 from swarmpipe.model.pretrained import resolve_initial_weights
 from swarmpipe.protocol.contact import MAX_SUPERVISOR_HOST_COUNT, REFEREE_IDS
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, SKETCH_STRATEGIES, SKETCHED_SIZE_RATIO, STRATEGIES
+from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, SKETCH_STRATEGIES, STRATEGIES
 
 DEMO_PATH = Path(__file__).with_name("demo.toml")
 MAX_WORKER_COUNT = 100_000
@@ -45,8 +45,7 @@ EMULATED_KEYS = (
 )
 
 NonNegative = Annotated[float, Meta(ge=0, le=1e12)]
-Kernels = Literal["native", "avx512", "avx_vnni", "avx2", "portable", "torch_fp32", "torch_bf16", "cuda"]
-INEXACT_DEVICES = {"torch_fp32": "torch", "torch_bf16": "torch", "cuda": "cuda"}  # by kernels
+Kernels = Literal["native", "avx512", "avx_vnni", "avx2", "portable", "cuda"]
 Action = Literal[
     "kill",
     "leave",
@@ -220,10 +219,6 @@ class Scenario(Table, frozen=True, kw_only=True):
             "start_worker_count": sum(self.get_replica_counts()),
             "total_seconds": 0.0 if self.run.keys() & LENGTH_KEYS else self.duration_s,
         }
-        if any(profile.kernels in INEXACT_DEVICES for profile in self.profiles):
-            derived["inexact_accounts"] = ["*"]
-        if any(group.strategy in SKETCH_STRATEGIES for group in self.cheaters):
-            derived["emulated_size_ratio"] = SKETCHED_SIZE_RATIO
         if self.emulation:
             emulated = self.emulation.create_config(len(self.get_replica_counts()))
             derived |= {key: emulated.get_values()[key] for key in EMULATED_KEYS}

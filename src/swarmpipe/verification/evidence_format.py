@@ -11,15 +11,16 @@ import struct
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import msgspec
 
+from swarmpipe.config.model import replace_inexact
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.audit_messages import Task
 from swarmpipe.protocol.blobs import get_digest, hash_bytes
-from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.runtime.errors import ProtocolError, UserError
@@ -57,6 +58,12 @@ class VerifiedEvidence:
     weights_roots: dict[int, bytes]  # by step, to be compared with the log
 
 
+def decode_header(encoded: bytes) -> EvidenceHeader:
+    """The file of a run that had no arithmetic keeps its bytes, since the log has their hash."""
+    fields = decode(encoded, dict[str, Any])
+    return decode(encode(fields | {"config": replace_inexact(fields["config"])}), EvidenceHeader)
+
+
 def hash_weights(tiles: Iterable[bytes]) -> tuple[bytes, bytes]:
     """Return the digest of a step in EvidenceHeader.weights_digests, and its weights root."""
     digests, roots = zip(*((hash_bytes(tile), hash_weight_tile(tile)) for tile in tiles), strict=True)
@@ -72,7 +79,7 @@ def verify_evidence(path: Path) -> VerifiedEvidence:
                 raise EarlierEvidenceError(f"{path} was written before release 0.4.0; replay it with swarmpipe 0.3.0")
             if magic != MAGIC:
                 raise ValueError(f"it starts with {magic!r}; expected {MAGIC!r}")
-            header, data_offset = decode(encoded, EvidenceHeader), file.tell()
+            header, data_offset = decode_header(encoded), file.tell()
             for signed in (header.task.statement, *header.attestations):
                 signed.verify_signature(header.public_keys[signed.signer_id])
             return VerifiedEvidence(hash_bytes(encoded), header, data_offset, _verify_data(file, header))

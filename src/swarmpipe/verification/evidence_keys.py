@@ -16,7 +16,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import Store
 from swarmpipe.store.blobs import download_file
-from swarmpipe.verification.evidence_format import MAGIC, PREFIX, EvidenceHeader
+from swarmpipe.verification.evidence_format import MAGIC, PREFIX, decode_header
 
 EVIDENCE_PREFIX = "evidence/"
 VERDICTS_PREFIX = "verdicts/"  # Each object is a Flag that the log may lack.
@@ -67,7 +67,7 @@ async def fetch_evidence_file(
         magic, header_size = PREFIX.unpack(file.read(PREFIX.size))
         if magic != MAGIC:
             return True
-        header = decode(file.read(header_size), EvidenceHeader)
+        header = decode_header(file.read(header_size))
         if file.tell() + sum(size for _, _, size in header.chunks) != file.seek(0, os.SEEK_END):
             return True
         if await download_file(store, get_weights_name(evidence_id), weights_path := cache_directory / "weights"):

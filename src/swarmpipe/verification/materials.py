@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
+from swarmpipe.model.gpu.card import Card
 from swarmpipe.model.layout import StageLayout, Tile
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, get_digest, hash_bytes, hash_chunks
@@ -214,15 +215,14 @@ class Replayer(Protocol):
 class ExecutorCache:
     """One executor, reloaded only when the precision or the weights change. Use it from one thread."""
 
-    def __init__(self, device: str = "cpu") -> None:
-        self._device = device
+    def __init__(self) -> None:
         self._executor: StageExecutor | None = None
         self._weights_key: tuple[int, bytes, float] | None = None
 
     def load_executor(self, layout: StageLayout, weights: ReplayWeights, precision: Precision) -> StageExecutor:
-        if self._executor is None or self._executor.layout is not layout or self._executor.precision != precision:
+        if self._executor is None or self._executor.layout is not layout or self._executor.arithmetic != precision:
             self._executor = self._weights_key = None  # frees the previous weights before the allocation
-            self._executor = StageExecutor(layout, precision, self._device)
+            self._executor = StageExecutor(layout, precision)
         if self._weights_key != weights.key:
             self._weights_key = None
             self._executor.load_tiles(weights.read_tile)
@@ -236,7 +236,7 @@ def create_tile_reader(weights: Floats) -> TileReader:
 
 @dataclass(frozen=True)
 class Materials:
-    """precision is for screens. A check replays work in the arithmetic that it declares, and inexact work in fp32."""
+    """precision is for screens. A check replays work in the arithmetic that it declares."""
 
     layout: StageLayout
     fetcher: ChunkFetcher
@@ -247,7 +247,7 @@ class Materials:
     is_referee: bool = False
     # Returns the layout that work of a version was computed with, or raises MissingWeightsError. None: layout.
     select_layout: Callable[[int], StageLayout] | None = None
-    account: str = ""  # of the subject; only the referee knows it
+    card: Card | None = None  # replays passes if it has the memory
     store_state: Callable[[Blob], Awaitable[None]] | None = None  # gets the next optimizer state of a true tile
     get_own_input: Callable[[int], AggregateInput | None] = lambda tile_index: None  # of an auditor, in this round
     former_grant_keys: Sequence[bytes] = ()  # of the labs before a restore, whose work can still be checked

@@ -1,7 +1,7 @@
 """Replay of one forward or backward pass, alone, from the bytes that its receipt names."""
 
 import itertools
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,22 +9,23 @@ import numpy as np
 from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
-from swarmpipe.config.types import Arithmetic, Precision
+from swarmpipe.model.accumulator import get_sum_type
+from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import StageLayout
+from swarmpipe.model.operations import Operations
 from swarmpipe.protocol.audit_messages import ReceiptTask
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, hash_bytes
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.hop_rules import validate_sources
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Receipt, WeightsManifest, decode_tokens, get_step_span, is_arithmetic_allowed
-from swarmpipe.runtime.arrays import Floats, Payload, Sums, Tokens
+from swarmpipe.protocol.work import DeclaredArithmetic, Receipt, WeightsManifest, decode_tokens, get_step_span
+from swarmpipe.runtime.arrays import Floats, Sums, Tokens
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.verification.materials import ReplayWeights, TileReader, UnsavedStepError, WithheldError, gather_in_order
 from swarmpipe.verification.memory import estimate_replay_bytes
 from swarmpipe.verification.offsets import create_replay_weights, fetch_offsets
-from swarmpipe.verification.replay import PassInputs, PassResult, replay_passes
+from swarmpipe.verification.replay import PassInputs, replay_passes
 from swarmpipe.verification.task_context import TaskContext
-from swarmpipe.verification.tolerances import MAX_ERROR, Errors, measure_output_errors
 
 MAX_ADMISSION_BYTES = 256
 
@@ -56,48 +57,22 @@ class PassReplay:
     context: TaskContext
     receipt: Receipt
     inputs: PassInputs
-    arithmetic: Arithmetic
-
-    @property
-    def output_kind(self) -> str:
-        return "gradient" if self.receipt.is_backward else "activation"
+    arithmetic: DeclaredArithmetic
 
     @property
     def output_name(self) -> str:
-        return f"the {self.output_kind} of batch {self.receipt.batch_id}"
+        return f"the {'gradient' if self.receipt.is_backward else 'activation'} of batch {self.receipt.batch_id}"
 
     def compare_root(self, rows: Floats, loss: float) -> None:
         self.context.witness.update(np.ascontiguousarray(rows).reshape(-1).view(np.uint8).data)
         try:
-            root = Blob(self._encode_output(rows)).root
+            root = Blob(encode_tensor(self.context.config, rows, is_gradient=self.receipt.is_backward)).root
         except FloatingPointError as error:  # The subject would have had the same error.
             raise ProtocolError(f"{self.output_name} is signed, but cannot be encoded") from error
         if root != self.receipt.output_root:
             raise ProtocolError(f"{self.output_name} differs from its replay")
         if self.context.layout.is_last and loss != self.receipt.loss:
             raise ProtocolError(f"the loss of batch {self.receipt.batch_id} differs from its replay")
-
-    async def compare_inexact_output(self, rows: Floats, loss: float) -> None:
-        context = self.context
-
-        def measure_errors(claimed: Sequence[Payload], claimed_loss: float) -> Errors:
-            errors = measure_output_errors(context.config, self.output_kind, claimed, rows)
-            if context.layout.is_last:
-                loss_error = abs(claimed_loss - loss) / max(loss, 1.0)
-                errors["loss"] = min(loss_error, MAX_ERROR) if np.isfinite(claimed_loss) else MAX_ERROR
-            return errors
-
-        async def measure_control() -> Errors:
-            replay = replay_passes(context.layout, "bf16", [self.inputs], None)
-            _, control, control_loss = await context.replayer.compute(lambda: next(filter(None, replay)))
-            return await context.replayer.compute(lambda: measure_errors(self._encode_output(control), control_loss))
-
-        chunks = await context.fetcher.fetch_range(self.receipt.output_root, count_activation_chunks(context.config))
-        errors = await context.replayer.compute(lambda: measure_errors(chunks, self.receipt.loss))
-        await context.check_errors(self.output_name, errors, measure_control)
-
-    def _encode_output(self, rows: Floats) -> list[bytes]:
-        return encode_tensor(self.context.config, rows, is_gradient=self.receipt.is_backward)
 
 
 async def open_saved_step(context: TaskContext, step: int) -> TileReader:
@@ -127,8 +102,7 @@ async def fetch_manifests(context: TaskContext, receipt: Receipt) -> list[tuple[
 async def fetch_weights(context: TaskContext, manifest: WeightsManifest) -> ReplayWeights:
     """Return the local weights that a receipt names."""
     config, read_saved_tile = context.config, await open_saved_step(context, manifest.step)
-    is_exact = manifest.arithmetic != "inexact"
-    if not (context.materials.is_referee or (is_exact and is_arithmetic_allowed(config, manifest.arithmetic, ""))):
+    if not (context.materials.is_referee or manifest.arithmetic == config.model.arithmetic):
         raise UnavailableError(f"only the referee replays arithmetic={manifest.arithmetic}")
     return create_replay_weights(config, manifest, read_saved_tile, await fetch_offsets(context, manifest))
 
@@ -161,36 +135,40 @@ async def open_passes(context: TaskContext, receipts: Sequence[Receipt]) -> list
     return await gather_in_order(map(open_pass, receipts, manifest_lists))
 
 
-async def run_passes(
-    context: TaskContext,
-    precision: Precision,
-    passes: Sequence[PassReplay],
-    accumulator: Sums | None,
-    on_result: Callable[[PassResult], Awaitable[None]] | None = None,
+async def check_passes(
+    context: TaskContext, passes: Sequence[PassReplay], check_sums: Callable[[Sums], None] | None = None
 ) -> None:
-    """Replay passes, one slice in each job, and add their weight gradients to accumulator in order."""
-    replay = replay_passes(context.layout, precision, [item.inputs for item in passes], accumulator)
-    byte_count = estimate_replay_bytes(context.layout) + (0 if accumulator is None else accumulator.nbytes)
-    async with context.replayer.reserve_memory(byte_count):
-        while results := await context.replayer.compute(lambda: list(itertools.islice(replay, 1))):
-            if results[0] and on_result:
-                await on_result(results[0])
+    """Replay passes of one arithmetic, one slice in each job, and compare each output with its receipt.
 
+    check_sums gets the sum of their weight gradients, which may be on a GPU.
+    """
+    if not passes:
+        return
+    layout, compute, arithmetic = context.layout, context.replayer.compute, passes[0].arithmetic
+    if arithmetic == "inexact":
+        raise WithheldError("only swarmpipe 0.5.0 and earlier replay arithmetic=inexact")
+    card = context.card if arithmetic == context.config.model.arithmetic else None
+    sum_bytes = layout.parameter_count * np.dtype(get_sum_type(arithmetic)).itemsize if check_sums else 0
 
-async def check_passes(context: TaskContext, passes: Sequence[PassReplay], accumulator: Sums | None) -> None:
-    """Replay passes of one arithmetic, and compare each output with its receipt."""
+    def run_slices() -> Iterator[None]:
+        was_used, context.has_used_card = context.has_used_card, bool(card)  # The test of the card can fail.
+        device_operations = card.open_replay(layout) if card else None
+        context.has_used_card = was_used or bool(device_operations)
+        operations: Operations = device_operations or create_operations(arithmetic)
+        sums = operations.create_sums(layout.parameter_count) if check_sums else None
+        for result in replay_passes(layout, operations, [item.inputs for item in passes], sums):
+            if result:
+                passes[result.pass_index].compare_root(result.rows, result.loss)
+            yield None
+        if check_sums and sums is not None:
+            check_sums(sums)
+        if card and device_operations:
+            card.verify_sample(layout)
 
-    async def compare_output(result: PassResult) -> None:
-        if (item := passes[result.pass_index]).arithmetic == "inexact":
-            await item.compare_inexact_output(result.rows, result.loss)
-        else:
-            await context.replayer.compute(lambda: item.compare_root(result.rows, result.loss))
-
-    if passes:
-        arithmetic = passes[0].arithmetic
-        await run_passes(
-            context, "fp32" if arithmetic == "inexact" else arithmetic, passes, accumulator, compare_output
-        )
+    async with context.replayer.reserve_memory(estimate_replay_bytes(layout) + sum_bytes):
+        slices = run_slices()
+        while await compute(lambda: list(itertools.islice(slices, 1))):
+            pass
 
 
 async def verify_receipt(context: TaskContext, task: ReceiptTask) -> None:
@@ -202,7 +180,4 @@ async def verify_receipt(context: TaskContext, task: ReceiptTask) -> None:
     validate_sources(receipt, task.node_id, sources, context.config.model.stage_count)
     for signed in sources:
         context.verify_statement(signed, Receipt)
-    await check_passes(context, passes := await open_passes(context, [receipt]), None)
-    arithmetic = passes[0].arithmetic
-    if arithmetic == "inexact" and not is_arithmetic_allowed(context.config, arithmetic, context.materials.account):
-        raise WithheldError("an inexact pass is no evidence, since its account is not in inexact_accounts")
+    await check_passes(context, await open_passes(context, [receipt]))

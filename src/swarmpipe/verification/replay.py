@@ -9,10 +9,10 @@ import numpy as np
 from swarmpipe.compression.dither import add_gradient_dither
 from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import GradientScaler, decode_segment, get_positions, get_segment
-from swarmpipe.config.types import Precision
 from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.integer_linear import Direction
 from swarmpipe.model.layout import StageLayout
+from swarmpipe.model.operations import Operations
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.model.weight_gradients import group_slices
@@ -56,7 +56,7 @@ class _Job:
 
 
 def replay_passes(
-    layout: StageLayout, precision: Precision, passes: Sequence[PassInputs], accumulator: Accumulator | None
+    layout: StageLayout, operations: Operations, passes: Sequence[PassInputs], accumulator: Accumulator | None
 ) -> Iterator[PassResult | None]:
     """Yield the result of each pass that has an output, in any order, and None after each other slice of work.
 
@@ -69,7 +69,7 @@ def replay_passes(
             if (job := next((job for job in jobs if job.inputs.has_same_trace(inputs)), None)) is None:
                 jobs.append(job := _Job(inputs, None))
             job.forward_indices.append(index)
-    replay = _Replay(layout, precision, PartialAccumulator(layout, ()) if accumulator is None else accumulator)
+    replay = _Replay(layout, operations, PartialAccumulator(layout, ()) if accumulator is None else accumulator)
     for start in range(0, len(jobs), MAX_TRACE_COUNT):
         group, stage_passes = jobs[start : start + MAX_TRACE_COUNT], []
         for job in group:
@@ -80,10 +80,10 @@ def replay_passes(
 
 
 class _Replay:
-    def __init__(self, layout: StageLayout, precision: Precision, accumulator: Accumulator) -> None:
+    def __init__(self, layout: StageLayout, operations: Operations, accumulator: Accumulator) -> None:
         self._layout = layout
         self._config = layout.config
-        self._executor = StageExecutor(layout, precision)
+        self._executor = StageExecutor(layout, operations.arithmetic, operations=operations)
         self._accumulator = accumulator
         self._loaded_key: object = None
 

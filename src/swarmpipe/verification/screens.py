@@ -1,4 +1,4 @@
-"""Screens: the first 32 tokens of one sequence, replayed against the saved step with loose tolerances.
+"""Screens: the first 32 tokens of one sequence, replayed against the saved step with loose thresholds.
 
 The model is causal, so the forward pass of a prefix needs nothing else. Its backward pass lacks the attention of later
 tokens, and neither uses the subject's local weights after the first steps; hence an alarm is never a verdict.
@@ -42,8 +42,8 @@ from swarmpipe.verification.passes import (
     fetch_weights,
     validate_receipt_shape,
 )
+from swarmpipe.verification.screen_errors import ALARM_THRESHOLDS, Errors, get_severity, measure_cosine, measure_norm
 from swarmpipe.verification.task_context import TaskContext
-from swarmpipe.verification.tolerances import TOLERANCES, Errors, get_severity, measure_cosine, measure_norm
 
 INITIAL_STEP_COUNT = 12  # Until then, a local offset can dominate the change that a stage makes to its input.
 OFFSET_TIMEOUT_STEPS = 1.0  # The download of that offset delays a true alarm by at most this many step intervals.
@@ -101,6 +101,14 @@ class Screen:
     async def check(self) -> None:
         await gather_in_order([self._check_forward(), self._check_backward()])
 
+    def _check_errors(self, subject: str, errors: Errors) -> None:
+        if not all(map(math.isfinite, errors.values())):
+            raise FloatingPointError(f"the replay of {subject} is not finite")
+        self._context.errors |= errors
+        for kind, error in errors.items():
+            if error > ALARM_THRESHOLDS[kind]:
+                raise ProtocolError(f"{subject} has {kind} error={error:.3g}, above {ALARM_THRESHOLDS[kind]:.3g}")
+
     def _select_step(self, receipt: Receipt) -> int:
         """A receipt cannot evade the screen by naming a step that nobody holds."""
         oldest_step = self._task.step - self._context.config.pipeline.max_staleness
@@ -147,7 +155,6 @@ class Screen:
         return None
 
     async def _check_forward(self) -> None:
-        context = self._context
         if self._task.forward is None:
             return
         receipt = self._task.forward.read(Receipt)
@@ -159,7 +166,7 @@ class Screen:
             return {"screen_activation": _screen_forward(executor, read_tile, inputs, output_chunks)}
 
         errors = await self._measure_errors(receipt, measure_errors)
-        await context.check_errors(f"batch {receipt.batch_id}", errors)
+        self._check_errors(f"batch {receipt.batch_id}", errors)
 
     async def _check_backward(self) -> None:
         """One honest prefix in 10,000 misses its update's subspace, so an alarm on the tile needs two."""
@@ -167,11 +174,11 @@ class Screen:
         if not task.backward:
             return
         batch_id, errors = await self._measure_backward(task.backward[0])
-        if errors.get("screen_update", 0.0) > TOLERANCES["screen_update"] and len(task.backward) > 1:
+        if errors.get("screen_update", 0.0) > ALARM_THRESHOLDS["screen_update"] and len(task.backward) > 1:
             with contextlib.suppress(ProtocolError):  # The alarm then stands.
                 _, other_errors = await self._measure_backward(task.backward[1])
                 errors["screen_update"] = other_errors.get("screen_update", 0.0)
-        await self._context.check_errors(f"batch {batch_id}", errors)
+        self._check_errors(f"batch {batch_id}", errors)
 
     async def _measure_backward(self, signed: Signed) -> tuple[int, Errors]:
         """Return the hop's batch id and its errors."""
@@ -283,7 +290,7 @@ def _screen_forward(
     config = executor.layout.config
     noise_power = get_noise_power(config.pipeline.activation_bits)
     error = measure_change_error(rows, decode_tensor(config, output_chunks), exact, noise_power)
-    if error > TOLERANCES["screen_activation"] and (control := _run_control(executor, inputs, None)) is not None:
+    if error > ALARM_THRESHOLDS["screen_activation"] and (control := _run_control(executor, inputs, None)) is not None:
         return math.sqrt(max(0.0, error**2 - measure_change_error(rows, control, exact, 0.0) ** 2))
     return error
 

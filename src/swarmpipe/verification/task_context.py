@@ -5,8 +5,7 @@ that this statement is false.
 """
 
 import asyncio
-import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 
 from blake3 import blake3
 
@@ -16,7 +15,7 @@ from swarmpipe.protocol.signing import S, Signed
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.verification.materials import Materials
-from swarmpipe.verification.tolerances import CONTROL_FACTOR, MAX_CONTROL_SEVERITY, TOLERANCES, Errors
+from swarmpipe.verification.screen_errors import Errors
 
 
 class TaskContext:
@@ -30,6 +29,8 @@ class TaskContext:
         self.seed = seed
         self.errors: Errors = {}
         self.witness = blake3()
+        self.card = materials.card
+        self.has_used_card = False
         self.contributions: list[Signed] = []
         self.sources: list[Signed] = []
 
@@ -53,21 +54,3 @@ class TaskContext:
         tiles = self.layout.tiles
         sizes = (get_tile_size(tiles[i].row_count, tiles[i].column_count, bits) for i in indices or range(len(tiles)))
         return self.fetcher.fetch_range(root, len(tiles), indices, max(sizes))
-
-    async def check_errors(
-        self, subject: str, errors: Errors, measure_control: Callable[[], Awaitable[Errors]] | None = None
-    ) -> None:
-        """Raise ProtocolError if an error exceeds its tolerance.
-
-        measure_control returns the errors of an honest bf16 worker on the same input.
-        """
-        if not all(map(math.isfinite, errors.values())):
-            raise FloatingPointError(f"the replay of {subject} is not finite")
-        self.errors |= {kind: max(error, self.errors.get(kind, 0.0)) for kind, error in errors.items()}
-        exceeded_kinds = [kind for kind, error in errors.items() if error > TOLERANCES[kind]]
-        control = await measure_control() if exceeded_kinds and measure_control else {}
-        for kind in exceeded_kinds:
-            limit = TOLERANCES[kind] + CONTROL_FACTOR * control.get(kind, 0.0)
-            # A control with an unusual error shows an input too ill-conditioned to bound another device's error.
-            if errors[kind] > limit and control.get(kind, 0.0) <= MAX_CONTROL_SEVERITY * TOLERANCES[kind]:
-                raise ProtocolError(f"{subject} has {kind} error={errors[kind]:.3g}, above {limit:.3g}")

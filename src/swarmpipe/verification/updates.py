@@ -1,15 +1,10 @@
 """The check of a local update: every receipt that it commits to, and the hash of all its tiles."""
 
-from collections.abc import Sequence
-
 import numpy as np
 
-from swarmpipe.compression.tiles import decode_tile
-from swarmpipe.config.types import Arithmetic
-from swarmpipe.model.accumulator import get_sum_type
-from swarmpipe.optimization.local import encode_local_update, encode_offset
+from swarmpipe.optimization.local import encode_local_update, encode_offset, get_tile_rows
 from swarmpipe.protocol.audit_messages import UpdateTask
-from swarmpipe.protocol.blobs import Chunk, hash_bytes
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.hop_rules import has_too_many_weights
 from swarmpipe.protocol.signing import MAX_STATEMENT_BYTES
@@ -18,9 +13,8 @@ from swarmpipe.runtime.arrays import Sums
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.links import validate_header, validate_hop
 from swarmpipe.verification.materials import MissingWeightsError, WithheldError
-from swarmpipe.verification.passes import PassReplay, check_passes, open_passes, run_passes
+from swarmpipe.verification.passes import check_passes, open_passes
 from swarmpipe.verification.task_context import TaskContext
-from swarmpipe.verification.tolerances import Errors, measure_relative_error, measure_update_excess
 
 MAX_RECORD_BYTES = len(HopRecord.__struct_fields__) * MAX_STATEMENT_BYTES
 
@@ -49,21 +43,13 @@ async def verify_update(context: TaskContext, task: UpdateTask) -> None:
         raise
     if arithmetics := {replay.arithmetic for replay in passes} - {header.arithmetic}:
         raise ProtocolError(f"an update with arithmetic={header.arithmetic} has a pass in {min(arithmetics)}")
-    await check_passes(context, passes[: len(sent)], None)
-    accumulator, passes = _create_sums(context, header.arithmetic), passes[len(sent) :]
-    await check_passes(context, passes, accumulator)
-    if header.arithmetic == "inexact":
-        await _compare_inexact_tiles(context, header, passes, accumulator)
-    else:
-        await context.replayer.compute(lambda: _compare_root(context, header, accumulator))
-
-
-def _create_sums(context: TaskContext, arithmetic: Arithmetic) -> Sums:
-    return np.zeros(context.layout.parameter_count, get_sum_type(arithmetic))
+    await check_passes(context, passes[: len(sent)])
+    await check_passes(context, passes[len(sent) :], lambda accumulator: _compare_root(context, header, accumulator))
 
 
 def _compare_root(context: TaskContext, header: UpdateHeader, accumulator: Sums) -> None:
-    context.witness.update(accumulator.view(np.uint8).data)
+    for tile in context.layout.tiles:
+        context.witness.update(get_tile_rows(accumulator, tile).reshape(-1).view(np.uint8).data)
     tile_digests, offset_digests = [], []
     try:
         for tile, payload in zip(context.layout.tiles, encode_local_update(context.layout, accumulator), strict=True):
@@ -75,25 +61,3 @@ def _compare_root(context: TaskContext, header: UpdateHeader, accumulator: Sums)
         raise ProtocolError(f"update {header.sequence} differs from its replay")
     if header.offset_root not in (b"", hash_bytes(b"".join(offset_digests))):
         raise ProtocolError(f"the offset of update {header.sequence} differs from its replay")
-
-
-async def _compare_inexact_tiles(
-    context: TaskContext, header: UpdateHeader, passes: Sequence[PassReplay], accumulator: Sums
-) -> None:
-    layout, bits = context.layout, context.config.optimizer.update_bits
-
-    def measure_errors(claimed: Sequence[Chunk]) -> Errors:
-        errors = [
-            measure_relative_error(*(decode_tile(item, tile.row_count, tile.column_count, bits) for item in payloads))
-            for tile, *payloads in zip(layout.tiles, claimed, encode_local_update(layout, accumulator), strict=True)
-        ]
-        return {"update": max(errors), "update_excess": measure_update_excess(layout, claimed, accumulator)}
-
-    async def measure_control() -> Errors:
-        control = _create_sums(context, "bf16")
-        await run_passes(context, "bf16", [item for item in passes if item.receipt.is_backward], control)
-        return await context.replayer.compute(lambda: measure_errors(list(encode_local_update(layout, control))))
-
-    tiles = await context.fetch_tiles(header.tiles_root, bits)
-    errors = await context.replayer.compute(lambda: measure_errors(tiles))
-    await context.check_errors(f"update {header.sequence}", errors, measure_control)

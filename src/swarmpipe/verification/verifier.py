@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterable
 
+from swarmpipe.model.gpu.driver import DeviceError
 from swarmpipe.protocol.audit_messages import (
     Attestation,
     ContributionTask,
@@ -28,7 +29,9 @@ MAX_REASON_LENGTH = 500
 SLOW_SUBJECT_SHARE = 0.5  # If downloads took less than this share of the timeout, the verifier was the slow one.
 
 
-async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: float | None = None) -> Verdict:
+async def verify_task(
+    task: Task, seed: bytes, materials: Materials, timeout_s: float | None = None, attestations: Iterable[Signed] = ()
+) -> Verdict:
     """Return "failed" only for a signed statement that is provably false, or for the alarm of a screen.
 
     After a verdict with has_progress, downloads may continue until the caller cancels them or repeats this call.
@@ -39,7 +42,7 @@ async def verify_task(task: Task, seed: bytes, materials: Materials, timeout_s: 
     initial_wait_s = fetcher.measure_wait_s()
     try:
         async with asyncio.timeout(timeout_s):
-            await _dispatch_task(context, task)
+            await _check_task(context, task, attestations)
         return Verdict(
             "passed", "", context.errors, context.witness.digest(), context.contributions, sources=context.sources
         )
@@ -74,6 +77,21 @@ def list_convictions(task: Task, attestations: Iterable[Signed], verdict: Verdic
         if attestation.statement_id == task.statement.compute_id() and attestation.witness != verdict.witness:
             reasons[signed.signer_id] = f"its audit of node {task.node_id} has another result than the replay"
     return reasons
+
+
+async def _check_task(context: TaskContext, task: Task, attestations: Iterable[Signed]) -> None:
+    """A GPU may only acquit. If its result would convict the subject or an attesting auditor, the CPU decides."""
+    try:
+        await _dispatch_task(context, task)
+        verdict = Verdict("passed", witness=context.witness.digest())
+        if not (context.has_used_card and list_convictions(task, attestations, verdict)):
+            return
+    except (ProtocolError, FloatingPointError, DeviceError):
+        if not context.has_used_card:
+            raise
+    context.card = None
+    context.witness.reset()
+    await _dispatch_task(context, task)
 
 
 async def _dispatch_task(context: TaskContext, task: Task) -> None:

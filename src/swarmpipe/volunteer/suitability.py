@@ -14,9 +14,12 @@ import numpy as np
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
+from swarmpipe.model.gpu.card import open_card
+from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import create_layout, get_block_indices
+from swarmpipe.model.operations import Operations
 from swarmpipe.model.self_test import verify_kernels
-from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
+from swarmpipe.model.stage import StageExecutor, configure_process
 from swarmpipe.native.kernels import list_instruction_sets
 from swarmpipe.operations.messages import DescribeRun, RunOffer
 from swarmpipe.planning.part_time import DAYS_PER_MONTH, estimate_daily_hours, estimate_join_bytes
@@ -108,7 +111,7 @@ async def probe_run(settings: WorkerSettings) -> tuple[RunConfig | None, list[Fi
 
 
 def check_resources(config: RunConfig, directory: Path, device: str, limits: Limits) -> list[Finding]:
-    needs = estimate_requirements(config, select_precision(device, config.model.arithmetic))
+    needs = estimate_requirements(config, config.model.arithmetic)
     memory = read_memory()
     existing_directory = next(path for path in (directory, *directory.absolute().parents) if path.exists())
     free_disk_bytes = shutil.disk_usage(existing_directory).free + measure_directory(directory)
@@ -127,10 +130,9 @@ def check_resources(config: RunConfig, directory: Path, device: str, limits: Lim
 
 
 def check_speed(config: RunConfig, rate: float, thread_count: int, device: str) -> Finding:
-    precision = select_precision(device, config.model.arithmetic)
     hop_s = max(map(count_hop_operations, list_distinct_layouts(config))) / rate
     text = (
-        f"{rate / 1e9:,.0f} GFLOP/s in {precision} on {device} "
+        f"{rate / 1e9:,.0f} GFLOP/s in {config.model.arithmetic} on {device} "
         f"({platform.machine()}, {list_instruction_sets()[0]} kernels, --threads {thread_count}): "
         f"{format_duration(hop_s)} a hop, with a step every {format_duration(config.optimizer.step_interval_s)} or more"
     )
@@ -182,13 +184,15 @@ def measure_operation_rate(config: RunConfig, thread_count: int, device: str) ->
     if config.model.block_count is not None:
         config = config.replace_values(block_count=None, blocks_per_stage=block_count)
     layout = create_layout(config.replace_values(stage_count=3), 1)
-    executor = StageExecutor(layout, select_precision(device, config.model.arithmetic), device)
+    card = open_card(device)
+    operations: Operations = card.open_trainer(layout)[0] if card else create_operations(config.model.arithmetic)
+    executor = StageExecutor(layout, config.model.arithmetic, operations=operations)
     generator = np.random.default_rng(0)
     executor.load_weights(np.resize(0.02 * generator.standard_normal(100_003, np.float32), layout.parameter_count))
     inputs = generator.standard_normal(
         (config.pipeline.microbatch_size, config.model.sequence_length, config.model.width), np.float32
     )
-    accumulator = np.zeros(layout.parameter_count, np.float32)
+    accumulator = operations.create_sums(layout.parameter_count)
     durations_s: list[float] = []
     while len(durations_s) < 2 or sum(durations_s[1:]) < BENCHMARK_DURATION_S:
         start_time = time.perf_counter()

@@ -97,7 +97,9 @@ class WorkerReplayer:
         """
         context, budget, step = self._context, self._context.evidence.heap_budget, self._trainer.base_step
         if byte_count > budget.max_bytes:
-            limit_bytes = measure_replay_limit(context.layout, context.precision, context.max_memory_bytes)
+            limit_bytes = measure_replay_limit(
+                context.layout, context.config.model.arithmetic, context.max_memory_bytes
+            )
             if byte_count > limit_bytes:
                 raise UnavailableError(f"a replay needs {byte_count} bytes, and this worker has {limit_bytes} to spare")
         await context.changes.wait_until(
@@ -267,7 +269,8 @@ class Auditor:
             replayer,
             assignment.public_keys,
             context.grant_public_key,
-            context.precision,
+            context.config.model.arithmetic,
+            card=context.card,
             select_layout=self._select_layout,
             former_grant_keys=context.former_grant_keys,
             get_own_input=self._averager.get_own_input,

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.config.types import Precision
+from swarmpipe.model.gpu.card import Card
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.protocol.encoding import unpack_ids
@@ -38,9 +38,8 @@ class ReplicaContext:
     session: Session
     compute: ComputeThread
     evidence: EvidenceStore
-    precision: Precision
-    device: str
     view: StageView
+    card: Card | None = None
     former_grant_keys: Sequence[bytes] = ()
     max_memory_bytes: float | None = None  # the volunteer's cap
     flagged_ids: frozenset[int] = frozenset()

@@ -15,7 +15,7 @@ from swarmpipe.model.layout import (
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.runtime.machine import measure_private_memory, read_memory
 
-PROCESS_BYTES = 550e6  # the interpreter, torch, the connections, and up to 256 MiB of audit evidence
+PROCESS_BYTES = 550e6  # the interpreter, the connections, and up to 256 MiB of audit evidence
 HOP_BYTES_PER_VALUE = 2.5  # for each value of an activation: the four encoded tensors of a hop
 BASE_HOP_COUNT = 24  # unsaved hops; further ones count against the heap budget
 WEIGHT_BYTES: dict[Precision, int] = {"fp32": 4, "bf16": 2, "int8": 2}
@@ -46,7 +46,7 @@ def estimate_trace_count(layout: StageLayout, total_bytes: float = 16 << 30) -> 
     optimizer, arithmetic = layout.config.optimizer, layout.config.model.arithmetic
     blob_bytes = UPDATE_LIFETIME_STEPS * get_quantized_size(layout, optimizer.update_bits)
     blob_bytes += OFFSET_LIFETIME_STEPS * get_quantized_size(layout, optimizer.offset_bits)
-    fixed_bytes = estimate_memory_bytes(layout, "bf16" if arithmetic == "inexact" else arithmetic)
+    fixed_bytes = estimate_memory_bytes(layout, arithmetic)
     free_bytes = max(0.0, MEMORY_SHARE * total_bytes - fixed_bytes - optimizer.local_steps * blob_bytes)
     return int(min(free_bytes, layout.config.pipeline.kept_activation_mib << 20) // get_trace_size(layout))
 

@@ -15,9 +15,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from swarmpipe.compression.activations import get_max_repair_size
+from swarmpipe.model.gpu.card import open_card
+from swarmpipe.model.gpu.driver import DeviceError, DeviceMemoryError
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.self_test import verify_kernels
-from swarmpipe.model.stage import configure_process, select_precision
+from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.access import AccessList
 from swarmpipe.protocol.audit_messages import CheckForfeited, Forfeit, RetainEvidence
 from swarmpipe.protocol.contact import Role
@@ -26,7 +28,6 @@ from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, StageView, Welcome
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.versions import check_wire_version
-from swarmpipe.protocol.work import is_arithmetic_allowed
 from swarmpipe.replication.checkpoints import find_stored_blob
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -39,6 +40,7 @@ from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.audit.evidence_files import has_stored_bundles
 from swarmpipe.worker.audit.recomputation import Recomputation
+from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.contact_discovery import ContactDiscovery
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.identity import open_identity, wait_for_restore
@@ -96,7 +98,7 @@ class Worker:
         self._replica_task: asyncio.Task[None] | None = None
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
         self._core_report = (-1, time.monotonic(), Counter[str]())  # the step, time and core seconds of the latest
-        self._start_error = ""
+        self._start_error = self._card_error = ""
         self._exit_error: UserError | None = None  # It ends this process once the open audits are answered.
 
     async def run(self) -> None:
@@ -105,6 +107,7 @@ class Worker:
             asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(SIDE_THREAD_COUNT))
             configure_process(self.settings.thread_count)
             verify_kernels()
+            self._card = open_card(self.settings.device)
             self.events = EventLog(self.settings.directory, self.settings.is_verbose)
             self.events.emit("started")
             self._tasks = TaskSet()
@@ -142,7 +145,7 @@ class Worker:
                 detail=self.session.last_error if self.node_id else self._start_error,
                 may_have_audits=has_stored_bundles(self.settings.evidence_directory),
             )
-        detail = replica.saver.error
+        detail = replica.saver.error or self._card_error
         if self._is_draining and self._awaits_resumption(replica):
             condition, detail = "awaiting_resumption", detail if self.session.supervisor else "the lab is unreachable"
         elif self.session.supervisor is None:
@@ -194,7 +197,14 @@ class Worker:
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
         self._compute = self.replica_class.compute_class()
         self._evidence = EvidenceStore(settings.evidence_directory)
-        self._recomputation = Recomputation(settings.directory, self._evidence, self._compute, self.events, self._tasks)
+        self._recomputation = Recomputation(
+            settings.directory, self._evidence, self._compute, self.events, self._tasks, self._card
+        )
+        if self._card:
+            loop = asyncio.get_running_loop()
+            self._card.device.on_failure = lambda error: loop.call_soon_threadsafe(
+                lambda: self._tasks.spawn_service(self._leave_card(error))
+            )
         self.session.get_last_update = self._evidence.get_last_update
         roles: list[Role] = ["worker", "referee", "coordinator"]
         self.endpoint.register(FetchChunks, self._serve_evidence, roles, REPLY_PRIORITIES[FetchChunks])
@@ -261,17 +271,6 @@ class Worker:
             self._replica_task.add_done_callback(lambda task: task.get_loop().call_later(1.0, gc.collect))
         self._earlier_counts = self._count_passes()
         settings = self.settings
-        is_device_allowed = settings.device == "cpu" or is_arithmetic_allowed(
-            welcome.config, "inexact", welcome.account
-        )
-        if not is_device_allowed:
-            self._exit_error = UserError(
-                f"device={settings.device!r} earns nothing unless the operator adds account={welcome.account!r} "
-                "to inexact_accounts; join with --device cpu instead"
-            )
-            if not self._evidence.may_be_checked:
-                raise self._exit_error
-            self.leave(drain=True)
         directory = settings.directory / f"stage-{welcome.stage_index}"
         create_directory(directory)
         self.endpoint.raise_frame_limit(get_max_repair_size(welcome.config))
@@ -288,12 +287,11 @@ class Worker:
             session=self.session,
             compute=self._compute,
             evidence=self._evidence,
-            precision=settings.precision or select_precision(settings.device, welcome.config.model.arithmetic),
-            device=settings.device,
+            card=self._card,
             view=welcome.view,
             max_memory_bytes=settings.max_memory_bytes,
         )
-        budget_bytes = get_heap_budget_bytes(context.layout, context.precision, settings.max_memory_bytes)
+        budget_bytes = get_heap_budget_bytes(context.layout, context.config.model.arithmetic, settings.max_memory_bytes)
         self._evidence.heap_budget.max_bytes = budget_bytes
         previous, self.replica = self.replica, self.replica_class(context, self._sequences)
         if previous:
@@ -304,8 +302,25 @@ class Worker:
                 self.endpoint.register(message_type, self._dispatch, roles, priority)
         self._refresh_enabled()
         self.replica.is_audit_only = settings.is_audit_only or bool(self._exit_error)
+        if self._card and not self.replica.is_audit_only:
+            self._tasks.spawn_service(
+                self._compute.run(Urgency.UPDATE, "update", self.replica.trainer.enter_card, self._card)
+            )
         self._replica_task = self._tasks.spawn_service(self.replica.run())
         self._tasks.spawn(self._leave_when_finished(context))
+
+    async def _leave_card(self, error: DeviceError) -> None:
+        """The CPU takes over. If the GPU lacks memory, its owner probably needs it, so the worker also drains."""
+        assert self._card is not None
+        self.events.emit("gpu_failed", reason=str(error))
+        if isinstance(error, DeviceMemoryError):
+            self._exit_error = UserError(f"{error}; free its memory and join again, or join with --device cpu")
+            self.leave(drain=True)
+        self._card_error = f"{error}, so this worker now uses the CPU"
+        await self._compute.run(Urgency.UPDATE, "update", lambda card: card.evict_trainer(), self._card)
+        if self.replica:
+            self.replica.base_step = -1  # It loads its weights again.
+            self.replica.context.changes.notify()
 
     async def _leave_when_finished(self, context: ReplicaContext) -> None:
         await context.changes.wait_until(lambda: context.view.phase == "finished")

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from swarmpipe.config.types import Precision
 from swarmpipe.protocol.invite import Invite
 
 
@@ -20,8 +19,7 @@ class WorkerSettings:
     max_connections: int = 512  # TCP connections, subflows included
     max_memory_bytes: float | None = None  # the volunteer's cap; it bounds only what is optional
     thread_count: int = 1
-    device: str = "cpu"
-    precision: Precision | None = None  # None: the run's arithmetic on a CPU, and the fastest on a GPU
+    device: str = "cpu"  # or "cuda" or "cuda:N"
     forfeits_audits: bool = False  # It signs a Forfeit for each held check that the directory cannot answer.
     is_audit_only: bool = False  # it only serves the evidence of its open audits, and downloads nothing
     release: str = ""  # the version that the lab counts this worker under

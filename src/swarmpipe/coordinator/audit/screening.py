@@ -25,7 +25,7 @@ from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader, get_step_span
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.tolerances import TOLERANCES
+from swarmpipe.verification.screen_errors import ALARM_THRESHOLDS
 
 RECEIPT_SHARE = 0.25  # A hop has two receipts, and its update is screened too.
 MAX_OPEN_SCREENS = 4  # of one subject
@@ -124,7 +124,7 @@ class Screens:
 
     def record_verdict(self, screen: Screen, screener_id: int, verdict: Verdict) -> None:
         offenses, error = self._stage.offenses, verdict.errors.get("screen_activation", math.inf)
-        if verdict.outcome == "passed" and error <= TOLERANCES["screen_activation"]:
+        if verdict.outcome == "passed" and error <= ALARM_THRESHOLDS["screen_activation"]:
             self._drifts.append((screen.node_id, screener_id, error))
         if screener_id in self._stage.members:
             offenses.record_outcome("auditing", screener_id, has_failed=verdict is NO_REPORT)
@@ -150,7 +150,7 @@ class Screens:
             return True
         errors = sorted(error for *node_ids, error in self._drifts if node_id not in node_ids) or [0.0]
         max_error = DRIFT_RATIO * errors[3 * len(errors) // 4]
-        kinds = [kind for kind, error in verdict.errors.items() if error > TOLERANCES.get(kind, 0.0)]
+        kinds = [kind for kind, error in verdict.errors.items() if error > ALARM_THRESHOLDS.get(kind, 0.0)]
         return kinds == ["screen_activation"] and verdict.errors["screen_activation"] < max_error
 
     def _is_due(self, node_id: int, statement_type: type, hop_count: float) -> bool:
@@ -181,7 +181,7 @@ class Screens:
             return ReceiptTask(task.stage_index, task.statement)
         receipts = {"screen_activation": task.forward, "screen_gradient": task.backward[0]}
         for kind, signed in receipts.items():
-            if signed and verdict.errors.get(kind, 0.0) > TOLERANCES[kind]:
+            if signed and verdict.errors.get(kind, 0.0) > ALARM_THRESHOLDS[kind]:
                 return select_pass_task(self._stage, task.statement, signed, task.step)
         return UpdateTask(task.stage_index, task.statement)
 

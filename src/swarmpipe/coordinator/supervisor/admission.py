@@ -10,7 +10,7 @@ from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.session_messages import SubmitUpdate
-from swarmpipe.protocol.work import Admission, HopRecord, UpdateHeader, is_arithmetic_allowed
+from swarmpipe.protocol.work import Admission, HopRecord, UpdateHeader
 from swarmpipe.runlog.entries import RefusalReason
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError
@@ -90,8 +90,7 @@ def find_refusal(
     balance = state.ledger.get_balance(update.node_id)
     if balance.is_forfeited(header.sequence):
         return "forfeited"
-    account = state.nodes[update.node_id].account
-    if header.version >= state.min_version and not is_arithmetic_allowed(state.config, header.arithmetic, account):
+    if header.version >= state.min_version and header.arithmetic != state.config.model.arithmetic:
         return "wrong_arithmetic"
     return update.refusal or state.find_refusal(stage_index, header.version, header.batch_ids, planned_ids)
 

@@ -32,7 +32,7 @@ from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.referee_messages import CandidateStatus, RefereeStarted
 from swarmpipe.protocol.save_receipt import SaveReceipt
-from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens, redact_accounts
+from swarmpipe.protocol.work import MAX_UPDATE_HOPS, Lease, Ticket, encode_tokens
 from swarmpipe.replication.download import BASE_TIMEOUT_S, get_max_reply_size
 from swarmpipe.replication.joiner_budget import FEW_REPLICA_COUNT
 from swarmpipe.runlog import entries
@@ -295,7 +295,7 @@ class SupervisorService:
         view = supervisor.register(contact, host_id, message.incarnation, message.last_update)
         supervisor.stage.members[node.node_id].release = message.release
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
-        config, access_list = redact_accounts(state.config, node.account), self._endpoint.access.access_list
+        config, access_list = state.config, self._endpoint.access.access_list
         return messages.RegisterReply(
             messages.Welcome(
                 config,

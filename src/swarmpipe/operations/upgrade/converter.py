@@ -5,13 +5,14 @@ from typing import Any, TypeVar, get_args
 
 import msgspec
 
+from swarmpipe.config.model import replace_inexact
 from swarmpipe.ledger.transfers import Totals
 from swarmpipe.operations.upgrade import records as stored
 from swarmpipe.operations.upgrade.balance import sum_credit
 from swarmpipe.operations.upgrade.credit import AuditLedger, CheckLedger
 from swarmpipe.operations.upgrade.open_credit import convert_checks, convert_escrow
 from swarmpipe.operations.upgrade.period_ends import StoredPeriodEnds
-from swarmpipe.operations.upgrade.run_keys import migrate_values
+from swarmpipe.operations.upgrade.run_keys import REMOVED_PASS_KEYS, migrate_values
 from swarmpipe.operations.upgrade.source_log import SourceLog
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode, encode
@@ -107,7 +108,9 @@ class LogConverter:
                 yield entries.LearningRateChanged(min(state.base_learning_rate, state.get_base_rate(fields["step"])))
                 return
             case "SettingsChanged":
-                self._has_removed_pass_key |= fields["values"].pop("notice_stage_count", None) is not None
+                values = replace_inexact(fields["values"])
+                self._has_removed_pass_key |= not REMOVED_PASS_KEYS.isdisjoint(values)
+                fields["values"] = {key: value for key, value in values.items() if key not in REMOVED_PASS_KEYS}
             case "BatchesLeased":
                 issued_ids = fields.get("max_issued_ids", {}).items()
                 fields["max_issued_ids"] = {self._entry_counts[count]: batch_id for count, batch_id in issued_ids}

@@ -17,6 +17,7 @@ from typing import Any
 
 import msgspec
 
+from swarmpipe.config.model import replace_inexact
 from swarmpipe.config.run import RUN_KEYS
 from swarmpipe.operations.upgrade.run_keys import migrate_values
 from swarmpipe.operations.upgrade.source_log import LOG_FILE_NAMES, SourceLog
@@ -246,10 +247,13 @@ def _switch_node(node: Node) -> None:
 
 
 def _upgrade_scenario(path: Path) -> None:
-    """Drop the run keys that no longer exist from the manifest of `local`."""
+    """Drop the run keys and the kernels that no longer exist from the manifest of `local`."""
     if path.exists() and (manifest := decode_json(path.read_bytes(), dict[str, Any]))["format_version"] == 1:
-        values = manifest["scenario"]["run"]
+        values = replace_inexact(manifest["scenario"]["run"])
         manifest["scenario"]["run"] = {key: value for key, value in values.items() if key in RUN_KEYS}
+        for profile in manifest["scenario"].get("profiles", []):
+            if profile.get("kernels", "").startswith("torch"):
+                profile["kernels"] = "native"
         write_durably(path, [encode_json(manifest | {"format_version": 2})])
 
 

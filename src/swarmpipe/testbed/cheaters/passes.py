@@ -15,7 +15,6 @@ from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.forgeries import ForgedValue
 from swarmpipe.verification.screens import read_embeddings
-from swarmpipe.verification.tolerances import TOLERANCES
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.work_items import Hop
 
@@ -81,9 +80,9 @@ class ScaledActivation(FalseForward):
 
 
 class UnderTolerance(ScaledActivation):
-    """Stays within the tolerance of inexact devices, so only exact replay detects it. It saves no compute."""
+    """Its error is below that of the quantization, so only exact replay detects it. It saves no compute."""
 
-    scale = 1 + TOLERANCES["activation"] / 2
+    scale = 1.004
 
 
 class CorruptToken(FalseForward):

@@ -5,8 +5,6 @@ from typing import Any
 
 import numpy as np
 
-from swarmpipe.model.hardware import create_operations
-from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.model.weight_gradients import GradientSlice
 from swarmpipe.runtime.arrays import Floats
@@ -34,8 +32,7 @@ class PartialWeightGradient(Dishonest, Trainer):
         start = functools.partial(setattr, self, "_is_skipping", is_cheating)
         return [start, *slices, functools.partial(setattr, self, "_is_skipping", False)], loss
 
-    def _create_executor(self) -> StageExecutor:
-        operations: Any = create_operations(self.context.precision, self.context.device)
+    def _set_operations(self, operations: Any) -> None:
         accumulate_product = operations.accumulate_product
 
         def accumulate_partial_product(accumulator: Floats, left: Floats, right: Floats) -> None:
@@ -47,4 +44,4 @@ class PartialWeightGradient(Dishonest, Trainer):
             accumulate_product(accumulator, left, right)
 
         operations.accumulate_product, operations.is_recordable = accumulate_partial_product, False
-        return StageExecutor(self.layout, self.context.precision, operations=operations)
+        super()._set_operations(operations)

@@ -23,7 +23,7 @@ from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_initial_weights, create_layout
-from swarmpipe.model.stage import StageExecutor, configure_process, select_precision
+from swarmpipe.model.stage import StageExecutor, configure_process
 from swarmpipe.optimization.contributions import encode_contribution
 from swarmpipe.optimization.local import compute_local_tile, encode_local_update, encode_offset
 from swarmpipe.optimization.outer import aggregate_tile
@@ -37,7 +37,6 @@ from swarmpipe.testbed.node.namespaces import enter_namespace
 from swarmpipe.testbed.node.process import run_node
 from swarmpipe.testbed.node.processes import USER_ERROR_EXIT_CODE, NodeLaunch, ProcessChange
 from swarmpipe.testbed.plan import Plan, create_plan
-from swarmpipe.testbed.scenario import INEXACT_DEVICES
 
 PR_SET_PDEATHSIG = 1
 # Lab processes stand for dedicated machines, so workers must not starve them.
@@ -54,7 +53,7 @@ def warm_libraries(config: RunConfig) -> None:
         layout = create_layout(config, stage_index)
         weights = create_initial_weights(layout)
         accumulator = np.zeros_like(weights)
-        executor = StageExecutor(layout, select_precision())
+        executor = StageExecutor(layout, "bf16")
         executor.load_weights(weights)
         tokens = np.ones((config.pipeline.microbatch_size, config.model.sequence_length), np.int64)
         if layout.is_first:
@@ -145,8 +144,6 @@ def run_forkserver(directory: Path) -> None:
         configure_process(thread_count=1)
         is_small = config.model.width <= MAX_WARMUP_WIDTH
         warm_libraries(config if is_small else create_config({"model": "small", "stage_count": 2}))
-        if any(profile.kernels in INEXACT_DEVICES for profile in manifest.scenario.profiles):
-            select_precision("torch")  # imports torch, which would block a registered worker's heartbeats for seconds
         serve_launches(directory, create_plan(manifest.scenario, len(manifest.addresses)))
     except Exception:
         traceback.print_exc()

@@ -9,7 +9,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from swarmpipe.config.types import Precision
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.native.kernels import INSTRUCTION_SETS, restrict_kernels
@@ -27,7 +26,6 @@ from swarmpipe.testbed.node.injection import Injector
 from swarmpipe.testbed.node.processes import NodeLaunch
 from swarmpipe.testbed.node.run_view_service import RunViewService
 from swarmpipe.testbed.plan import Plan
-from swarmpipe.testbed.scenario import INEXACT_DEVICES
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.worker.compute import ComputeThread
 from swarmpipe.worker.process import Worker
@@ -97,8 +95,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 host_id=node.host_id,
                 stage_index=node.stage_index,
                 thread_count=plan.scenario.swarm.thread_count,
-                device=INEXACT_DEVICES.get(node.kernels, "cpu"),
-                precision=select_kernels(node.kernels),
+                device=select_kernels(node.kernels),
                 forfeits_audits=bool(node.cheat),  # A held check would end its cheating.
                 is_verbose=True,
             )
@@ -133,11 +130,11 @@ def create_worker_class(plan: Plan, name: str, injector: Injector, link: ShapedL
     )
 
 
-def select_kernels(kernels: str) -> Precision | None:
-    """Emulate another CPU in this process. Return the precision to request."""
+def select_kernels(kernels: str) -> str:
+    """Emulate another CPU in this process. Return the device to request."""
     if kernels in INSTRUCTION_SETS:
         restrict_kernels(kernels)
-    return "bf16" if kernels == "torch_bf16" else None
+    return "cuda" if kernels == "cuda" else "cpu"
 
 
 def create_slow_thread_class(slowdown: float) -> type[ComputeThread]:

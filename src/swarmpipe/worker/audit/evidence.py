@@ -122,14 +122,14 @@ class EvidenceStore:
         blobs += [self.register(encode_receipt(signed)) for signed in hop.list_sources()]
         return self._add_bundle(Bundle(key, blobs, step + config.revertible_step_count))
 
-    def sync_pass(self, config: RunConfig, hop: Hop, result: Pass, is_exact: bool) -> None:
+    def sync_pass(self, config: RunConfig, hop: Hop, result: Pass) -> None:
         """Make the evidence of a receipt survive a power cut. After an OSError, it must not be sent. Blocking."""
         with self._lock:
             bundle = self._bundles[self.retain_pass(config, hop, result).key.evidence_id]
             if bundle.is_synced:
                 return
             self._syncing_passes.add(bundle)
-        if is_exact and result.output not in (hop.input, hop.gradient) and not bundle.path:
+        if result.output not in (hop.input, hop.gradient) and not bundle.path:
             bundle.unstored_blob = result.output
         try:
             self._files.sync_bundle(bundle)
@@ -172,10 +172,9 @@ class EvidenceStore:
             self._updates[update.update_id] = UnsavedUpdate(update, receipt_ids, last_step)
         pass_blobs = (blob for item in passes for blob in item.blobs)
         blobs = dict.fromkeys([update.header_blob, update.hop_records, update.offset, *pass_blobs])
-        if header.arithmetic != "inexact":  # An exact check compares hashes, so it reads no output of a pass.
-            inputs = {blob for hop in hops for blob in (hop.input, hop.gradient)}
-            outputs = {result.output for hop in hops for result in hop.list_passes()} - inputs
-            blobs = dict.fromkeys(blob for blob in blobs if blob not in outputs)
+        inputs = {blob for hop in hops for blob in (hop.input, hop.gradient)}
+        outputs = {result.output for hop in hops for result in hop.list_passes()} - inputs  # A check compares hashes.
+        blobs = dict.fromkeys(blob for blob in blobs if blob not in outputs)
         key = BundleKey(update.update_id, header.version, layout.stage_index, header.tiles_root)
         bundle = Bundle(key, list(blobs), header.version + config.revertible_step_count, needs_sync=True)
         if recipe := self._create_recipe(layout, update, hops):
@@ -195,7 +194,7 @@ class EvidenceStore:
         steps = {weights.step for hop in hops for result in hop.list_passes() for weights in result.weights}
         histories = list(filter(None, map(self.find_history, sorted(steps))))
         has_memory = estimate_check_bytes(layout) + update.tiles.byte_count <= self.heap_budget.max_bytes
-        is_replayable = update.header.arithmetic != "inexact" and len(histories) == len(steps)
+        is_replayable = len(histories) == len(steps)
         return Recipe(layout.config, histories) if has_memory and is_replayable else None
 
     def find_recomputable(self, tiles_root: bytes) -> Bundle | None:

@@ -6,10 +6,12 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import numpy as np
-
-from swarmpipe.model.accumulator import get_sum_type
+from swarmpipe.model.gpu.card import Card
+from swarmpipe.model.gpu.driver import DeviceError
+from swarmpipe.model.gpu.operations import DeviceOperations
+from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import StageLayout, create_layout
+from swarmpipe.model.operations import Operations
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, hash_bytes
 from swarmpipe.protocol.encoding import decode
@@ -41,13 +43,20 @@ class Recomputation:
     """It reads only the worker's directory, so it needs no session, and outlasts a move or new settings."""
 
     def __init__(
-        self, directory: Path, evidence: EvidenceStore, compute: ComputeThread, events: EventLog, tasks: TaskSet
+        self,
+        directory: Path,
+        evidence: EvidenceStore,
+        compute: ComputeThread,
+        events: EventLog,
+        tasks: TaskSet,
+        card: Card | None = None,
     ) -> None:
         self._directory = directory
         self._evidence = evidence
         self._compute = compute
         self._events = events
         self._tasks = tasks
+        self._card = card
         self._running: dict[Bundle, asyncio.Task[None]] = {}
 
     async def restore_tiles(self, root: bytes) -> None:
@@ -69,7 +78,7 @@ class Recomputation:
                 while await self._compute.run(Urgency.PASS, JOB_KIND, _run_slices, slices):
                     pass
             self._events.emit("tiles_recomputed", update_id=bundle.key.evidence_id)
-        except (OSError, MemoryError) as error:  # The next request tries again.
+        except (OSError, MemoryError, DeviceError) as error:  # The next request tries again.
             self._events.emit("recomputation_failed", update_id=bundle.key.evidence_id, reason=str(error))
         except (ProtocolError, FloatingPointError) as error:
             self._events.emit("recomputation_failed", update_id=bundle.key.evidence_id, reason=str(error))
@@ -92,10 +101,14 @@ class Recomputation:
         """Yield after each slice of work. Raises ProtocolError if the result is not the signed one."""
         budget = self._evidence.heap_budget
         budget.reserve_bytes(bundle, estimate_check_bytes(layout))
-        assert header.arithmetic != "inexact", "only an exact update has a recipe"
-        accumulator = np.zeros(layout.parameter_count, get_sum_type(header.arithmetic))
-        yield from replay_passes(layout, header.arithmetic, self._list_passes(layout, header, readers), accumulator)
+        operations: Operations = (self._card and self._card.open_replay(layout)) or create_operations(
+            layout.config.model.arithmetic
+        )
+        accumulator = operations.create_sums(layout.parameter_count)
+        yield from replay_passes(layout, operations, self._list_passes(layout, header, readers), accumulator)
         if (tiles := budget.create_blob(encode_local_update(layout, accumulator))).root != header.tiles_root:
+            if self._card and isinstance(operations, DeviceOperations):
+                self._card.report_mismatch(f"update {header.sequence}")
             raise ProtocolError(f"update {header.sequence} differs from its replay")
         bundle.tiles = self._evidence.register(tiles)
 

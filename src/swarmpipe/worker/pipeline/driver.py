@@ -178,12 +178,12 @@ class Pipeline:
         self.context.compute.submit(Job(urgency, kind, run, on_result, lambda: self._is_stopped, should_repeat))
 
     async def _sync_pass(self, effect: SyncPass) -> None:
-        context, is_exact = self.context, self.trainer.executor.arithmetic != "inexact"
+        context = self.context
 
         def sync_evidence() -> float | OSError:
             start_time = time.monotonic()
             try:
-                context.evidence.sync_pass(context.config, effect.hop, effect.result, is_exact)
+                context.evidence.sync_pass(context.config, effect.hop, effect.result)
             except OSError as error:
                 return error.with_traceback(None)
             return time.monotonic() - start_time

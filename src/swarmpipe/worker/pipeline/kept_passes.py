@@ -1,6 +1,7 @@
 """Forward passes whose traces wait in memory for their gradient; see journal/kept-activations.md."""
 
 import contextlib
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -34,6 +35,7 @@ class KeptPasses:
         self._passes: dict[int, OpenPass] = {}  # by id(hop), oldest first
         self._trace_bytes = get_trace_size(layout)
         self._limit_bytes = layout.config.pipeline.kept_activation_mib << 20
+        self.max_count = math.inf  # that a GPU has memory for
         self._protected_bytes = 0
         self._budget = budget
         budget.shrink_cache = self._shrink
@@ -47,7 +49,8 @@ class KeptPasses:
     @property
     def has_capacity(self) -> bool:
         free_bytes = self._protected_bytes + max(0, self._budget.count_free_bytes())
-        return (len(self._passes) + 1) * self._trace_bytes <= min(self._limit_bytes, free_bytes)
+        count = len(self._passes) + 1
+        return count <= self.max_count and count * self._trace_bytes <= min(self._limit_bytes, free_bytes)
 
     @contextlib.contextmanager
     def protect_traces(self, max_bytes: int) -> Iterator[int]:
@@ -63,6 +66,9 @@ class KeptPasses:
 
     def pop(self, hop: Hop) -> OpenPass | None:
         return self._passes.pop(id(hop), None)
+
+    def clear(self) -> None:
+        self._passes.clear()
 
     def _shrink(self, max_bytes: int) -> None:
         """The newest traces go first, since they would occupy their memory the longest."""

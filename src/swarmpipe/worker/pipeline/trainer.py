@@ -1,5 +1,7 @@
 """The passes and local updates of one replica. Every method runs on the compute thread."""
 
+import contextlib
+import math
 from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import cast
@@ -11,16 +13,20 @@ from swarmpipe.compression.activations import encode_tensor
 from swarmpipe.compression.dither import add_gradient_dither
 from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import decode_segment, get_positions, get_segment, join_segments
-from swarmpipe.model.accumulator import get_sum_type
+from swarmpipe.model.gpu.card import Card
+from swarmpipe.model.gpu.driver import DeviceError
+from swarmpipe.model.hardware import create_operations
 from swarmpipe.model.layout import Tile, get_quantized_size
+from swarmpipe.model.operations import Operations
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
-from swarmpipe.model.tile_threads import map_tiles, visit_tiles
+from swarmpipe.model.tile_threads import map_tiles
 from swarmpipe.model.weight_gradients import GradientSlice, group_slices
 from swarmpipe.optimization.local import compute_local_tile, encode_local_update, encode_offset
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import encode, encode_blob, merge_ids
 from swarmpipe.protocol.hop_rules import has_too_many_weights
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import (
     MAX_UPDATE_HOPS,
     Receipt,
@@ -53,11 +59,9 @@ class Trainer:
         self.config = context.config
         self.layout = context.layout
         self.saved = saved
-        self.executor = self._create_executor()
-        self._start_pass = self.executor.create_pass_factory()
+        self._card: Card | None = None
+        self._set_operations(create_operations(self.config.model.arithmetic))
         self.kept_passes = KeptPasses(self.layout, context.evidence.heap_budget)
-        sum_type = get_sum_type(self.executor.arithmetic)
-        self.accumulator: Sums = np.zeros(self.layout.parameter_count, sum_type)
         self.hops: list[Hop] = []  # those in the accumulator and its deferred jobs
         self.updates: tuple[LocalUpdate, ...] = ()
         self.salvaged_hops: deque[Hop] = deque()  # valid hops that were dropped with invalid ones, oldest first
@@ -75,6 +79,14 @@ class Trainer:
     def count_unsaved_hops(self) -> int:
         """Any thread may call this."""
         return len(self.hops) + len(self.salvaged_hops) + sum(len(item.header.batch_ids) for item in self.updates)
+
+    def enter_card(self, card: Card) -> None:
+        """Move the weights and the sums to card if it passes its test. Call this before the first load of weights."""
+        with contextlib.suppress(DeviceError):  # The device reports its failure.
+            operations, self.kept_passes.max_count = card.open_trainer(self.layout)
+            self._card, card.evict_trainer = card, self._leave_card
+            self._set_operations(operations)
+            self.context.events.emit("gpu_ready", name=card.device.product_name, trace_count=self.kept_passes.max_count)
 
     def run_job(self, kind: JobKind, hop: Hop | None, index: int, chunks: Chunks) -> JobOutput:
         if hop is None:
@@ -164,9 +176,10 @@ class Trainer:
 
     def add_weight_gradients(self, job_count: int) -> None:
         """Run the oldest deferred jobs. Their order is that of hops, as a replay's is."""
-        for _ in range(min(job_count, len(self._deferred_jobs))):
-            for add_slice in self._deferred_jobs.popleft():
-                add_slice()
+        with contextlib.suppress(DeviceError):  # The sums of a failed GPU cannot be read, so no update gets them.
+            for _ in range(min(job_count, len(self._deferred_jobs))):
+                for add_slice in self._deferred_jobs.popleft():
+                    add_slice()
 
     def release_pass(self, hop: Hop) -> None:
         """Any thread may call this."""
@@ -224,7 +237,7 @@ class Trainer:
         hops, offset = self.hops, register(budget.create_blob(self.encode_offset(tiles)))
         hop_records = register(Blob([encode(hop.get_record()) for hop in hops]))
         header = replace(self.create_header(hops, tiles, hop_records), offset_root=offset.root)
-        signed_header = self.context.signer.sign(header)
+        signed_header = self._sign_statement(header)
         update = LocalUpdate(header, signed_header, register(encode_blob(signed_header)), tiles, hop_records, offset)
         self.context.evidence.write_update(self.layout, update, hops)
         self.hops = []
@@ -308,11 +321,34 @@ class Trainer:
     def decode_targets(self, hop: Hop) -> Tokens:
         return decode_tokens(self.config, hop.tokens)[:, 1:]
 
-    def _create_executor(self) -> StageExecutor:
-        return StageExecutor(self.layout, self.context.precision, self.context.device)
+    def _set_operations(self, operations: Operations) -> None:
+        self.executor = StageExecutor(self.layout, operations.arithmetic, operations=operations)
+        self._start_pass = self.executor.create_pass_factory()
+        self.accumulator: Sums = operations.create_sums(self.layout.parameter_count)
+
+    def _leave_card(self) -> None:
+        """Continue on the CPU, without the work that is not in an update yet. The weights must then be loaded."""
+        if card := self._card:
+            self._card, card.evict_trainer, self.weights, self.kept_passes.max_count = (
+                None,
+                lambda: None,
+                None,
+                math.inf,
+            )
+            self._passes.clear()
+            self.kept_passes.clear()
+            self._set_operations(create_operations(self.config.model.arithmetic))
+            self._drop_accumulator("gpu_released")
+            card.device.return_memory()
+
+    def _sign_statement(self, statement: Receipt | UpdateHeader) -> Signed:
+        if self._card:
+            self._card.verify_sample(self.layout)
+        return self.context.signer.sign(statement)
 
     def _clear_accumulator(self) -> None:
-        visit_tiles(lambda tile: self.accumulator[tile.start : tile.stop].view(np.uint8).fill(0), self.layout.tiles)
+        with contextlib.suppress(DeviceError):
+            self.executor.operations.clear_sums(self.accumulator)
 
     def _register_input(self, blob: Blob | None) -> Blob | None:
         """The blob was hashed when it arrived."""
@@ -320,6 +356,8 @@ class Trainer:
 
     @count_time("codecs")
     def _encode_segment(self, values: Floats, *, is_gradient: bool) -> list[bytes]:
+        if self._card:  # The GPU adds a slice of an earlier weight gradient while the CPU encodes, hashes and decodes.
+            self.add_weight_gradients(1)
         return encode_tensor(self.config, values, is_gradient=is_gradient)
 
     @count_time("codecs")
@@ -383,7 +421,7 @@ class Trainer:
             loss,
             [encode_receipt(signed).root for signed in hop.list_sources()],
         )
-        return Pass(receipt, self.context.signer.sign(receipt), list(dict.fromkeys(weights)), blob)
+        return Pass(receipt, self._sign_statement(receipt), list(dict.fromkeys(weights)), blob)
 
     def _drop_accumulator(self, reason: str) -> None:
         for hop in self.hops:

@@ -1,0 +1,1 @@
+# A GPU with the bits of a CPU

@@ -1,8 +1,8 @@
 """Train a dense model or a mixture of experts of the same size in a real swarm, with churn and a cheater.
 
-    python benchmarks/expert_swarms.py --size 1.6M --kind dense --duration-s 600 --dataset DIR --output-directory DIR
+    python benchmarks/expert_swarms.py --size 2.2M --kind dense --duration-s 600 --dataset DIR --output-directory DIR
 
-Links are fast, so compute limits the swarm. Give each run its own 8 cores with `taskset`. journal/experts.md has the
+Links are fast, so compute limits the swarm. Give each run its own cores with `taskset`. journal/experts.md has the
 results.
 """
 
@@ -12,20 +12,12 @@ import subprocess
 import sys
 from pathlib import Path
 
-# Like the two presets, a mixture has half the width, and about a fifth of its parameters are active.
+# By total parameters with a vocabulary of 1,024. A dense block has the proportions of Llama 3. "narrow" has
+# half the width. Both mixtures use a fifth of their experts.
+SHAPE_KEYS = ("width", "key_value_head_count", "feed_forward_width", "expert_count", "active_expert_count")
 SHAPES = {
-    "0.4M": {
-        "dense": {"width": 128, "feed_forward_width": 352},
-        "experts": {"width": 64, "feed_forward_width": 960, "expert_count": 15, "active_expert_count": 2},
-    },
-    "1.6M": {
-        "dense": {"width": 256, "feed_forward_width": 688},
-        "experts": {"width": 128, "feed_forward_width": 1920, "expert_count": 15, "active_expert_count": 2},
-    },
-    "6.3M": {
-        "dense": {"width": 512, "feed_forward_width": 1376},
-        "experts": {"width": 256, "feed_forward_width": 3840, "expert_count": 15, "active_expert_count": 2},
-    },
+    "0.7M": {"dense": (128, 1, 448, 0, 0), "experts": (128, 1, 448, 14, 3)},
+    "2.2M": {"dense": (256, 2, 896, 0, 0), "experts": (256, 2, 896, 14, 3), "narrow": (128, 1, 2464, 22, 4)},
 }
 RUN_VALUES = {
     "model": "small",
@@ -34,6 +26,7 @@ RUN_VALUES = {
     "head_width": 32,
     "sequence_length": 128,
     "microbatch_size": 4,
+    "step_interval_s": 0.4,
 }
 SCENARIO = """seed = {seed}
 duration_s = {duration_s}
@@ -56,7 +49,7 @@ start_s = {cheat_s}
 
 
 def run_swarm(arguments):
-    values = RUN_VALUES | SHAPES[arguments.size][arguments.kind] | arguments.config
+    values = RUN_VALUES | dict(zip(SHAPE_KEYS, SHAPES[arguments.size][arguments.kind], strict=True)) | arguments.config
     path = arguments.output_directory.with_name(f"{arguments.output_directory.name}.toml")
     path.write_text(
         SCENARIO.format(
@@ -79,7 +72,11 @@ def run_swarm(arguments):
         "flagged": [cheater["flagged_s"] is not None for cheater in report["cheaters"]],
         "honest_flagged_count": report["honest_flagged_count"],
         "violation_count": len(report["promise_violations"]),
-        "core_shares": {key: round(value / total_core_s, 2) for key, value in report["core_s"].items()},
+        "core_shares": {
+            key: round(value / total_core_s, 2)
+            for key, value in report["core_s"].items()
+            if value >= 0.05 * total_core_s
+        },
         "losses": [(round(item["seconds"]), round(item["loss"], 3)) for item in losses],
     }
 
@@ -87,7 +84,7 @@ def run_swarm(arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--size", choices=SHAPES, required=True)
-    parser.add_argument("--kind", choices=["dense", "experts"], required=True)
+    parser.add_argument("--kind", choices=SHAPES["2.2M"], required=True)
     parser.add_argument("--duration-s", type=float, required=True)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--config", type=json.loads, default={}, help="JSON overrides of run keys")

@@ -31,7 +31,7 @@ class ModelConfig(msgspec.Struct, frozen=True, kw_only=True):
     active_expert_count: Index = 0  # of each token
     normalize_routing: bool | None = None  # None: true, except for one active expert, whose router would not learn
     expert_output_scale: Positive | None = None  # None: such that a uniform router gives each active expert the scale 1
-    balance_weight: Annotated[float, Meta(ge=0, le=10)] = 0.05  # native/experts.h defines it
+    balance_weight: Annotated[float, Meta(ge=0, le=10)] = 0.01  # native/experts.h defines it
     head_width: Count
     head_count: Count | None = None  # of the queries; None: width / head_width
     key_value_head_count: Count | None = None  # None: one for each query head

@@ -4,7 +4,7 @@ import contextlib
 import json
 import math
 from collections.abc import Iterator, Mapping
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
@@ -127,7 +127,7 @@ class PretrainedModel:
             self.directory = Path(location) if is_local else _download_model(location)
             if (self.directory / "adapter_config.json").exists():
                 raise ValueError("`transformers` would apply its adapter_config.json; merge the adapter first")
-            self._file = msgspec.json.decode((self.directory / "config.json").read_text("utf-8-sig"), type=_ModelFile)
+            self._file = _read_model_file(self.directory)
             index_path = self.directory / "model.safetensors.index.json"
             is_sharded = index_path.exists() and not (self.directory / "model.safetensors").exists()
             names = json.loads(index_path.read_bytes())["weight_map"].values() if is_sharded else ["model.safetensors"]
@@ -281,10 +281,17 @@ def check_vocabulary(config: RunConfig, dataset: Dataset) -> None:
         )
 
 
+@cache
 def _download_model(repository: str) -> Path:
+    """A process uses one revision throughout. It refuses another architecture before it downloads the weights."""
     from huggingface_hub import snapshot_download
 
-    return Path(snapshot_download(repository, allow_patterns=HUB_FILE_PATTERNS))
+    _read_model_file(directory := Path(snapshot_download(repository, allow_patterns="config.json")))
+    return Path(snapshot_download(repository, revision=directory.name, allow_patterns=HUB_FILE_PATTERNS))
+
+
+def _read_model_file(directory: Path) -> _ModelFile:
+    return msgspec.json.decode((directory / "config.json").read_text("utf-8-sig"), type=_ModelFile)
 
 
 def _select_step_interval(config: RunConfig) -> float:

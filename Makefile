@@ -36,7 +36,7 @@ known-bugs: .venv/.installed-test system-packages
 sanitize: .venv/.installed-test
 	CFLAGS="-fsanitize=address,undefined -fno-sanitize-recover=all -fno-wrapv" $(BIN)/python setup.py -q build --build-lib build/sanitized --build-temp build/sanitized-objects
 	PYTHONPATH=build/sanitized LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so)" ASAN_OPTIONS=detect_leaks=0 \
-		$(BIN)/pytest -q -n $(UNIT_JOBS) --capture=sys tests/compression $(addprefix tests/model/test_,exactness.py integer_products.py native_operations.py)
+		$(BIN)/pytest -q -n $(UNIT_JOBS) --capture=sys tests/compression $(addprefix tests/model/test_,exactness.py experts.py integer_products.py native_operations.py)
 
 system-packages:
 	scripts/install_system_packages.sh

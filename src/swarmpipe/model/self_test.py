@@ -39,7 +39,7 @@ RUN_VALUES = {
     "gradient_bits": 4.5,
     "noise_gradient_gain": 1,
 }
-EXPERT_VALUES = {"expert_count": 5, "active_expert_count": 2}
+EXPERT_VALUES = {"expert_count": 5, "active_expert_count": 2, "balance_weight": 0.05}
 
 
 @functools.cache

@@ -22,7 +22,9 @@ def add_commands(subparsers: Subparsers) -> None:
     options.add_argument(
         "--initial-weights", metavar="DIR|NAME", help="a Hugging Face model to continue (default: random weights)"
     )
-    options.add_argument("--stage-count", metavar="N", type=parse_count, help="(default: 24 for 20b and 20b-moe, otherwise 4)")
+    options.add_argument(
+        "--stage-count", metavar="N", type=parse_count, help="(default: 24 for 20b and 20b-moe, otherwise 4)"
+    )
     options.add_argument(
         "--coordinator", metavar="HOST:PORT", action="append", help="1, 3 or 5 times (default: 127.0.0.1:7400)"
     )

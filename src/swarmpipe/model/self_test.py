@@ -108,7 +108,7 @@ def compute_hop_digests(layout: StageLayout, operations: Operations) -> dict[str
     return {name: item.digest() for name, item in hashes.items()}
 
 
-def _run_hop(precision: Precision, **values: int) -> list[bytes]:
+def _run_hop(precision: Precision, **values: float) -> list[bytes]:
     config = create_config(RUN_VALUES | values)
     layout, shape = create_layout(config, 1), (1, config.model.sequence_length, config.model.width)
     executor, sums = StageExecutor(layout, precision), np.zeros(layout.parameter_count, get_sum_type(precision))

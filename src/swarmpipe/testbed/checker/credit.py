@@ -97,8 +97,11 @@ def hash_hops(batch_ids: Sequence[int], stage_index: int, step: int) -> int:
 @functools.cache
 def count_products(config: RunConfig, stage_index: int) -> int:
     """Return the multiplications of one token's forward pass."""
-    attention_count = len(get_block_indices(config, stage_index)) * config.model.sequence_length * config.model.width
-    return attention_count + sum(t.size for t in create_layout(config, stage_index).tiles if t.kind != "embedding")
+    model, tiles = config.model, create_layout(config, stage_index).tiles
+    inactive_width = (model.expert_count - model.active_expert_count) * model.expert_width
+    block_count = len(get_block_indices(config, stage_index))
+    weight_count = sum(tile.size for tile in tiles if tile.kind != "embedding")
+    return weight_count + block_count * (model.sequence_length - 3 * inactive_width) * model.width
 
 
 class CreditRules:

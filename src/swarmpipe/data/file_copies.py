@@ -9,7 +9,7 @@ import blake3
 
 from swarmpipe.data.decompression import remove_compression_suffix
 from swarmpipe.data.documents import InputOptions, read_documents
-from swarmpipe.data.input_files import InputFile, InputPath
+from swarmpipe.data.input_files import InputFile, InputPath, map_files
 from swarmpipe.runtime.errors import UserError
 
 HEAD_DOCUMENT_COUNT = 16  # Only files that agree in their first documents are read completely.
@@ -30,11 +30,12 @@ def remove_copies(files: Sequence[InputFile], options: InputOptions) -> tuple[li
 
 def _group_by_head(files: Sequence[InputFile], options: InputOptions) -> list[list[InputFile]]:
     """Group the files that share HEAD_DOCUMENT_COUNT first documents, or all of a shorter file that has several."""
-    heads: list[tuple[InputFile, list[bytes]]] = []  # with the digest of each prefix of the file's documents
-    for file in files:
+
+    def hash_prefixes(file: InputFile) -> list[bytes]:
         head = islice(_iterate_documents(file, options, HEAD_SEGMENT_LENGTH), HEAD_DOCUMENT_COUNT)
-        if digests := [_extend_digest(*item) for item in head]:
-            heads.append((file, digests))
+        return [_extend_digest(*item) for item in head]
+
+    heads = [(file, digests) for file, digests in zip(files, map_files(hash_prefixes, files), strict=True) if digests]
     keys = {digests[-1] for _, digests in heads}
     groups: dict[bytes, list[InputFile]] = {}
     for file, digests in heads:

@@ -1,9 +1,11 @@
 """Lists the files of a corpus."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 from swarmpipe.data.decompression import DECOMPRESSORS, remove_compression_suffix
 from swarmpipe.data.manifest import HELDOUT_DIRECTORY, MANIFEST_NAME, PART_NAME
@@ -38,6 +40,9 @@ PLACEHOLDER_PATTERNS = {
 }
 WEB_PAGE_PATTERN = re.compile(rb"\s*<(!doctype html|html[\s>])", re.IGNORECASE)
 
+REMOTE_THREAD_COUNT = 16
+
+T = TypeVar("T")
 InputPath = Path | RemotePath
 
 
@@ -48,6 +53,14 @@ class InputFile:
     byte_count: int
     version: int | str  # It changes with the content: a local file's modification time, or RemotePath.version.
     revision: Path | None = None  # its directory under snapshots/ of a Hub cache, if the arguments name none
+
+
+def map_files(function: Callable[[InputFile], T], files: Sequence[InputFile]) -> list[T]:
+    """Read the start of each file. That of a remote one costs a round trip, so several are in flight."""
+    if all(isinstance(file.path, Path) for file in files):
+        return list(map(function, files))
+    with ThreadPoolExecutor(REMOTE_THREAD_COUNT) as pool:
+        return list(pool.map(function, files))
 
 
 def list_input_files(
@@ -93,7 +106,7 @@ def list_input_files(
                 add_path(entry, entry if is_snapshots else revision)
 
     def add_url(url: str) -> None:
-        items = list_remote_files(url)
+        items, first_index = list_remote_files(url), len(files)
         datasets = {parts[:-2] for _, parts in items if "/".join(parts[-2:]) in DATASET_MARKERS}
         datasets |= {parts[:-1] for path, parts in items if parts and path.suffix == ".tokens"}
         for path, parts in items:
@@ -106,7 +119,7 @@ def list_input_files(
             elif path not in remote_paths:
                 remote_paths.add(path)
                 files.append(InputFile(path, file_format or _select_format(path), path.byte_count, path.version))
-                _check_content(path, file_format)
+        map_files(lambda file: _check_content(file.path, file_format), files[first_index:])
 
     try:
         for path in paths:

@@ -129,10 +129,11 @@ def _open_bucket(root: str) -> Any:
     return create_s3_client(root, root.removeprefix("s3://"), is_batch_job=True)
 
 
+@functools.cache
 def _open_hub() -> Any:
     from huggingface_hub import HfFileSystem
 
-    return HfFileSystem()  # fsspec caches the instance, with its listings.
+    return HfFileSystem()  # It keeps its listings, so opening a listed file needs no request.
 
 
 @contextmanager

@@ -84,7 +84,7 @@ async function loadAccount(action = {}) {
     final: formatCount(final),
     "final-note": compensation ? `and ${formatCount(compensation)} in compensation` : "of all your machines",
     pending: formatCount(pending),
-    held: held ? `${formatCount(held)} held until a machine answers its checks` : "none is held",
+    held: held ? `${formatCount(held)} held by open checks` : "none is held",
     paid: summary.paid_amount || "nothing yet",
     "paid-note": summary.paid_amount ? `for ${formatCount(summary.paid_credit)} credits` : "",
     "machine-count": `${summary.active_count}${summary.max_node_count ? ` of ${formatCount(summary.max_node_count)}` : ""} active`,

@@ -147,7 +147,8 @@ class Worker:
             )
         detail = replica.saver.error or self._card_error
         if self._is_draining and self._awaits_resumption(replica):
-            condition, detail = "awaiting_resumption", detail if self.session.supervisor else "the lab is unreachable"
+            outage = f"the lab is unreachable: {self.session.last_error}"
+            condition, detail = "awaiting_resumption", detail if self.session.supervisor else outage
         elif self.session.supervisor is None:
             condition, detail = "connecting", self.session.last_error
         elif self._is_draining:

@@ -21,7 +21,7 @@ from tests.portal.provider import open_browser, serve_provider, sign_up, start_p
 
 pytestmark = pytest.mark.swarm
 
-SETTINGS = "step_interval_s = 2.0\nholding_steps = 3\nsnapshot_steps = 2\n"
+SETTINGS = "step_interval_s = 2.0\nholding_steps = 3\nsnapshot_steps = 2\naudit_rate = 0.2\n"
 SYSTEM_PROGRAMS = "cat chmod curl gzip ln mkdir mktemp mv rm sed sh sha256sum tar tr uname"
 OPTIONS = "--auto-update --no-port-mapping --listen-host=127.0.0.1 --threads=1 --upload-mbps=3 --dedicated"
 CROSS_SITE_SCRIPT = """([url, token]) => {
@@ -73,8 +73,8 @@ def get_ledger_row(run, account):
 
 
 def publish_tampered_release(run, build, key, machine):
-    """The portal's copy is altered after the lab has published it."""
-    directory, cache = run.directory / "portal-copy", run.lab / "portal/releases"
+    """The portal first serves an altered copy of the build, and then the intact one."""
+    cache = run.lab / "portal/releases"
     run_command(
         "admin", "sign-release", build.parent, "--key", key, "--at-step", get_step(run) + 5, "--spread-minutes=0"
     )
@@ -84,12 +84,22 @@ def publish_tampered_release(run, build, key, machine):
     (cache / signed_path.name).write_bytes(data)
     run_command("admin", "release", run.lab, build.parent)
     machine.wait_for_status(lambda status: re.match("refused the release.*hash", status["update_notice"]))
-    shutil.copy(signed_path, directory)
-    directory.replace(cache / signed_path.name)
+    assert machine.get_status()["release"] == "7.0"
+    Path(shutil.copy(signed_path, run.directory)).replace(cache / signed_path.name)
 
 
 def get_step(run):
     return run.wait_for_status(bool)["step"]
+
+
+def assert_every_hop_is_resolved(run, machine, row):
+    """A worker that left without a drain would have hops that the ledger neither credits nor refuses as stale."""
+    events = [json.loads(line) for line in (machine.home / ".swarmpipe/events.jsonl").read_text().splitlines()]
+    assert [event["event"] for event in events if event["event"] in ("started", "left")] == ["started", "left"] * 2
+    hop_count = sum(len(event["batch_ids"]) for event in events if event["event"] == "update_lodged")
+    hops = map(json.loads, run_command("ledger", "export", run.lab, "--hops", "--format=jsonl").splitlines())
+    states = [hop["state"] for hop in hops if hop["node_id"] == row["node_id"]]
+    assert set(states) == {"final"} and len(states) + row["refused"] == hop_count
 
 
 def check_page(run, machine, portal_url, row):
@@ -138,15 +148,10 @@ def test_stranger_signs_up_installs_updates_and_is_paid(tmp_path, dataset):
 
         node_id = machine.get_status()["node_id"]
         publish_tampered_release(run, second_build, key, machine)
-        earlier_row = get_ledger_row(run, account)
-        assert machine.get_status()["release"] == "7.0"
         status = machine.wait_for_status(lambda status: status["release"] == "7.1" and status["hop_count"])
-        assert (
-            status["node_id"] == node_id
-            and "7.0" not in run.wait_for_status(lambda s: "7.1" in s["release_counts"])["release_counts"]
-        )
+        assert status["node_id"] == node_id
+        assert "7.0" not in run.wait_for_status(lambda item: "7.1" in item["release_counts"])["release_counts"]
         run.wait_until(lambda: machine.run_shell("swarmpipe --version").startswith("swarmpipe 7.1"))
-        run.wait_until(lambda: get_ledger_row(run, account)["final"] > earlier_row["final"] + earlier_row["pending"])
 
         run_command("ledger", "payout", run.lab, "--budget=100", "--currency=USD", "--output", tmp_path / "payout.csv")
         (payout_row,) = [row for row in read_csv(tmp_path / "payout.csv") if row["account"] == account]
@@ -157,7 +162,7 @@ def test_stranger_signs_up_installs_updates_and_is_paid(tmp_path, dataset):
         run.wait_until(lambda: not get_ledger_row(run, account)["pending"])
         row = get_ledger_row(run, account)
         assert (row["void"], row["held"]) == (0, 0)
-        assert_no_hop_is_lost(machine, row)
+        assert_every_hop_is_resolved(run, machine, row)
         machine.start_service()  # The unit names the first build, which starts the current one.
         machine.wait_for_status(lambda status: status["release"] == "7.1" and status["state"] == "working")
         assert "/7.1/" in os.readlink(f"/proc/{run.processes['service'].pid}/exe")
@@ -165,9 +170,3 @@ def test_stranger_signs_up_installs_updates_and_is_paid(tmp_path, dataset):
         run_command("check", run.lab)
         run.check_logs()
         assert "Traceback" not in (machine.home / ".swarmpipe/volunteer/errors.log").read_text()
-
-
-def assert_no_hop_is_lost(machine, row):
-    events = [json.loads(line) for line in (machine.home / ".swarmpipe/events.jsonl").read_text().splitlines()]
-    print(row, [e for e in events if e["event"] in ("started", "left")], {e["event"] for e in events})
-    print([e.get("backward_count") for e in events if e["event"] in ("usage", "started")])

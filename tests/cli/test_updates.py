@@ -6,6 +6,8 @@ import signal
 import pytest
 
 from swarmpipe.protocol import versions
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.invite import Invite, format_invite
 from swarmpipe.transport import stream
 from swarmpipe.volunteer import launcher
 from tests.cli.commands import run_command
@@ -86,6 +88,23 @@ def test_worker_that_the_lab_refuses_does_not_wait_for_the_step(run, server):
     server.publish_release("100.1", "--at-step=500")
     run.wait_until(lambda: list_starts(run, "newcomer") == ["100.1"])
     assert [run.stop_process(name, signal.SIGTERM) for name in ("member", "newcomer")] == [0, 0]
+
+
+@pytest.mark.parametrize("at_step", [0, 500])
+def test_failed_worker_takes_only_a_release_that_is_due(tmp_path, dataset, server, at_step):
+    server.publish_release("100.0", f"--at-step={at_step}", "--spread-minutes=600")
+    with Deployment(tmp_path, dataset) as run:
+        (tmp_path / "ada").mkdir()
+        (tmp_path / "ada/identity.json").write_text("damaged")
+        for name in ("node.key", "node.pem", "authority.pem"):
+            (tmp_path / "ada" / name).touch()
+        run.invite = format_invite(Invite([Contact(1, "127.0.0.1", run.port)], bytes(32), bytes(16)))
+        start_worker(run, server, "ada")
+        if at_step:
+            assert run.wait_for_exit("ada") == 1 and not list_starts(run, "ada")
+        else:
+            run.wait_until(lambda: list_starts(run, "ada") == ["100.0"])
+        assert "is damaged" in run.read_log("ada")
 
 
 def test_worker_drains_on_request_and_does_not_outlast_its_launcher(run, server):

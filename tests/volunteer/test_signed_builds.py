@@ -9,7 +9,7 @@ import pytest
 from swarmpipe.operations.releases import signing
 from swarmpipe.operations.releases.publishing import check_succession, read_release
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.volunteer.builds import Build, BuildDirectory
+from swarmpipe.volunteer.builds import MAX_DAILY_DOWNLOAD_COUNT, Build, BuildDirectory
 from tests.cli.commands import get_error, run_command
 from tests.volunteer.releases import ReleaseServer, write_build
 
@@ -65,6 +65,14 @@ def test_altered_file_is_refused(server, pattern, old, new):
     assert_refused(server, "refused the release")
     with pytest.raises(UserError, match="not an intact signed release"):
         read_release(directory)
+
+
+def test_damaged_build_is_not_downloaded_at_every_check(server):
+    next(server.publish_release("2.0").glob("*.tar.gz")).write_bytes(b"damaged")
+    builds = BuildDirectory(server.directory / "worker", server.root_path)
+    for pattern in ["refused the release"] * MAX_DAILY_DOWNLOAD_COUNT + ["the next is tomorrow"]:
+        with pytest.raises(UserError, match=pattern):
+            builds.stage_release(RUNNING)
 
 
 def test_replayed_release_is_refused(server):

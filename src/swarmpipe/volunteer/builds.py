@@ -7,7 +7,9 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+from collections import Counter
 from dataclasses import dataclass
+from datetime import date
 from importlib.metadata import version as get_package_version
 from pathlib import Path
 
@@ -21,6 +23,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import create_directory, delete_directory, sync_directory, sync_file, write_durably
 from swarmpipe.volunteer.state_files import read_optional_text
 
+MAX_DAILY_DOWNLOAD_COUNT = 4
 SELF_TEST_TIMEOUT_S = 600.0
 INSTALLED_FILE_NAME = "installed"  # The installer's build has it. The login service starts that one, so it stays.
 HIDDEN_WINDOW_FLAGS = getattr(subprocess, "CREATE_NO_WINDOW", 0)
@@ -62,6 +65,7 @@ class BuildDirectory:
         self._root, self._url = read_root(root_path)
         self._platform = get_platform()
         self._tested_version = ""
+        self._download_counts: Counter[tuple[str, date]] = Counter()  # by hash and day
 
     def get_build(self, version: str) -> Build:
         name = Path(sys.executable).name if sys.platform == "win32" else "bin/python3"  # pythonw.exe has no console
@@ -99,6 +103,7 @@ class BuildDirectory:
             if (target := updater.get_targetinfo(get_build_name(terms.version, self._platform))) is None:
                 raise UserError(f"release {terms.version} has no build for {self._platform}")
             if not build.python.exists():
+                self._count_download(target)
                 self._unpack_build(updater, target, self._get_prefix(terms.version))
         except (RepositoryError, msgspec.ValidationError, tarfile.TarError) as error:
             raise UserError(f"refused the release at {self._url}: {error}") from error
@@ -108,6 +113,13 @@ class BuildDirectory:
             self._test_build(build)
             self._tested_version = build.version
         return terms
+
+    def _count_download(self, target: TargetFile) -> None:
+        """A server that keeps sending a damaged build must not spend the volunteer's traffic at every check."""
+        key = target.hashes["sha256"], date.today()
+        self._download_counts[key] += 1
+        if self._download_counts[key] > MAX_DAILY_DOWNLOAD_COUNT:
+            raise UserError(f"{MAX_DAILY_DOWNLOAD_COUNT} downloads of {target.path} have failed; the next is tomorrow")
 
     def _get_prefix(self, version: str) -> Path:
         return self.path / "builds" / version

@@ -39,9 +39,8 @@ def run_launcher(directory: Path, root_path: Path, options: bytes) -> int:
         if sys.platform == "win32":
             return subprocess.call(command)
         os.execv(command[0], command)
-    if (
-        certificates := Path(sys.prefix, "ssl", "cacert.pem")
-    ).exists():  # OpenSSL knows only the path of the build machine.
+    certificates = Path(sys.prefix, "ssl", "cacert.pem")  # A build's OpenSSL knows only the build machine's path.
+    if certificates.exists():
         os.environ.setdefault("SSL_CERT_FILE", str(certificates))
     return Launcher(directory, builds, options).run()
 
@@ -77,17 +76,14 @@ class Launcher:
                 if exit_status and self._fallback:
                     self._return_to_fallback(self._fallback, exit_status)
                     continue
-                if exit_status:
-                    self._wait_for_release()
-                if not (is_update or (exit_status and self._staged)) or self._is_exit_requested():
+                if exit_status and not is_update:
+                    is_update = self._wait_for_release()
+                if not is_update or self._is_exit_requested():
                     return exit_status
                 if self._staged:  # It may have been withdrawn during the drain.
                     self._fallback = self._fallback or self._build
-                    self._build, self._staged, self._start_time = (
-                        self._builds.get_build(self._staged.version),
-                        None,
-                        None,
-                    )
+                    self._build = self._builds.get_build(self._staged.version)
+                    self._staged = self._start_time = None
                     self._report_notice(f"switched to release {self._build.version}")
 
     def _install_signal_handlers(self) -> None:
@@ -140,14 +136,17 @@ class Launcher:
             f"returned to {fallback.version}"
         )
 
-    def _wait_for_release(self) -> None:
-        """After a failure, check once whether a release may fix it. If the lab needs a later one, wait for that."""
+    def _wait_for_release(self) -> bool:
+        """Return whether a release may fix the child's failure. Check once, unless the lab needs a later release."""
         is_outdated, self._check_time = self._files.read_status().is_outdated, -math.inf
-        while not (self._staged or self._is_exit_requested()):
+        while not self._is_exit_requested():
             self._poll_check(OUTDATED_CHECK_INTERVAL_S)
+            if self._staged and (is_outdated or self._step >= self._staged.at_step):
+                return True
             if self._check is None and not is_outdated:
-                return
+                break
             time.sleep(POLL_INTERVAL_S)
+        return False
 
     def _is_switch_due(self, status: WorkerStatus) -> bool:
         if self._staged is None or self._step < self._staged.at_step:

@@ -92,7 +92,10 @@ class Launcher:
         def request_stop(*_: object) -> None:
             self._is_stopping = True
 
-        for signal_number in (*STOP_SIGNALS, *([] if sys.platform == "win32" else [signal.SIGHUP])):
+        signal_numbers = list(STOP_SIGNALS)
+        if sys.platform != "win32":
+            signal_numbers.append(signal.SIGHUP)
+        for signal_number in signal_numbers:
             if signal.getsignal(signal_number) != signal.SIG_IGN:
                 signal.signal(signal_number, request_stop)
 

@@ -22,38 +22,38 @@ if (-not $digest) { throw "release $version has no build for $platform; tell the
 $directory = if ($env:SWARMPIPE_DIRECTORY) { $env:SWARMPIPE_DIRECTORY } else { Join-Path $HOME '.swarmpipe' }
 $directory = (New-Item -ItemType Directory -Force -Path $directory).FullName
 $program = Join-Path $directory 'program'
-$build = Join-Path $program "builds\$version"
-if (-not (Test-Path -LiteralPath "$build\python.exe")) {  # A running worker may be using it.
-    $partial = (New-Item -ItemType Directory -Path "$program\builds\partial-$(Get-Random)\build").Parent.FullName
+$build = Join-Path $program "builds/$version"
+if (-not (Test-Path -LiteralPath "$build/python.exe")) {  # A running worker may be using it.
+    $partial = (New-Item -ItemType Directory -Path "$program/builds/partial-$(Get-Random)/build").Parent.FullName
     try {
         Write-Host "Downloading swarmpipe $version for $platform"
-        Invoke-WebRequest -UseBasicParsing -Uri "$url/$digest.swarmpipe-$version-$platform.tar.gz" -OutFile "$partial\archive"
-        if ((Get-FileHash -Algorithm SHA256 -LiteralPath "$partial\archive").Hash -ne $digest) {
+        Invoke-WebRequest -UseBasicParsing -Uri "$url/$digest.swarmpipe-$version-$platform.tar.gz" -OutFile "$partial/archive"
+        if ((Get-FileHash -Algorithm SHA256 -LiteralPath "$partial/archive").Hash -ne $digest) {
             throw 'the download has another SHA-256 than the release; nothing was installed'
         }
-        & "$env:SystemRoot\System32\tar.exe" -xzf "$partial\archive" -C "$partial\build"
+        & "$env:SystemRoot/System32/tar.exe" -xzf "$partial/archive" -C "$partial/build"
         if ($LASTEXITCODE) { throw 'cannot unpack the build' }
         if (Test-Path -LiteralPath $build) { Remove-Item -Recurse -Force -LiteralPath $build }
-        Move-Item -LiteralPath "$partial\build" -Destination $build
+        Move-Item -LiteralPath "$partial/build" -Destination $build
     } finally {
         Remove-Item -Recurse -Force -LiteralPath $partial
     }
 }
-& "$build\python.exe" -I -m swarmpipe volunteer self-test --directory $directory | Out-Null
+& "$build/python.exe" -I -m swarmpipe volunteer self-test --directory $directory | Out-Null
 if ($LASTEXITCODE) { throw 'the build does not work on this machine' }
-[IO.File]::WriteAllText("$build\installed", '')
-[IO.File]::WriteAllText("$program\root.json", @ROOT@)
-[IO.File]::WriteAllText("$program\current", $version)
-[IO.File]::WriteAllLines("$program\swarmpipe.cmd", [string[]](
+[IO.File]::WriteAllText("$build/installed", '')
+[IO.File]::WriteAllText("$program/root.json", @ROOT@)
+[IO.File]::WriteAllText("$program/current", $version)
+[IO.File]::WriteAllLines("$program/swarmpipe.cmd", [string[]](
     '@echo off',
     'setlocal',
     'if not defined SWARMPIPE_DIRECTORY for %%d in ("%~dp0..") do set "SWARMPIPE_DIRECTORY=%%~fd"',
     'set /p version=<"%~dp0current"',
     '"%~dp0builds\%version%\python.exe" -I -m swarmpipe %*'
 ))
-if ($answer -like 'y*') { $options += '--auto-update', "$program\root.json" }
+if ($answer -like 'y*') { $options += '--auto-update', "$program/root.json" }
 
-Write-Host "Installed. To see and control the worker: & '$program\swarmpipe.cmd' volunteer open"
+Write-Host "Installed. To see and control the worker: & '$program/swarmpipe.cmd' volunteer open"
 $command = @(if ($words -contains '--foreground') { 'join' } else { 'volunteer', 'install' })
-& "$build\python.exe" -I -m swarmpipe @command --directory $directory @options
+& "$build/python.exe" -I -m swarmpipe @command --directory $directory @options
 if ($LASTEXITCODE) { throw 'the worker did not start' }

@@ -16,6 +16,8 @@ from pathlib import Path
 
 PYTHON_VERSION = "3.12"
 MAX_GLIBC_MINOR = 28
+# OpenSSL loads its configuration from this path, so no other user of a volunteer's machine may be able to create it.
+EMBEDDED_PREFIX = r"C:\Program Files\swarmpipe" if sys.platform == "win32" else "/opt/swarmpipe"
 STANDARD_LIBRARY = "Lib" if sys.platform == "win32" else f"lib/python{PYTHON_VERSION}"
 UNUSED_MODULES = ("config-*", "ensurepip", "idlelib", "lib2to3", "pydoc_data", "test", "tkinter", "turtledemo")
 UNUSED_PATTERNS = [
@@ -42,6 +44,7 @@ def list_platform_options() -> list[str]:
 
 def create_prefix(prefix: Path, wheel: Path) -> None:
     options = ["--yes", "--quiet", "--always-copy", "--override-channels", "--channel", "conda-forge"]
+    options += ["--relocate-prefix", EMBEDDED_PREFIX]
     subprocess.run(
         ["micromamba", "create", *options, "--prefix", prefix, f"python={PYTHON_VERSION}", "pip"], check=True
     )

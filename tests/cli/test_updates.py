@@ -1,13 +1,19 @@
 """`join --auto-update` against a real coordinator without training. The new builds are shell scripts."""
 
+import contextlib
 import json
 import signal
+import urllib.request
 
 import pytest
 
+from swarmpipe.operations.client import LiveRun
+from swarmpipe.operations.runs import locate_run
 from swarmpipe.protocol import versions
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite, format_invite
+from swarmpipe.runlog.lab_directories import LabDirectory
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.transport import stream
 from swarmpipe.volunteer import launcher
 from tests.cli.commands import run_command
@@ -116,3 +122,52 @@ def test_worker_drains_on_request_and_does_not_outlast_its_launcher(run, server)
     run.wait_until(lambda: get_worker(run, "ada")["state"] == "waiting")
     run.processes["ada"].kill()
     run.wait_until(lambda: not get_worker(run, "ada")["is_running"])
+
+
+def shorten_hang_timeout():
+    shorten_check_intervals()
+    launcher.HANG_TIMEOUT_S = 1.0
+
+
+def test_build_without_a_hop_never_becomes_current(run, server):
+    options = "--no-port-mapping", "--auto-update", server.root_path
+    run.start_worker("ada", run.invite, *options, prepare=shorten_hang_timeout)
+    server.publish_release("100.0", worker="exec sleep 600")
+    run.wait_for_progress("ada", "100.0 exited with status 137 before its first hop")
+    server.publish_release("101.0", worker='echo "$version" >>"$directory/starts"')
+    assert run.wait_for_exit("ada") == 0 and list_starts(run, "ada") == ["101.0"]
+    assert not (run.directory / "ada/program/current").exists()
+
+
+def test_portal_reads_only_releases_and_serves_them_while_the_lab_is_down(run, server):
+    def start_portal():
+        run.start_command("portal", "portal", run.lab / "portal", "--listen", address)
+        run.wait_until(lambda: download_file("timestamp.json"))
+
+    def download_file(name):
+        with contextlib.suppress(OSError):
+            return urllib.request.urlopen(f"http://{address}/releases/{name}").read()
+
+    address, directory = f"127.0.0.1:{run.port + 16}", server.sign_release("1.0")
+    run_command("admin", "add-portal", run.lab / "coordinator-0", "--output-directory", run.lab / "portal")
+    for _ in range(2):
+        assert "Published release 1.0" in run_command("admin", "release", run.lab, directory.parent)
+    start_portal()
+    run.stop_process("portal")
+    portal = LabDirectory.open(run.lab / "portal")
+    live = LiveRun(portal, portal.description.coordinators)
+    assert len(live.execute(lambda client: client.store.list_keys("releases/"))) == 2
+    keys = locate_run(str(run.lab)).require_live().execute(lambda client: client.store.list_keys(""))
+    private_key = next(key for key in keys if not key.startswith("releases/"))
+    for operation in (
+        lambda client: client.store.list_keys(""),
+        lambda client: client.store.get(private_key),
+        lambda client: client.store.put("releases/indices/9", b""),
+    ):
+        with pytest.raises(UnavailableError):
+            live.execute(operation)
+
+    run.stop_process("coordinator-0")
+    start_portal()
+    assert all(download_file(path.name) == path.read_bytes() for path in directory.iterdir())
+    assert download_file("index") is download_file("..%2Fnode.key") is None

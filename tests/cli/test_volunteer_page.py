@@ -1,6 +1,8 @@
-"""`volunteer open` in Chromium, and the machines of an account, against a real coordinator without training."""
+"""`volunteer open` in Chromium, and the machines of an account, against three real coordinators without training."""
 
+import functools
 import json
+import os
 import re
 import shutil
 import signal
@@ -8,8 +10,10 @@ import urllib.error
 import urllib.request
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 
+from swarmpipe.protocol.invite import format_invite, parse_invite
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
 from tests.dashboard.test_browser import BROWSER_FLAGS, MIN_CONTRAST_SCRIPT
@@ -19,8 +23,8 @@ expect.set_options(timeout=60_000)
 
 @pytest.fixture(scope="module")
 def run(tmp_path_factory, dataset):
-    with Deployment(tmp_path_factory.mktemp("run"), dataset) as run:
-        run.start_without_referee("coordinator-0", "relay-0")
+    with Deployment(tmp_path_factory.mktemp("run"), dataset, coordinator_count=3) as run:
+        run.start_without_referee("coordinator-0", "coordinator-1", "coordinator-2", "relay-0")
         yield run
         run.check_logs()
 
@@ -77,6 +81,26 @@ def test_invite_removes_a_machine_whose_directory_is_lost(run):
     assert [line.split()[:2] for line in lines[2:]] == [[str(second_id), "offline"], [str(node_id), "removed"]]
     run_command("invite", "revoke", run.lab, "--account=ada")
     assert "was revoked" in get_error(*command, invite)
+
+
+def test_every_coordinator_passes_a_public_name_to_the_leader(run):
+    invite = parse_invite(run.create_invite("carl"))
+    cases = [("Carl", "appears as 'Carl'"), ("", "not listed"), (" Zoë\u200b ", "appears as 'Zoë'")]
+    for contact, (name, expected) in zip(invite.coordinators, cases, strict=True):
+        text = format_invite(replace(invite, coordinators=[contact]))
+        assert expected in run_command("volunteer", "public-name", name, "--invite", text)
+    assert "printable" in get_error("volunteer", "public-name", "a\x1b", "--invite", text)
+
+
+def set_container_variables(invite, directory):
+    os.environ.update(SWARMPIPE_INVITE=invite, SWARMPIPE_DIRECTORY=str(directory))
+
+
+def test_worker_takes_its_invite_and_directory_from_the_environment(run):
+    prepare = functools.partial(set_container_variables, run.create_invite("dora"), run.directory / "volume")
+    run.start_command("volume", "join", "--no-port-mapping", "--listen-host=127.0.0.1", "--dedicated", prepare=prepare)
+    run.wait_for_progress("volume", "waiting for enough workers")
+    assert run.stop_process("volume", signal.SIGTERM) == 0
 
 
 def test_page_pauses_changes_caps_and_removes_a_machine(run):

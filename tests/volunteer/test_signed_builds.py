@@ -1,6 +1,7 @@
 """Which releases a worker and `admin release` accept."""
 
 import shutil
+import time
 from datetime import timedelta
 from pathlib import Path
 
@@ -131,6 +132,12 @@ def test_operator_cannot_publish_what_workers_would_refuse(server):
         with pytest.raises(UserError, match="needs --yes"):
             check_succession(published, index, is_confirmed=False)
         check_succession(published, index, is_confirmed=True)
+
+
+def test_release_from_a_clock_that_is_ahead_is_not_published(server, monkeypatch):
+    monkeypatch.setattr(signing.time, "time_ns", lambda: int((time.time() + 86400) * 1e9))
+    with pytest.raises(UserError, match="clock"):
+        read_release(server.sign_release("2.0"))
 
 
 def test_bad_input_of_signing_is_named(server, tmp_path):

@@ -6,13 +6,15 @@ from pathlib import Path
 
 from aiohttp import web
 
-from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.storage.files import sync_file
+from swarmpipe.protocol.encoding import decode, encode
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.storage.files import sync_file, write_durably
 from swarmpipe.store.base import Store
 from swarmpipe.store.blobs import download_file
 from swarmpipe.store.releases import ReleaseIndex, fetch_latest_index, get_build_key
 
 POLL_INTERVAL_S = 2.0
+INDEX_FILE_NAME = "index"
 
 
 class ReleaseMirror:
@@ -21,12 +23,15 @@ class ReleaseMirror:
         self._store = store
         self._directory = directory
         self._index: ReleaseIndex | None = None
+        with contextlib.suppress(OSError, ProtocolError):
+            self._index = decode((directory / INDEX_FILE_NAME).read_bytes(), ReleaseIndex)
 
     async def poll_store(self) -> None:
         """The copy stays available while the lab is down, as during its upgrade."""
         while True:
             try:
-                if (index := await fetch_latest_index(self._store, self._index)) and index != self._index:
+                index = await fetch_latest_index(self._store, self._index)
+                if index and index != self._index:
                     await self._copy_builds(index)
                 self.error = ""
             except (UnavailableError, OSError) as error:
@@ -41,9 +46,10 @@ class ReleaseMirror:
                     raise UnavailableError(f"the store lacks {name}; repeat `swarmpipe admin release`")
                 await asyncio.to_thread(sync_file, partial_path)
                 partial_path.replace(path)
+        await asyncio.to_thread(write_durably, self._directory / INDEX_FILE_NAME, [encode(index)])
         self._index = index
         for path in self._directory.iterdir():
-            if path.name not in index.build_names:
+            if path.name not in (INDEX_FILE_NAME, *index.build_names):
                 with contextlib.suppress(OSError):
                     path.unlink()
 

@@ -276,8 +276,10 @@ class RunState(msgspec.Struct):
 
     def _get_surplus_rejection(self, node_id: int) -> str:
         """An inactive node needs room in its account. If too many return at once, the oldest ones stay."""
+        if self.is_trusted(node_id):  # Each step asks for each member, and such an account can have thousands.
+            return ""
         account = self.accounts.get_account(name := self.nodes[node_id].account)
-        if not 0 < account.max_node_count < len(account.node_ids) or self.is_trusted(node_id):
+        if not 0 < account.max_node_count < len(account.node_ids):
             return ""
         node_ids = [item for item in self.list_active_ids(name) if not self.is_retired(item)]
         index = node_ids.index(node_id) if node_id in node_ids else len(node_ids)

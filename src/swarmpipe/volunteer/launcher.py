@@ -22,12 +22,13 @@ from swarmpipe.runtime.formatting import escape_text
 from swarmpipe.runtime.signals import STOP_SIGNALS
 from swarmpipe.storage.files import lock_directory, write_atomically
 from swarmpipe.volunteer.builds import Build, BuildDirectory, get_own_build
-from swarmpipe.volunteer.state_files import VolunteerFiles, WorkerStatus
+from swarmpipe.volunteer.state_files import VolunteerFiles, WorkerStatus, read_optional_text
 
 POLL_INTERVAL_S = 0.25
 CHECK_INTERVAL_S = 600.0
 CHECK_INTERVAL_STEPS = 10  # if they take less time
 OUTDATED_CHECK_INTERVAL_S = 15.0
+HANG_TIMEOUT_S = 600.0  # of a build before its first hop
 FAILED_BUILD_DELAY_S = 6 * 3600.0  # Each attempt costs a drain.
 
 
@@ -106,7 +107,7 @@ class Launcher:
         """Return its exit status, and whether it was asked to drain for an update."""
         self._files.status.unlink(missing_ok=True)
         command = self._build.get_command("volunteer", "run", "--launched", "--directory", self._files.directory.parent)
-        is_update = False
+        is_update, progress, silent_poll_count = False, "", 0  # Polls, unlike a clock, omit a suspend.
         with subprocess.Popen(command, bufsize=0, stdin=subprocess.PIPE, stdout=sys.stdout, stderr=sys.stderr) as child:
             _send_line(child, self._options)
             while child.poll() is None:
@@ -115,6 +116,11 @@ class Launcher:
                 self._step = max(self._step, status.step)
                 if status.hop_count:
                     self._confirm_build()
+                silent_poll_count += 1
+                if progress != (progress := read_optional_text(self._files.progress)):  # It has the time.
+                    silent_poll_count = 0
+                if self._fallback and silent_poll_count * POLL_INTERVAL_S > HANG_TIMEOUT_S:
+                    child.kill()
                 if self._is_stopping and child.stdin:
                     child.stdin.close()
                 elif not self._is_exit_requested():
@@ -122,8 +128,6 @@ class Launcher:
                     if not is_update and self._is_switch_due(status):
                         is_update = True
                         _send_line(child, b"update")
-        if child.returncode == 0:
-            self._confirm_build()
         return child.returncode if child.returncode >= 0 else 128 - child.returncode, is_update
 
     def _confirm_build(self) -> None:

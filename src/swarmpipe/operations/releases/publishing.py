@@ -48,9 +48,7 @@ def read_release(directory: Path) -> tuple[ReleaseIndex, ReleaseTerms]:
         raise UserError(f"{directory} is not an intact signed release: {error}") from error
     terms, serial = msgspec.convert(targets.unrecognized_fields[TERMS_FIELD], ReleaseTerms), targets.version
     if (lead_s := serial / 1000 - time.time()) > MAX_CLOCK_ERROR_S:  # Workers would refuse later releases until then.
-        raise UserError(
-            f"{directory} is dated {lead_s:,.0f} s ahead; correct the signer's clock, and sign again"
-        )
+        raise UserError(f"{directory} is dated {lead_s:,.0f} s ahead; correct the signer's clock, and sign again")
     names = ["install.sh", "install.ps1", "timestamp.json", f"{serial}.snapshot.json", f"{serial}.targets.json"]
     small_files = {path.name: path.read_bytes() for path in (*root_paths, *(directory / name for name in names))}
     return ReleaseIndex(serial, terms.version, small_files, list(builds)), terms

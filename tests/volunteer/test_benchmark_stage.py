@@ -11,9 +11,9 @@ from swarmpipe.volunteer import suitability
 def test_benchmark_has_the_blocks_of_one_stage(monkeypatch, block_count, stage_count):
     layouts, executor_class = [], suitability.StageExecutor
 
-    def create_executor(layout, *arguments):
+    def create_executor(layout, *arguments, **options):
         layouts.append(layout)
-        return executor_class(layout, *arguments)
+        return executor_class(layout, *arguments, **options)
 
     monkeypatch.setattr(suitability, "StageExecutor", create_executor)
     monkeypatch.setattr(suitability, "configure_process", lambda _: None)

@@ -5,7 +5,7 @@ import timeit
 
 import numpy as np
 
-from swarmpipe.compression.activations import decode_tensor, encode_tensor, measure_tensor_excess
+from swarmpipe.compression.activations import decode_tensor, encode_tensor
 from swarmpipe.compression.tiles import add_tile, encode_tile
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.presets import PRESETS
@@ -32,7 +32,6 @@ def main():
                 values.size,
                 encode=(encode, config, values),
                 decode=(decode_tensor, config, chunks),
-                excess=(functools.partial(measure_tensor_excess, is_gradient=is_gradient), config, chunks, values),
             )
             print(f"{model} {name} {timings}")
         tile = values[: min(preset["tile_rows"], width)]

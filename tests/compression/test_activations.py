@@ -6,11 +6,9 @@ from swarmpipe.compression.activations import (
     encode_tensor,
     get_max_tensor_size,
     get_nominal_size,
-    measure_tensor_excess,
     normalize_gradient,
 )
 from swarmpipe.config.defaults import create_config
-from swarmpipe.runtime.errors import ProtocolError
 from tests.compression.tensors import create_gaussian, create_irregular
 
 BOTH_DIRECTIONS = pytest.mark.parametrize("is_gradient", [False, True])
@@ -27,9 +25,6 @@ def test_gaussian_tensor_has_the_nominal_size(is_gradient):
     chunks = encode_tensor(config, values.reshape(2, 32, -1), is_gradient=is_gradient)
     assert sum(map(len, chunks)) == pytest.approx(get_nominal_size(config, is_gradient=is_gradient), rel=0.02)
     assert np.abs(decode_tensor(config, chunks) - values).max() < 1
-    assert not measure_tensor_excess(config, chunks, values, is_gradient=is_gradient).any()
-    with pytest.raises(ProtocolError, match="chunk_count=1"):
-        measure_tensor_excess(config, chunks[:1], values, is_gradient=is_gradient)
 
 
 @BOTH_DIRECTIONS
@@ -39,13 +34,6 @@ def test_irregular_tensors_stay_within_the_limit_of_the_receiver(is_gradient):
         config = create_tensor_config(values.shape[1])
         size = sum(map(len, encode_tensor(config, values, is_gradient=is_gradient)))
         assert size <= get_max_tensor_size(config, is_gradient=is_gradient), f"{seed=}"
-
-
-def test_activation_at_the_precision_of_a_gradient_has_an_excess():
-    config, values = create_tensor_config(activation_bits=4.5, gradient_bits=3), create_gaussian()
-    chunks = encode_tensor(config, values, is_gradient=True)
-    excess = measure_tensor_excess(config, chunks, values, is_gradient=False)
-    assert (excess > 0.03 * np.linalg.norm(values, axis=1)).all()
 
 
 @pytest.mark.parametrize("scale", [0, 1e-30, 1, 1e30])

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
-from swarmpipe.compression.activations import count_context_chunks, decode_tensor, encode_tensor, measure_tensor_excess
+from swarmpipe.compression.activations import count_context_chunks, decode_tensor, encode_tensor
 from swarmpipe.compression.segments import get_positions, join_segments
-from swarmpipe.compression.variable_rate import decode_rows, encode_rows, measure_excess
+from swarmpipe.compression.variable_rate import decode_rows, encode_rows
 from swarmpipe.config.defaults import create_config
 from swarmpipe.native.kernels import SETTINGS
 from swarmpipe.runtime.errors import ProtocolError
@@ -40,7 +40,7 @@ def test_rows_of_low_rank_take_few_bits_at_the_same_noise(bits, is_gradient):
     values = create_rows(1024, rank=8)
     chunks = encode_rows(values, bits, is_gradient, CONTEXT_ROWS)
     assert measure_rate(chunks, values) < 1.7
-    assert not measure_excess(chunks, values, bits, is_gradient, CONTEXT_ROWS).any()
+    assert measure_snr(values, decode_rows(chunks, 1024, CONTEXT_ROWS)) > 6.02 * bits - 2
 
 
 def test_a_prefix_decodes_alone_and_other_parts_are_rejected():
@@ -68,7 +68,6 @@ def test_segments_and_audit_windows_start_a_context(sequence_length, expected):
     assert count_context_chunks(config) == expected and join_segments(config, segments) == chunks
     rows = slice(32 * expected, None)
     np.testing.assert_array_equal(decode_tensor(config, chunks[expected:]), decode_tensor(config, chunks)[rows])
-    assert not measure_tensor_excess(config, chunks[expected:], values[rows], is_gradient=False).any()
 
 
 @pytest.mark.parametrize(("width", "expected"), [(256, "454b4c6cf0848b05"), (48, "69a1dac1bab2da97")])
@@ -85,19 +84,8 @@ def test_threads_change_no_bit(monkeypatch, is_gradient):
     for thread_count in (1, 3):
         monkeypatch.setattr(SETTINGS, "thread_count", thread_count)
         chunks = encode_rows(values, 5, is_gradient, CONTEXT_ROWS)
-        excesses = measure_excess(chunks, 1.1 * values, 5, is_gradient, CONTEXT_ROWS)
-        results.append((chunks, decode_rows(chunks, 1040, CONTEXT_ROWS).tobytes(), excesses.tobytes()))
+        results.append((chunks, decode_rows(chunks, 1040, CONTEXT_ROWS).tobytes()))
     assert results[0] == results[1]
-
-
-def test_coarse_steps_and_a_false_exponent_do_not_hide_error():
-    exact = create_rows(row_count=32)
-    (chunk,) = encode_rows(exact, 6, False, CONTEXT_ROWS)
-    forged = bytearray(chunk)
-    forged[EXPONENT_OFFSET] += 1
-    for candidate in (*encode_rows(exact, 3, False, CONTEXT_ROWS), bytes(forged)):
-        error = np.linalg.norm(decode_rows([candidate], 256, CONTEXT_ROWS) - exact, axis=1)
-        assert (measure_excess([candidate], exact, 6, False, CONTEXT_ROWS) > 0.7 * error).all()
 
 
 def test_truncated_extended_and_random_streams_are_rejected():

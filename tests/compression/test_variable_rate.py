@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from swarmpipe.compression.variable_rate import decode_rows, encode_rows, measure_excess
+from swarmpipe.compression.variable_rate import decode_rows, encode_rows
 from swarmpipe.runtime.errors import ProtocolError
 from tests.compression.tensors import create_gaussian, create_irregular, measure_snr
 
@@ -29,12 +29,11 @@ def test_gaussian_rows_have_the_stated_noise_and_size(bits, is_gradient, width):
 
 @ALL_BITS
 @BOTH_DIRECTIONS
-def test_irregular_values_have_bounded_error_and_no_excess(bits, is_gradient):
+def test_irregular_values_have_bounded_error(bits, is_gradient):
     for seed in range(60):
         values = create_irregular(seed)
         chunks = encode_rows(values, bits, is_gradient, CONTEXT_ROWS)
         assert measure_snr(values, decode_rows(chunks, values.shape[1], CONTEXT_ROWS)) > 6 * bits - 3.5, f"{seed=}"
-        assert not measure_excess(chunks, values, bits, is_gradient, CONTEXT_ROWS).any(), f"{seed=}"
 
 
 @ALL_BITS
@@ -62,18 +61,13 @@ def test_similar_activation_rows_take_fewer_bits():
 def test_zero_and_subnormal_values_decode_to_zero(value, is_gradient):
     values = np.full((32, 64), value, np.float32)
     assert not transmit(values, 4, is_gradient).any()
-    assert not measure_excess(
-        encode_rows(values, 4, is_gradient, CONTEXT_ROWS), values, 4, is_gradient, CONTEXT_ROWS
-    ).any()
 
 
 @ALL_BITS
 @BOTH_DIRECTIONS
-def test_equal_and_one_hot_rows_have_no_excess(bits, is_gradient):
+def test_equal_and_one_hot_rows_have_bounded_error(bits, is_gradient):
     for values in (np.ones((32, 64), np.float32), np.eye(64, dtype=np.float32)):
-        assert not measure_excess(
-            encode_rows(values, bits, is_gradient, CONTEXT_ROWS), values, bits, is_gradient, CONTEXT_ROWS
-        ).any()
+        assert measure_snr(values, transmit(values, bits, is_gradient)) > 6 * bits - 3.5
 
 
 @BOTH_DIRECTIONS
@@ -83,41 +77,6 @@ def test_unrepresentable_value_is_rejected(value, is_gradient):
     values[40, 3] = value
     with pytest.raises(FloatingPointError):
         encode_rows(values, 4, is_gradient, CONTEXT_ROWS)
-
-
-@ALL_BITS
-@BOTH_DIRECTIONS
-def test_excess_stays_below_the_true_error(bits, is_gradient):
-    for seed in range(20):
-        exact = create_gaussian(64, seed) + create_gaussian(64)[0]
-        noise = 0.01 * create_gaussian(64, seed + 100)
-        excess = measure_excess(
-            encode_rows(exact + noise, bits, is_gradient, CONTEXT_ROWS), exact, bits, is_gradient, CONTEXT_ROWS
-        )
-        assert (excess < np.linalg.norm(noise, axis=1)).all(), f"{seed=}"
-
-
-@BOTH_DIRECTIONS
-@pytest.mark.parametrize("bits", [3, 4.5, 8])
-def test_excess_exposes_scaling_and_one_corrupted_row(bits, is_gradient):
-    exact = create_gaussian()
-    norms = np.linalg.norm(exact, axis=1)
-    assert (
-        np.mean(
-            measure_excess(
-                encode_rows(1.05 * exact, bits, is_gradient, CONTEXT_ROWS), exact, bits, is_gradient, CONTEXT_ROWS
-            )
-            / norms
-        )
-        > 0.01
-    )
-    corrupted = exact.copy()
-    corrupted[7] = exact[8]
-    excess = (
-        measure_excess(encode_rows(corrupted, bits, is_gradient, CONTEXT_ROWS), exact, bits, is_gradient, CONTEXT_ROWS)
-        / norms
-    )
-    assert excess[7] > 1 and np.delete(excess, 7).max() < 0.1
 
 
 @BOTH_DIRECTIONS
@@ -130,14 +89,6 @@ def test_errors_of_a_recurring_row_average_out(is_gradient):
 
 
 @BOTH_DIRECTIONS
-def test_excess_of_a_non_finite_replay_is_infinite(is_gradient):
-    exact = create_gaussian()
-    chunks = encode_rows(exact, 4, is_gradient, CONTEXT_ROWS)
-    exact[3, 3] = np.nan
-    assert measure_excess(chunks, exact, 4, is_gradient, CONTEXT_ROWS)[3] == np.inf
-
-
-@BOTH_DIRECTIONS
 def test_corrupted_chunks_are_rejected_or_decode_to_finite_values(is_gradient):
     generator, exact, outcomes = np.random.default_rng(0), create_gaussian(48)[:32], set()
     (chunk,) = encode_rows(exact, 5, is_gradient, CONTEXT_ROWS)
@@ -146,7 +97,6 @@ def test_corrupted_chunks_are_rejected_or_decode_to_finite_values(is_gradient):
         corrupted[generator.integers(generator.choice([110, len(chunk)]), size=3)] = generator.integers(256, size=3)
         try:
             outcomes.add(np.isfinite(decode_rows([corrupted.tobytes()], 48, CONTEXT_ROWS)).all())
-            outcomes.add(not np.isnan(measure_excess([corrupted.tobytes()], exact, 5, is_gradient, CONTEXT_ROWS)).any())
         except ProtocolError:
             outcomes.add("rejected")
     assert outcomes == {True, "rejected"}

@@ -1,4 +1,4 @@
-"""Builds emulator.cpp, which stands in for the library of NVIDIA's driver."""
+"""Builds emulator.cpp, which stands in for the library of NVIDIA's driver, and injects faults."""
 
 import contextlib
 import ctypes
@@ -6,10 +6,12 @@ import functools
 import subprocess
 from pathlib import Path
 
+import numpy as np
 import portalocker
 from blake3 import blake3
 
 from swarmpipe import native
+from swarmpipe.model.gpu.arrays import ARRAY_FORMAT
 from swarmpipe.model.gpu.driver import Device
 from swarmpipe.runtime.errors import UserError
 
@@ -39,6 +41,20 @@ def build_emulator():
             subprocess.run(["g++", *FLAGS, f"-I{NATIVE_DIRECTORY}", SOURCE_PATH, "-o", directory / "new"], check=True)
             (directory / "new").rename(path)
     return path
+
+
+def corrupt_products(device, is_due=lambda: True, bit_index=22):
+    """Flip one bit of the first value of each int8 product in float32 for which is_due returns True."""
+    launch_kernel = device.launch_kernel
+
+    def launch_faulty_kernel(name, grid, arguments, shared_bytes):
+        launch_kernel(name, grid, arguments, shared_bytes)
+        address, *_, item_size = ARRAY_FORMAT.unpack_from(arguments, 4 * ARRAY_FORMAT.size)
+        if name == "multiply_integers" and item_size == 4 and is_due():
+            device.download(word := np.empty(1, np.uint32), address)
+            device.upload(address, word ^ 1 << bit_index)
+
+    device.launch_kernel = launch_faulty_kernel
 
 
 @contextlib.contextmanager

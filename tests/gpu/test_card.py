@@ -4,17 +4,17 @@ import asyncio
 import dataclasses
 import weakref
 
-import numpy as np
 import pytest
 
 from swarmpipe.model.gpu import driver
-from swarmpipe.model.gpu.arrays import ARRAY_FORMAT, DeviceArray
+from swarmpipe.model.gpu.arrays import DeviceArray
 from swarmpipe.model.gpu.card import RESERVED_BYTES, Card, open_card
 from swarmpipe.model.gpu.driver import DeviceError, DeviceMemoryError
+from swarmpipe.model.layout import get_trace_size
 from swarmpipe.protocol.audit_messages import Attestation, UpdateTask
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.verification.verifier import list_convictions, verify_task
-from tests.gpu.emulation import set_emulator_value
+from tests.gpu.emulation import corrupt_products, set_emulator_value
 from tests.verification.miniature import AUDITOR_ID, SEED, Miniature
 
 SHAPE = {"sequence_length": 64, "microbatch_size": 1, "feed_forward_width": 48, "vocabulary_size": 128}
@@ -57,20 +57,6 @@ def record_launches(device):
     names, launch_kernel = [], device.launch_kernel
     device.launch_kernel = lambda name, *arguments: (names.append(name), launch_kernel(name, *arguments))
     return names
-
-
-def corrupt_products(device, is_due=lambda: True, bit_index=22):
-    """Flip one bit of the first value of each int8 product in float32 for which is_due returns True."""
-    launch_kernel = device.launch_kernel
-
-    def launch_faulty_kernel(name, grid, arguments, shared_bytes):
-        launch_kernel(name, grid, arguments, shared_bytes)
-        address, *_, item_size = ARRAY_FORMAT.unpack_from(arguments, 4 * ARRAY_FORMAT.size)
-        if name == "multiply_integers" and item_size == 4 and is_due():
-            device.download(word := np.empty(1, np.uint32), address)
-            device.upload(address, word ^ 1 << bit_index)
-
-    device.launch_kernel = launch_faulty_kernel
 
 
 @pytest.mark.parametrize(("stage_index", "precision"), [(0, "int8"), (1, "int8"), (2, "int8"), (1, "bf16")])
@@ -157,13 +143,28 @@ def test_next_trainer_takes_the_memory_of_the_former(tmp_path, card):
 
 def test_card_without_room_for_a_replay_leaves_it_to_the_cpu(tmp_path, card):
     swarm = create_swarm(tmp_path / "cpu")
-    card.device.memory_bytes = RESERVED_BYTES + 1.6 * card.verify_stage(swarm.trainers[1].layout)
+    card.device.memory_bytes = RESERVED_BYTES + 1.9 * card.verify_stage(swarm.trainers[1].layout)
     trainer = (gpu_swarm := create_swarm(tmp_path / "gpu", card)).trainers[1]
-    for _ in range(trainer.kept_passes.max_count + 1):
+    for _ in range((trace_count := card.count_free_bytes() // get_trace_size(trainer.layout)) + 1):
         gpu_swarm.run_forward()
-    assert is_on_card(trainer) and len(trainer.kept_passes) == trainer.kept_passes.max_count > 0
+    assert is_on_card(trainer) and len(trainer.kept_passes) == trace_count > 0
     update, names = run_update(swarm), record_launches(card.device)
     assert verify_on_card(swarm, card, update)[0].outcome == "passed" and not names
+
+
+def test_replay_takes_the_memory_of_the_newest_traces(tmp_path, card):
+    trainer = (swarm := create_swarm(tmp_path / "gpu", card)).trainers[1]
+    operations = card.open_replay(trainer.layout)
+    card.device.memory_bytes -= card.count_free_bytes() - get_trace_size(trainer.layout)
+    del operations
+    hops = [swarm.run_forward() for _ in range(3)]
+    assert len(trainer.kept_passes) == 3
+    update, names = run_update(other := create_swarm(tmp_path / "cpu")), record_launches(card.device)
+    assert verify_on_card(other, card, update)[0].outcome == "passed" and names
+    assert [items[1] in trainer.kept_passes for items in hops] == [True, False, False]
+    for items in hops:
+        swarm.run_backward(items)
+    assert swarm.verify_update(1, swarm.close_updates()[1]).outcome == "passed"
 
 
 def test_card_that_is_too_small_says_what_the_stage_needs(tmp_path, card):

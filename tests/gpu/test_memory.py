@@ -11,8 +11,9 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.model.gpu import card as card_module
 from swarmpipe.model.gpu import driver
 from swarmpipe.model.gpu.card import RESERVED_BYTES, Card
-from swarmpipe.model.layout import create_layout
+from swarmpipe.model.layout import create_layout, get_trace_size
 from swarmpipe.model.stage import StageExecutor
+from swarmpipe.verification.memory import MAX_TRACE_COUNT
 from swarmpipe.worker.pipeline.scheduler import MAX_FORWARD_PASS_COUNT
 
 FREE_BYTES = {8: 7.4e9, 12: 11.6e9}  # of a card with that many GiB, after the driver and a desktop
@@ -54,10 +55,14 @@ def run_backward(stage_pass, chunk_count):
         stage_pass.backward(None if stage_pass.layout.is_last else create_chunk(stage_pass.layout.config)[0])
 
 
-def load_stage(layout, operations):
+def load_weights(executor, directions):
+    values = np.zeros(max(tile.size for tile in executor.layout.tiles), np.float32)
+    executor.load_tiles(lambda tile: values[: tile.size], directions)
+
+
+def load_stage(layout, operations, directions=("forward", "backward")):
     executor = StageExecutor(layout, "int8", operations=operations)
-    values = np.zeros(max(tile.size for tile in layout.tiles), np.float32)
-    executor.load_tiles(lambda tile: values[: tile.size])
+    load_weights(executor, directions)
     return executor, operations.create_sums(layout.parameter_count)
 
 
@@ -71,7 +76,7 @@ def run_test_hop(layout, operations):
     return {}
 
 
-@pytest.mark.parametrize(("gibibytes", "stage_index"), [(8, 0), (8, 1), (8, 23), (12, 0)])
+@pytest.mark.parametrize(("gibibytes", "stage_index"), [(8, 0), (8, 1), (8, 23), (12, 1)])
 def test_busiest_moment_of_a_20b_replica_fits_its_card(monkeypatch, gibibytes, stage_index):
     monkeypatch.setattr(driver.ctypes, "CDLL", lambda _: CountingLibrary())
     monkeypatch.setattr(driver, "KERNELS_PATH", mock.Mock())
@@ -82,13 +87,23 @@ def test_busiest_moment_of_a_20b_replica_fits_its_card(monkeypatch, gibibytes, s
     )
     card, count = Card(device := driver.Device("cuda")), config.pipeline.sequence_chunk_count
     device.memory_bytes = FREE_BYTES[gibibytes]
-    operations, trace_count = card.open_trainer(layout)
+    operations, card.trainer = card.open_trainer(layout), mock.Mock()
     executor, _sums = load_stage(layout, operations)
-    forward_count = 0 if layout.is_last else trace_count
+    forward_count = 0 if layout.is_last else card.count_free_bytes() // get_trace_size(layout)
     passes = [start_pass(executor, count - (index < MAX_FORWARD_PASS_COUNT)) for index in range(forward_count)]
     for _ in range(config.pipeline.max_open_pass_count):
         passes.append(start_pass(executor, count))
     for stage_pass in passes[forward_count:]:
         run_backward(stage_pass, count - 1)
     assert device.peak_bytes <= device.memory_bytes - RESERVED_BYTES
-    assert (card.open_replay(layout) is not None) == (gibibytes > 8)
+    assert layout.is_last or forward_count >= 3
+    if not (replay_operations := card.open_replay(layout)):
+        assert gibibytes == 8
+        return
+    kept_count = card.trainer.release_traces.call_args.args[0] // get_trace_size(layout)
+    del passes[min(kept_count, forward_count) : -1], stage_pass
+    replay_executor, _replay_sums = load_stage(layout, replay_operations, ["forward"])
+    passes += [start_pass(replay_executor, count) for _ in range(MAX_TRACE_COUNT)]
+    load_weights(replay_executor, ["backward"])
+    run_backward(passes[-1], count)
+    assert device.peak_bytes <= device.memory_bytes - RESERVED_BYTES

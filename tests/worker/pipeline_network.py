@@ -54,7 +54,7 @@ class Node:
         self.view = messages.StageView([], -1, b"", False, 1.0, 1.0, 1.0)
         self.flagged_ids, self.commit_times, self.saved_step = frozenset(), {}, 0
         self.has_session_expired, self.supervisor_round_trip_s = False, 2 * LINK_DELAY_S
-        self.precision, self.device, self.spill_directory = "fp32", "cpu", network.directory
+        self.spill_directory = network.directory
         self.evidence = EvidenceStore(network.directory / str(node_id))
         self.evidence.heap_budget.max_bytes = 1 << 30
         self.events = SimpleNamespace(emit=lambda event, **fields: network.events[event].append((node_id, fields)))
@@ -132,7 +132,7 @@ class Node:
             LocalReplayer(self.layout, {0: self.trainer.saved.read_weights(0)}),
             {node_id: node.signer.public_key for node_id, node in network.nodes.items()},
             self.grant_public_key,
-            self.precision,
+            "fp32",
             True,
         )
         verdict = asyncio.run(

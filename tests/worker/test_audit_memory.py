@@ -26,10 +26,10 @@ def measure_peak_bytes(directory, byte_count, replay_count, **attributes):
     budget = context.evidence.heap_budget = HeapBudget(MAX_BYTES, directory)
     context.compute.run = mock.AsyncMock(side_effect=lambda urgency, kind, function: function())
     trainer.kept_passes.protect_traces = lambda _: contextlib.nullcontext(0)
-    lock = asyncio.Lock()
+    context.evidence.replay_lock = asyncio.Lock()
 
     async def run_replay():
-        async with WorkerReplayer(context, trainer, False, lock).reserve_memory(byte_count):
+        async with WorkerReplayer(context, trainer, False).reserve_memory(byte_count):
             await asyncio.sleep(0)
             return MAX_BYTES - budget.count_free_bytes()
 
@@ -45,7 +45,7 @@ def test_replay_runs_only_if_it_fits_under_the_cap(tmp_path, monkeypatch, reside
     monkeypatch.setattr(memory, "read_memory", lambda: Memory(16 << 30, 16 << 30))
     layout, limit_bytes = create_layout(create_config({"model": "tiny", "stage_count": 2}), 0), MAX_BYTES + spare_bytes
     cap_bytes = (memory.estimate_memory_bytes(layout, "int8") + MAX_BYTES + 0.5) / memory.LIMIT_SHARE
-    attributes = {"layout": layout, "precision": "int8", "max_memory_bytes": cap_bytes}
+    attributes = {"layout": layout, "config.model.arithmetic": "int8", "max_memory_bytes": cap_bytes}
     assert measure_peak_bytes(tmp_path, limit_bytes, 3, **attributes) == limit_bytes
     with pytest.raises(UnavailableError, match=f"has {limit_bytes} to spare"):
         measure_peak_bytes(tmp_path, limit_bytes + 1, 1, **attributes)

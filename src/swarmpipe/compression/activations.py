@@ -14,7 +14,6 @@ from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.native.kernels import get_kernels
 from swarmpipe.runtime.arrays import Floats, Payload
-from swarmpipe.runtime.errors import ProtocolError
 
 MAX_EXTRA_BITS = 3  # a value, beyond the nominal size; after the rotation, honest tensors need under 1
 MESSAGE_OVERHEAD_BYTES = 2 << 20  # receipts, permits and tokens
@@ -51,18 +50,6 @@ def encode_tensor(config: RunConfig, values: Floats, *, is_gradient: bool) -> li
 def decode_tensor(config: RunConfig, chunks: Sequence[Payload], width: int | None = None) -> Floats:
     """Return [row_count, width], by default that of the model. Raises ProtocolError if a chunk is malformed."""
     return variable_rate.decode_rows(chunks, width or config.model.width, config.context_rows)
-
-
-def measure_tensor_excess(config: RunConfig, chunks: Sequence[Payload], exact: Floats, *, is_gradient: bool) -> Floats:
-    """Return each row's L2 distance from `exact` to the quantization cells that chunks name.
-
-    It is 0 if chunks encode `exact`, and infinite if `exact` is not finite. A sender cannot widen its cells beyond what
-    `exact` justifies. Raises ProtocolError if a chunk is malformed.
-    """
-    rows = _flatten_rows(exact)
-    if len(chunks) * ACTIVATION_CHUNK_ROWS != len(rows):
-        raise ProtocolError(f"chunk_count={len(chunks)} does not match row_count={len(rows)}")
-    return variable_rate.measure_excess(chunks, rows, _get_bits(config, is_gradient), is_gradient, config.context_rows)
 
 
 def normalize_gradient(gradient: Floats) -> float:

@@ -12,7 +12,7 @@ and journal/row-prediction.md gives the gain of each step.
 
 import math
 from array import array
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -51,18 +51,12 @@ def encode_rows(rows: Floats, bits: float, is_gradient: bool, context_rows: int)
 def decode_rows(chunks: Sequence[Payload], width: int, context_rows: int) -> Floats:
     """Return [row_count, width]. Raises ProtocolError if a chunk is malformed."""
     rows = POOL.allocate_floats(len(chunks) * ACTIVATION_CHUNK_ROWS, width)
-    _read_chunks(get_kernels().decode_tensor, rows, chunks, context_rows, _count_threads(context_rows, width), 0, False)
+    sizes, thread_count = array("q", map(len, chunks)), _count_threads(context_rows, width)
+    try:
+        get_kernels().decode_tensor(rows, b"".join(chunks), sizes, context_rows, thread_count, 0, False)
+    except FloatingPointError as error:
+        raise ProtocolError("a tensor chunk has an invalid header, or a size that its codes do not match") from error
     return rows
-
-
-def measure_excess(
-    chunks: Sequence[Payload], exact: Floats, bits: float, is_gradient: bool, context_rows: int
-) -> Floats:
-    """Return each row's L2 distance from `exact` to cells that are no wider than `exact` and `bits` justify."""
-    excesses = np.empty(len(exact), np.float32)
-    numbers = (context_rows, _count_threads(context_rows, exact.shape[1]), _get_step_ratio(bits), is_gradient)
-    _read_chunks(get_kernels().measure_tensor_excess, exact, chunks, excesses, *numbers)
-    return excesses
 
 
 def _get_step_ratio(bits: float) -> float:
@@ -71,11 +65,3 @@ def _get_step_ratio(bits: float) -> float:
 
 def _count_threads(context_rows: int, width: int) -> int:
     return min(SETTINGS.thread_count, context_rows * width // _MIN_THREAD_VALUES)
-
-
-def _read_chunks(kernel: Callable[..., None], rows: Floats, chunks: Sequence[Payload], *arguments: object) -> None:
-    """Call kernel on the concatenated chunks, and report its rejection as ProtocolError."""
-    try:
-        kernel(rows, b"".join(chunks), array("q", map(len, chunks)), *arguments)
-    except FloatingPointError as error:
-        raise ProtocolError("a tensor chunk has an invalid header, or a size that its codes do not match") from error

@@ -18,7 +18,7 @@ DEFINE_MODULE(MODULE_NAME, METHOD(multiply), METHOD(attend), METHOD(differentiat
               METHOD(compute_cross_entropy), METHOD(add_rows), METHOD(compact_values), METHOD(detect_features),
               METHOD(measure_operand), METHOD(quantize_operand), METHOD(multiply_integers), METHOD(copy_values),
               METHOD(clear_values), METHOD(expand_values), METHOD(encode_tile), METHOD(decode_tile), METHOD(sum_tiles),
-              METHOD(encode_tensor), METHOD(decode_tensor), METHOD(measure_tensor_excess), METHOD(add_noise_gradient),
+              METHOD(encode_tensor), METHOD(decode_tensor), METHOD(add_noise_gradient),
               METHOD(sum_row_squares), METHOD(encode_factor), METHOD(decode_factor), METHOD(invert_factor),
               METHOD(find_principal_axes), METHOD(encode_components), METHOD(decode_components),
               METHOD(pack_trace), METHOD(unpack_trace), METHOD(gather_rows), METHOD(normalize_gradient),

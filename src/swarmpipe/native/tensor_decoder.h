@@ -1,14 +1,6 @@
-/* Reads the format of tensor_format.h, and measures how well a tensor in it matches exact values. */
+/* Reads the format of tensor_format.h. */
 #pragma once
 #include "tensor_format.h"
-
-#define STEP_ROUNDING (1 + 0x1p-4f)
-#define HALF_CELL 0.504f /* in steps, with a margin for floating-point error */
-
-typedef struct {
-    Context context; /* first, so that a phase can take either type */
-    float *excesses; /* by row of the context; NULL to decode into the values */
-} Decoder;
 
 /* Returns false if a field is out of range. */
 INLINE bool read_row_header(StreamReader *reader, RowHeader *row, const RowHeader *previous, int row_index) {
@@ -72,38 +64,11 @@ INLINE void restore_chunk(Context *context, int position) {
     }
 }
 
-/* A decoded value is within half a step of the exact one, whatever its prediction. So only the step needs a check:
-   a cell is as wide as the declared step, and at most as wide as the step that the exact values justify. */
-INLINE void measure_chunk(Context *context, int position, float *excesses) {
-    Size width = context->width, start = position * CHUNK_ROWS;
-    float *scratch = get_scratch(context, position), *exact = scratch + 2 * width, steps[CHUNK_ROWS] = {0}, unit = 1;
-    float magnitude = normalize_chunk(get_rotation(context, position), context->values + start * width, exact);
-    if (magnitude >= MIN_MAGNITUDE && magnitude <= MAX_ACTIVATION_SCALE) {
-        unit = create_float(get_float_bits(magnitude) >> 23 << 23);
-        compute_steps(exact, width, context->is_gradient, context->step_ratio, scratch, steps);
-    }
-    float ratio = create_float(context->headers[position].exponent << 23) / unit;
-    for (int row = 0; row < CHUNK_ROWS; row++) {
-        const float *levels = context->levels + (start + row) * width;
-        float step = get_step(context->rows[start + row].stored_step) * ratio;
-        float bound = HALF_CELL * MIN(step, steps[row] * STEP_ROUNDING);
-        for (Size column = 0; column < width; column++) {
-            float excess = fabsf(exact[row * width + column] - levels[column] * step) - bound;
-            scratch[column] = excess < 0 ? 0 : excess;
-        }
-        float excess = sqrtf(sum_products(scratch, scratch, width)) * unit;
-        excesses[start + row] = isnan(excess) ? INFINITY : excess;
-    }
-}
-
 static void finish_chunk(void *argument, int position) {
     Context *context = argument;
-    float *excesses = ((Decoder *)argument)->excesses;
     Size count = CHUNK_ROWS * context->width;
     if (!(find_magnitude(context->levels + position * count, count) <= 4 * MAX_RESIDUAL))
         context->is_invalid = true; /* forged references can grow without bound */
-    else if (excesses)
-        measure_chunk(context, position, excesses);
     else
         restore_chunk(context, position);
 }
@@ -124,19 +89,11 @@ static void decode_context(Context *context) {
     seed_rotation(get_rotation(context, 0), context->headers[0].seed);
     run_phase(context, add_predictions, count_bands(context));
     run_phase(context, finish_chunk, context->chunk_count);
-    if (((Decoder *)context)->excesses) ((Decoder *)context)->excesses += context->chunk_count * CHUNK_ROWS;
 }
 
-static const char *run_decoder(const Array *arrays, const double *numbers, float *excesses) {
+/* See process_contexts. Its step_ratio and is_gradient are unused. */
+KERNEL(decode_tensor, "Fbinnnn") {
     Size width = arrays[0].column_count, stream_size = round_up(get_max_chunk_size(width) + 2 * STREAM_PADDING, 64);
-    Decoder decoder = {{.scratch_size = MAX((2 + CHUNK_ROWS) * width, width + stream_size / 4)}, excesses};
-    return process_contexts(&decoder.context, decode_context, arrays, numbers);
-}
-
-/* See process_contexts. The step_ratio and is_gradient of decode_tensor are unused. */
-KERNEL(decode_tensor, "Fbinnnn") { return run_decoder(arrays, numbers, NULL); }
-
-KERNEL(measure_tensor_excess, "fbiFnnnn") {
-    REQUIRE(has_shape(arrays[3], 1, arrays[0].row_count));
-    return run_decoder(arrays, numbers, arrays[3].data);
+    Context context = {.scratch_size = MAX((2 + CHUNK_ROWS) * width, width + stream_size / 4)};
+    return process_contexts(&context, decode_context, arrays, numbers);
 }

@@ -173,8 +173,8 @@ def check_traffic(
 
 
 def measure_operation_rate(config: RunConfig, thread_count: int, device: str) -> float:
-    """Return the FLOP/s of real hops, on the run's own middle stage or, if that is wider, on BENCHMARK_SHAPE."""
-    if config.model.width > BENCHMARK_SHAPE["width"]:
+    """Return the FLOP/s of hops of the run's own middle stage or, if that is too wide for a CPU, of BENCHMARK_SHAPE."""
+    if device == "cpu" and config.model.width > BENCHMARK_SHAPE["width"]:
         config = create_config(
             {"model": "20b", "stage_count": 3, "arithmetic": config.model.arithmetic, **BENCHMARK_SHAPE}
         )
@@ -185,7 +185,7 @@ def measure_operation_rate(config: RunConfig, thread_count: int, device: str) ->
         config = config.replace_values(block_count=None, blocks_per_stage=block_count)
     layout = create_layout(config.replace_values(stage_count=3), 1)
     card = open_card(device)
-    operations: Operations = card.open_trainer(layout)[0] if card else create_operations(config.model.arithmetic)
+    operations: Operations = card.open_trainer(layout) if card else create_operations(config.model.arithmetic)
     executor = StageExecutor(layout, config.model.arithmetic, operations=operations)
     generator = np.random.default_rng(0)
     executor.load_weights(np.resize(0.02 * generator.standard_normal(100_003, np.float32), layout.parameter_count))

@@ -318,7 +318,7 @@ class Worker:
             self._exit_error = UserError(f"{error}; free its memory and join again, or join with --device cpu")
             self.leave(drain=True)
         self._card_error = f"{error}, so this worker now uses the CPU"
-        await self._compute.run(Urgency.UPDATE, "update", lambda card: card.evict_trainer(), self._card)
+        await self._compute.run(Urgency.UPDATE, "update", self._card.evict_trainer)
         if self.replica:
             self.replica.base_step = -1  # It loads its weights again.
             self.replica.context.changes.notify()

@@ -55,7 +55,6 @@ class Device:
         self._released_addresses: collections.deque[int] = collections.deque()  # Finalizers must not take the lock.
         self._functions: dict[str, c_void_p] = {}
         self._context, self._module, self._pool = c_void_p(), c_void_p(), c_void_p()
-        self._thread_state = threading.local()
         try:
             self._library = ctypes.CDLL(LIBRARY_NAME)
             self._open_device(int(match[1] or 0))
@@ -143,19 +142,16 @@ class Device:
         raise error
 
     def _free_released(self) -> None:
-        self._bind_thread()
+        self._library.cuCtxSetCurrent(self._context)
         while self._released_addresses:
             self._used_bytes -= self._sizes.pop(address := self._released_addresses.popleft())
             self._library.cuMemFreeAsync(c_uint64(address), None)
 
-    def _bind_thread(self) -> None:
-        if self._context and not hasattr(self._thread_state, "status"):
-            self._thread_state.status = self._library.cuCtxSetCurrent(self._context)  # or the next call fails
-
     def _call(self, name: str, *arguments: Any) -> None:
         if self.failure:
             raise type(self.failure)(*self.failure.args)
-        self._bind_thread()
+        if self._context:
+            self._library.cuCtxSetCurrent(self._context)  # of this thread; if that fails, so does the next call
         if not (status := getattr(self._library, name)(*arguments)):
             return
         if status == _OUT_OF_MEMORY:

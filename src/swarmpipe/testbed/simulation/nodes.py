@@ -101,6 +101,8 @@ async def run_node(world: World, machine: NodeMachine) -> None:
         is_trusted = world.settings.has_trusted_invite
         invite = Invite(coordinators, b"", INVITE_TOKEN if is_trusted else node.name.encode())
         settings = WorkerSettings(directory=machine.directory, invite=invite, is_verbose=True)
+        if node.kernels == "cuda":
+            settings = replace(settings, device="cuda")
         if node.cheat:  # A held check would end its cheating.
             settings = replace(settings, forfeits_audits=True)
         if is_trusted:

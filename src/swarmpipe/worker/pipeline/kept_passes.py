@@ -1,11 +1,11 @@
 """Forward passes whose traces wait in memory for their gradient; see journal/kept-activations.md."""
 
 import contextlib
-import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from swarmpipe.compression.segments import GradientScaler
+from swarmpipe.model.gpu.card import Card
 from swarmpipe.model.layout import StageLayout, get_trace_size
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.storage.spill import HeapBudget
@@ -28,14 +28,14 @@ class OpenPass:
 
 
 class KeptPasses:
-    """Traces can be recomputed, so they get only the memory that the heap budget leaves free. Thread-safe."""
+    """Traces can be recomputed, so they get only what the heap budget or the GPU leaves free. Thread-safe."""
 
     def __init__(self, layout: StageLayout, budget: HeapBudget) -> None:
         self.layout = layout
         self._passes: dict[int, OpenPass] = {}  # by id(hop), oldest first
         self._trace_bytes = get_trace_size(layout)
         self._limit_bytes = layout.config.pipeline.kept_activation_mib << 20
-        self.max_count = math.inf  # that a GPU has memory for
+        self.card: Card | None = None  # which then holds the traces
         self._protected_bytes = 0
         self._budget = budget
         budget.shrink_cache = self._shrink
@@ -49,8 +49,9 @@ class KeptPasses:
     @property
     def has_capacity(self) -> bool:
         free_bytes = self._protected_bytes + max(0, self._budget.count_free_bytes())
-        count = len(self._passes) + 1
-        return count <= self.max_count and count * self._trace_bytes <= min(self._limit_bytes, free_bytes)
+        if self.card:
+            free_bytes = self.card.count_free_bytes()
+        return (len(self._passes) + 1) * self._trace_bytes <= min(self._limit_bytes, free_bytes)
 
     @contextlib.contextmanager
     def protect_traces(self, max_bytes: int) -> Iterator[int]:
@@ -67,10 +68,11 @@ class KeptPasses:
     def pop(self, hop: Hop) -> OpenPass | None:
         return self._passes.pop(id(hop), None)
 
-    def clear(self) -> None:
-        self._passes.clear()
+    def limit_bytes(self, max_bytes: int) -> None:
+        """The newest traces go first, since they would occupy their memory the longest."""
+        for key in list(self._passes)[max_bytes // self._trace_bytes :]:
+            self._passes.pop(key, None)
 
     def _shrink(self, max_bytes: int) -> None:
-        """The newest traces go first, since they would occupy their memory the longest."""
-        for key in list(self._passes)[(max_bytes + self._protected_bytes) // self._trace_bytes :]:
-            self._passes.pop(key, None)
+        if not self.card:
+            self.limit_bytes(max_bytes + self._protected_bytes)

@@ -1,7 +1,6 @@
 """The passes and local updates of one replica. Every method runs on the compute thread."""
 
 import contextlib
-import math
 from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import cast
@@ -83,10 +82,21 @@ class Trainer:
     def enter_card(self, card: Card) -> None:
         """Move the weights and the sums to card if it passes its test. Call this before the first load of weights."""
         with contextlib.suppress(DeviceError):  # The device reports its failure.
-            operations, self.kept_passes.max_count = card.open_trainer(self.layout)
-            self._card, card.evict_trainer = card, self._leave_card
-            self._set_operations(operations)
-            self.context.events.emit("gpu_ready", name=card.device.product_name, trace_count=self.kept_passes.max_count)
+            self._set_operations(card.open_trainer(self.layout))
+            self._card = self.kept_passes.card = card
+            card.trainer = self
+            self.context.events.emit("gpu_ready", name=card.device.product_name, free_bytes=card.count_free_bytes())
+
+    def leave_card(self) -> None:
+        """Continue on the CPU, without the work that is not in an update yet. The weights must then be loaded."""
+        self._card = self.kept_passes.card = self.weights = None
+        self._passes.clear()
+        self.release_traces(0)
+        self._set_operations(create_operations(self.config.model.arithmetic))
+        self._drop_accumulator("gpu_released")
+
+    def release_traces(self, max_bytes: int) -> None:
+        self.kept_passes.limit_bytes(max_bytes)
 
     def run_job(self, kind: JobKind, hop: Hop | None, index: int, chunks: Chunks) -> JobOutput:
         if hop is None:
@@ -322,24 +332,10 @@ class Trainer:
         return decode_tokens(self.config, hop.tokens)[:, 1:]
 
     def _set_operations(self, operations: Operations) -> None:
-        self.executor = StageExecutor(self.layout, operations.arithmetic, operations=operations)
-        self._start_pass = self.executor.create_pass_factory()
+        """After a failed allocation, the trainer has its former state."""
+        executor = StageExecutor(self.layout, operations.arithmetic, operations=operations)
         self.accumulator: Sums = operations.create_sums(self.layout.parameter_count)
-
-    def _leave_card(self) -> None:
-        """Continue on the CPU, without the work that is not in an update yet. The weights must then be loaded."""
-        if card := self._card:
-            self._card, card.evict_trainer, self.weights, self.kept_passes.max_count = (
-                None,
-                lambda: None,
-                None,
-                math.inf,
-            )
-            self._passes.clear()
-            self.kept_passes.clear()
-            self._set_operations(create_operations(self.config.model.arithmetic))
-            self._drop_accumulator("gpu_released")
-            card.device.return_memory()
+        self.executor, self._start_pass = executor, executor.create_pass_factory()
 
     def _sign_statement(self, statement: Receipt | UpdateHeader) -> Signed:
         if self._card:

@@ -31,6 +31,12 @@ def test_void_credit_without_the_signed_forfeit_of_its_check(lab, forfeit):
     assert_violation(lab, "without its signed forfeit")
 
 
+def test_removal_of_a_node_with_an_open_check(lab):
+    lab.hold_credit(100)
+    lab.append_entry(entries.NodeRemoved(100))
+    assert_violation(lab, "removed from its account with an open check")
+
+
 def test_finish_that_pays_held_credit(lab, monkeypatch):
     def release_without_holds(escrow, *arguments):
         escrow.holds.clear()

@@ -1,11 +1,16 @@
 """Which nodes count against the limit of their account."""
 
+from unittest import mock
+
 import pytest
 
+from swarmpipe.operations.account_service import AccountService
+from swarmpipe.operations.volunteer_messages import AccountAction
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import AccessListBuilder
 from swarmpipe.runlog.state import INACTIVITY_S
+from swarmpipe.runtime.errors import UserError
 from tests.ledger.run_log import RunLog, check_credit_rules, close_check, create_signer, open_check
 
 INVITE_ID = b"ada"
@@ -87,3 +92,13 @@ def test_invite_with_a_higher_limit_also_applies_to_the_earlier_nodes(log):
     admit_node(log)
     log.append_entry(entries.InviteCreated(entries.InviteRecord(b"second", "ada", 3)))
     assert not log.state.get_rejection(101)
+
+
+def test_leader_removes_no_node_with_an_open_check(log):
+    coordinator = mock.Mock(state=log.state, stage_statuses={})
+    service, action = AccountService(coordinator, mock.AsyncMock()), AccountAction(removed_node_id=101)
+    log.record_checks(open_check(101, sequence := log.state.get_resolved_sequence(101)))
+    with pytest.raises(UserError, match="has 1 open checks"):
+        service._propose_action("ada", action)
+    log.record_checks(close_check(101, sequence))
+    assert service._propose_action("ada", action) == (entries.NodeRemoved(101), [])

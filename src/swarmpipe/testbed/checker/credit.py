@@ -142,6 +142,8 @@ class CreditRules:
                 self._add_outcomes(self._step + 0.5, entry.audits)
             case entries.NodesAdmitted():
                 self._public_keys.update({node.node_id: node.public_key for node in entry.nodes})
+            case entries.NodeRemoved() if self._nodes.read_node(entry.node_id).open_steps:
+                self._report(f"node {entry.node_id} was removed from its account with an open check")
             case entries.FlagOverturned():
                 node = self._nodes[entry.node_id]
                 node.releasable_credit += node.flagged_credit

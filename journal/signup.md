@@ -17,8 +17,20 @@ An account was any string, and an invite needed the admin key. A flagged volunte
 
 The leader handles one signup at a time, and then idles for as long as that took, but at least 0.1 s. A save therefore waits for one append at most, whatever the disk's speed.
 
+## Measurements
+
+One run on loopback: `tiny` with six workers and three coordinators on one core, and the portal with 64 flooding connections on another. Quiet and flooded periods of 15 s alternated.
+
+| Period | Requests a second | Saved steps | Longest gap, s |
+|---|---|---|---|
+| Quiet | 0 | 5, 8, 7 | 4.0, 2.4, 2.2 |
+| Flooded | 970, 1,345, 1,671 | 7, 6, 7 | 3.4, 2.7, 2.1 |
+
+A signup that was submitted as the leader was killed got its invite after 2.6 s, for the same account.
+
 ## Wrong guesses
 
+- The first portal answered only 50 of those requests a second. Authlib creates an HTTP client for each login, and that loaded the certificates, in 44 ms. With one shared TLS context it takes 0.7 ms.
 - The first queue applied the current `daily_limit` to past days, so raising it from 0 after ten days would have admitted ten days' worth at once. The queue now stores its limit.
 - `oidc-provider-mock` looked like the obvious test provider. Its last release for Python 3.11 fails with Authlib 1.10, and it is built on the same library as the client. Django OAuth Toolkit is independent, and checks the secret, the redirect URI and PKCE.
 - `create_repo(exist_ok=True)` of the Hub's client succeeds with a wrong token if the repository exists, so `export --push-to-hub` failed only after the export. It now checks write access first.

@@ -11,6 +11,7 @@ from aiohttp import ClientSession, test_utils, web
 from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.dashboard.server import serve_dashboard
 from swarmpipe.dashboard.status import DiskRow
 from swarmpipe.protocol.contact import Contact
@@ -64,6 +65,20 @@ async def open_page(run, is_public=False, **options):
         yield page
         assert not errors
         await browser.close()
+
+
+def test_public_page_without_signup_names_the_contact_and_charts_benchmarks(small_run):
+    small_run.observed = {"lab_settings": LabSettings(contact=MARKUP_NAME)}
+    for step in (9, 3):
+        small_run.log.append_entry(entries.BenchmarksMeasured(step, {"arc_easy/acc": step / 20}))
+
+    async def use_page():
+        async with open_page(small_run, is_public=True) as page:
+            await expect(page.locator("#about")).to_contain_text(f"ask {MARKUP_NAME} for an invite")
+            await expect(page.locator("#benchmarks h2")).to_have_text("arc_easy/acc 0.4500 at step 9")
+            await expect(page.locator("#benchmarks polyline")).to_have_count(1)
+
+    asyncio.run(use_page())
 
 
 def test_operator_finds_any_account_and_the_details_of_a_flag(run):

@@ -49,6 +49,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [row-prediction](row-prediction.md): predicting a row from its whole sequence
 - [noise-gradient](noise-gradient.md): training the model to tolerate more quantization noise
 - [real-size-averaging](real-size-averaging.md): averaging 834M parameters at 40 Mbps
+- [tile-sketches](tile-sketches.md): what the check of a tile costs, from 3 replicas to 167, and who holds its state
 - [averaging-bits](averaging-bits.md): whitened 1-bit contributions, half-bit published tiles, and slow uplinks
 - [contribution-coding](contribution-coding.md): entropy-coded principal components, and two bits for the published vocabulary
 

@@ -38,6 +38,9 @@ def parse_arguments() -> argparse.Namespace:
     coordinator.add_argument("--busy", action="store_true", help="each replica also multiplies matrices throughout")
     coordinator.add_argument("--hop-interval-s", type=float, default=0.0, help="0 sends no activations or gradients")
     coordinator.add_argument("--memoized", action="store_true", help="see memoization.py")
+    coordinator.add_argument(
+        "--time-scale", type=float, default=1.0, help="slows the links and the memoized computations, to spare the CPU"
+    )
     coordinator.add_argument("--seed", type=int, default=0)
     return parser.parse_args()
 
@@ -52,20 +55,21 @@ def main() -> None:
             coordinator = Contact(FIRST_COORDINATOR_ID, arguments.coordinator_host, port)
             node_id, listen_port = FIRST_WORKER_ID + arguments.index, port + 1 + arguments.index
             return run_event_loop(run_replica(node_id, coordinator, listen_port, authority, Path(directory)))
+        scale = arguments.time_scale
         experiment = Experiment(
             config=create_config({"model": "20b", "stage_count": 24, "audit_rate": 0, **arguments.config}),
             replica_count=arguments.replica_count,
             round_count=arguments.round_count,
             aggregator_fraction=arguments.aggregator_fraction,
             departure_times_s=arguments.departure_times_s,
-            upload_mbps=arguments.upload_mbps or None,
-            download_mbps=arguments.download_mbps,
-            rtt_range_ms=tuple(arguments.rtt_ms),
+            upload_mbps=arguments.upload_mbps / scale or None,
+            download_mbps=arguments.download_mbps / scale,
+            rtt_range_ms=(scale * arguments.rtt_ms[0], scale * arguments.rtt_ms[1]),
             slow_fraction=arguments.slow_fraction,
             limited_fraction=arguments.limited_fraction,
             is_busy=arguments.busy,
             hop_interval_s=arguments.hop_interval_s,
-            is_memoized=arguments.memoized,
+            memoized_time_scale=arguments.memoized * scale,
             seed=arguments.seed,
         )
         run_event_loop(run_coordinator(experiment, port, authority, Path(directory)))

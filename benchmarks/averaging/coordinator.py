@@ -5,7 +5,7 @@ import json
 import random
 import statistics
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -19,9 +19,11 @@ from benchmarks.averaging.protocol import (
     Depart,
     Enrol,
     GetUsage,
+    HoldStates,
     Setup,
     Stop,
     Usage,
+    create_state,
     issue_credentials,
 )
 from swarmpipe.config.run import RunConfig
@@ -75,7 +77,7 @@ class Experiment:
     limited_fraction: float  # of the replicas, which have few connections
     is_busy: bool
     hop_interval_s: float
-    is_memoized: bool
+    memoized_time_scale: float
     seed: int
 
 
@@ -149,7 +151,12 @@ class Driver:
             upload_mbps /= 2
         rtt_ms = self.stage.random.uniform(*experiment.rtt_range_ms)
         is_limited = self.stage.random.random() < experiment.limited_fraction
-        load = experiment.is_busy, experiment.hop_interval_s, CONNECTION_COUNTS[not is_limited], experiment.is_memoized
+        load = (
+            experiment.is_busy,
+            experiment.hop_interval_s,
+            CONNECTION_COUNTS[not is_limited],
+            experiment.memoized_time_scale,
+        )
         return Setup(experiment.config, upload_mbps, experiment.download_mbps, rtt_ms, *load)
 
     def handle_alive(self, connection: Connection, message: Alive) -> None:
@@ -200,9 +207,25 @@ class Driver:
         excluded_count = round((1 - experiment.aggregator_fraction) * len(stage.members))
         for member in stage.random.sample(list(stage.members.values()), excluded_count):
             member.is_accepting = False
+        await self.create_states()
         for step in range(experiment.round_count):
             await asyncio.sleep(ROUND_GAP_S if step else 0.0)
             print(json.dumps(await self.run_round(step)), flush=True)
+
+    async def create_states(self) -> None:
+        """Each tile's state is on its first aggregator and on a random other replica, its auditor."""
+        stage, members, indices = self.stage, list(self.stage.members.values()), defaultdict(list)
+        for tile, item in zip(stage.layout.tiles, self.custody.assign_tiles(members, ()), strict=True):
+            state, owner = create_state(tile), item.owner
+            auditor = stage.random.choice([member for member in members if member is not owner])
+            record = entries.TileRecord(owner.node_id, state.root, owner.node_id, b"", auditor.node_id)
+            stage.state.stages[STAGE_INDEX].optimizer.tiles.append(record)
+            for member in (owner, auditor):
+                member.add_state(state.root, state.byte_count)
+                indices[member.contact].append(tile.index)
+        await asyncio.gather(
+            *(self.endpoint.call(key, HoldStates(item), type(None), 60.0) for key, item in indices.items())
+        )
 
     async def run_round(self, parent_step: int) -> dict[str, object]:
         stage, config = self.stage, self.experiment.config

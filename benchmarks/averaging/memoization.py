@@ -3,6 +3,7 @@
 All replicas then have the same updates, with one payload for each shape. Every byte is still sent, hashed and signed.
 """
 
+import functools
 import time
 from collections.abc import Callable, Hashable
 from typing import Any
@@ -16,12 +17,12 @@ KEY_BYTES = 1024  # of a payload, which identify it
 MAX_ENTRY_COUNT = 16
 
 
-def memoize_function(owner: object, name: str, get_key: Callable[..., Hashable]) -> None:
+def memoize_function(owner: object, name: str, get_key: Callable[..., Hashable], time_scale: float) -> None:
     function, results = getattr(owner, name), dict[Hashable, tuple[Any, float, Any]]()
 
     def call_function(*arguments: Any) -> Any:
         if entry := results.get(key := get_key(*arguments)):
-            time.sleep(entry[1])
+            time.sleep(time_scale * entry[1])
             return entry[0]
         start_s, result = time.thread_time(), function(*arguments)
         results[key] = result, time.thread_time() - start_s, arguments  # They keep each id in a key unique.
@@ -32,12 +33,14 @@ def memoize_function(owner: object, name: str, get_key: Callable[..., Hashable])
     setattr(owner, name, call_function)
 
 
-def memoize_computations() -> None:
+def memoize_computations(time_scale: float) -> None:
+    memoize = functools.partial(memoize_function, time_scale=time_scale)
+
     def get_payload_key(config: object, tile: object, payload: bytes) -> Hashable:
         return len(payload), bytes(payload[:KEY_BYTES])
 
-    memoize_function(averager, "encode_contribution", lambda _, tile, payloads, *others: (id(payloads[0]), *others[1:]))
-    memoize_function(round_rules, "parse_contribution", get_payload_key)
-    memoize_function(outer, "decode_contribution", get_payload_key)
-    memoize_function(sum_proofs, "decode_contribution", get_payload_key)
-    memoize_function(Projection, "compute_sketch", lambda projection, values: (id(projection), id(values)))
+    memoize(averager, "encode_contribution", lambda _, tile, payloads, *others: (id(payloads[0]), *others[1:]))
+    memoize(round_rules, "parse_contribution", get_payload_key)
+    memoize(outer, "decode_contribution", get_payload_key)
+    memoize(sum_proofs, "decode_contribution", get_payload_key)
+    memoize(Projection, "compute_sketch", lambda projection, values: (id(projection), id(values)))

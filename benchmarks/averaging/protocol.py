@@ -6,6 +6,9 @@ from pathlib import Path
 import msgspec
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.state import HEADER, STATE_VERSION, get_state_size
+from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import Role
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.transport.certificates import CertificateAuthority, Credentials
@@ -28,7 +31,7 @@ class Setup(msgspec.Struct, frozen=True):
     is_busy: bool
     hop_interval_s: float  # 0: no hop traffic
     max_connection_count: int
-    is_memoized: bool
+    memoized_time_scale: float  # 0 memoizes nothing
 
 
 class Alive(msgspec.Struct, frozen=True):
@@ -58,6 +61,12 @@ class Collected(msgspec.Struct, frozen=True):
     hop_delays_s: list[float]  # until each Hop of this round was acknowledged
 
 
+class HoldStates(msgspec.Struct, frozen=True):
+    """The replica stores create_state of these tiles. Reply: None."""
+
+    tile_indices: list[int]
+
+
 class GetUsage(msgspec.Struct, frozen=True):
     """Reply: Usage."""
 
@@ -69,6 +78,11 @@ class Usage(msgspec.Struct, frozen=True):
 
 class Stop(msgspec.Struct, frozen=True):
     pass
+
+
+def create_state(tile: Tile) -> Blob:
+    """Return a parent state for the first round, which then has the bytes of any later one."""
+    return Blob([HEADER.pack(STATE_VERSION, 0, tile.index).ljust(get_state_size(tile), b"\0")])
 
 
 def issue_credentials(authority_directory: Path, directory: Path, node_id: int, role: Role) -> Credentials:

@@ -23,10 +23,12 @@ from benchmarks.averaging.protocol import (
     Depart,
     Enrol,
     GetUsage,
+    HoldStates,
     Hop,
     Setup,
     Stop,
     Usage,
+    create_state,
     issue_credentials,
 )
 from swarmpipe.compression.activations import get_nominal_size
@@ -149,10 +151,10 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
         view=StageView([], -1, b"", False, setup.config.optimizer.step_interval_s, 0.0, 1.0),
     )
     context.evidence.heap_budget.max_bytes = HEAP_BYTES
-    if setup.is_memoized:
-        memoize_computations()
+    if setup.memoized_time_scale:
+        memoize_computations(setup.memoized_time_scale)
     updates = [
-        create_update(context.layout, context.signer, sequence, 0 if setup.is_memoized else node_id)
+        create_update(context.layout, context.signer, sequence, 0 if setup.memoized_time_scale else node_id)
         for sequence in range(setup.config.optimizer.local_steps)
     ]
     averager = MeteredAverager(context, lambda: updates)
@@ -167,6 +169,10 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
     def get_usage(*_: object) -> Usage:
         cpu_s = {**context.compute.cpu_seconds, "event_loop": time.thread_time(), "process": time.process_time()}
         return Usage(cpu_s, dict(endpoint.sent_bytes - averager.initial_bytes))
+
+    async def hold_states(connection: Connection, message: HoldStates) -> None:
+        for index in message.tile_indices:
+            await averager.states.store(create_state(context.layout.tiles[index]), is_durable=False)
 
     async def handle_fetch(connection: Connection, request: FetchChunks) -> Chunks:
         return select_chunks(context.evidence.get(request.root) or await averager.states.load(request.root), request)
@@ -189,6 +195,7 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
 
     auditor = Auditor(context, mock.Mock(), mock.Mock(), averager)  # The replay of a tile reads no weights.
     handlers = {**averager.handlers, **auditor.handlers, FetchChunks: (handle_fetch, WORKERS)}
+    endpoint.register(HoldStates, hold_states, COORDINATORS)
     endpoint.register(GetUsage, get_usage, COORDINATORS)
     for message_type, (handler, roles) in handlers.items():
         endpoint.register(message_type, handler, roles, REPLY_PRIORITIES.get(message_type, Priority.CONTROL))

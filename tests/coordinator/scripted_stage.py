@@ -20,7 +20,7 @@ from swarmpipe.protocol.referee_messages import CandidateStatus, StoreCandidate
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.weights_tree import create_proof
-from swarmpipe.protocol.work import AggregateStatement, Grant, UpdateHeader
+from swarmpipe.protocol.work import AggregateStatement, Grant, ProofStatement, UpdateHeader
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import StagePrepared
@@ -78,7 +78,8 @@ class ScriptedMember:
         assert not parent_root or parent_root in self.roots
         contributor_ids = pack_ids(self.select_contributors(plan))
         digest = root if contributor_ids else EMPTY_DIGEST
-        return AggregateStatement(plan.round_id, 1, index, contributor_ids, root, parent_root, root, digest)
+        sum_root = root if plan.is_sketched and contributor_ids else b""
+        return AggregateStatement(plan.round_id, 1, index, contributor_ids, root, parent_root, root, digest, sum_root)
 
     def fetch_parent(self, duty):
         """Return whether this member has the parent state afterwards."""
@@ -92,8 +93,15 @@ class ScriptedMember:
     def handle_plan(self, plan):
         if own_indices := self.list_own_indices(plan):
             statements = [self.create_statement(plan, i) for i in own_indices if self.fetch_parent(plan.tiles[i])]
-            self.send(messages.TilesAggregated(plan.round_id, list(map(self.signer.sign, statements))))
+            self.statements = list(map(self.signer.sign, statements))
+            self.send(messages.TilesAggregated(plan.round_id, self.statements))
             self.roots.update(statement.state_root for statement in statements)
+
+    def handle_seed(self, message):
+        proofs = [
+            self.signer.sign(ProofStatement(signed.compute_id(), message.seed, b"")) for signed in self.statements
+        ]
+        self.send(messages.TilesProven(message.round_id, proofs))
 
     def handle_assignment(self, assignment):
         """Answer the replays of a round, and ignore the sampled checks."""
@@ -227,6 +235,8 @@ class ScriptedStage:
             self.members[node_id].handle_plan(message)
         elif isinstance(message, AuditAssignment) and node_id in self.members:
             self.members[node_id].handle_assignment(message)
+        elif isinstance(message, messages.ProveTiles):
+            self.members[node_id].handle_seed(message)
         elif isinstance(message, messages.TilesDue):
             self.members[node_id].handle_tiles_due()
         elif isinstance(message, messages.RoundResult):

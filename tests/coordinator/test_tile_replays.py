@@ -1,8 +1,9 @@
 """No tile is saved before another node has replayed it."""
 
 import pytest
+from msgspec.structs import replace
 
-from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, Verdict, get_replay_id
+from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, ReplayCancelled, Verdict, get_replay_id
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.session_messages import TilesMissing
 from swarmpipe.runlog.entries import CheckOpened
@@ -189,3 +190,49 @@ def test_false_accuser_pauses_only_one_node_until_its_dispute_is_decided(member_
     assert len(stage.supervisor.audits.excluded_ids) == len(stage.list_events("tiles_rejected")) == 1
     assert 0 not in list_aggregator_ids(record)
     assert {node_id for node_id, _ in stage.list_offenses()} <= {101}
+
+
+def test_overdue_attempt_is_cancelled_before_the_referee_starts(stage):
+    messages, send = [], stage.context.send
+    stage.context.send = lambda node_id, message: messages.append((node_id, type(message))) or send(node_id, message)
+    stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: None
+    stage.prepare_record()
+    earlier = messages[: messages.index((REFEREE_ID, AuditAssignment))]
+    assert ReplayCancelled in dict(earlier).values() and earlier[-1][1] is ReplayCancelled
+
+
+@pytest.fixture
+def sketched_stage(stage, monkeypatch):
+    monkeypatch.setattr("swarmpipe.coordinator.supervisor.round_plan.prefers_sketches", lambda *_: True)
+    assert list_aggregator_ids(stage.save_steps()[0]) == stage.members.keys()
+    return stage
+
+
+@pytest.mark.parametrize("fault", ["silence", "seed", "order", "count", "no_sum"])
+def test_aggregator_without_valid_proofs_learns_no_auditor_and_saves_no_tile(sketched_stage, fault):
+    stage, member = sketched_stage, sketched_stage.members[SUBJECT_ID]
+    assignments, handle_seed, create_statement = (
+        intercept_assignments(stage),
+        member.handle_seed,
+        member.create_statement,
+    )
+
+    def send_faulty_proofs(message):
+        member.statements = {"order": member.statements[::-1], "count": member.statements[1:]}.get(
+            fault, member.statements
+        )
+        if fault != "silence":
+            handle_seed(replace(message, seed=b"chosen") if fault == "seed" else message)
+
+    member.handle_seed = send_faulty_proofs
+    if fault == "no_sum":
+        member.create_statement = lambda *arguments: replace(create_statement(*arguments), sum_root=b"")
+    assert list_aggregator_ids(stage.save_steps()[0]) == {0, *stage.members} - {SUBJECT_ID}
+    assert not assignments and stage.list_offenses() == {(SUBJECT_ID, "aggregating")}
+
+
+def test_check_of_an_omitted_tile_has_its_proof(sketched_stage):
+    sketched_stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: "withheld"
+    sketched_stage.prepare_record()
+    (check,) = sketched_stage.supervisor.audits._log.checks.values()
+    assert check.task.proof.signer_id == SUBJECT_ID

@@ -75,9 +75,11 @@ def test_aggregator_that_feigns_crashes_after_honest_work_loses_all_of_its_escro
         case.wait_until(lambda: machine.event_counts["cheated"], lambda: "a forgery")
         earlier, tiles = ledger.get_credit(cheater_id), record_tiles(case)
         stake = ledger.get_balance(cheater_id).escrow.stake  # Older lots wait only for the checks of honest work.
-        case.wait_for_steps(4)
-        credit = ledger.get_credit(cheater_id)
+        step = case.state.step
+        case.wait_until(lambda: ledger.get_credit(cheater_id).void or case.state.step >= step + 4, lambda: "a forfeit")
+        credit = ledger.get_credit(cheater_id)  # Its honest work after the forfeit can become final.
         assert credit.void >= stake > 0 and credit.final - earlier.final <= earlier.pending - stake
+        case.wait_for_steps(step + 4 - case.state.step)
         assert tiles and cheater_id not in {tile.aggregator_id for tile in tiles}
 
 
@@ -94,7 +96,8 @@ def test_aggregator_that_feigns_crashes_saves_no_forgery_and_loses_its_escrow(st
         assert tiles and (credit.void or credit.refused.get("forfeited"))  # Before step 1, no hop is in escrow.
         assert cheater_id in {event["subject_id"] for event in case.list_events("audit_forfeited")}
         forged_steps = {event["step"] for event in case.list_events("cheated")}
-        assert not forged_steps & set(range(min(forged_steps) + 4, min(forged_steps) + 11)), "it is suspended"
+        # The forfeit may precede the commit of the forged step, and suspends the node for the next ten.
+        assert not forged_steps & set(range(min(forged_steps) + 4, min(forged_steps) + 10)), "it is suspended"
 
 
 def test_cheater_that_refuses_evidence_gets_no_work_and_no_pay(start_coalition):

@@ -27,6 +27,7 @@ from swarmpipe.protocol.work import (
     AggregateStatement,
     ContributionStatement,
     HopRecord,
+    ProofStatement,
     Receipt,
 )
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -403,3 +404,12 @@ def test_alarm_on_an_update_tile_needs_two_hops(swarm, monkeypatch, errors, expe
     monkeypatch.setattr(Screen, "_measure_backward", replace_error)
     assert swarm.screen_update(1, update).outcome == expected
     assert batch_ids == update.header.batch_ids
+
+
+@pytest.mark.parametrize(("signer_id", "is_other_statement"), [(None, False), (101, False), (100, True)])
+def test_accuser_cannot_convict_an_aggregator_by_replacing_its_proof(swarm, signer_id, is_other_statement):
+    root = bytes(32)
+    signed = swarm.signers[100].sign(AggregateStatement(b"round", 1, 2, pack_ids([101]), root, b"", root, root, root))
+    statement = ProofStatement(root if is_other_statement else signed.compute_id(), b"seed", root)
+    task = TileTask(1, signed, {101: [(root, 2)]}, proof=signer_id and swarm.signers[signer_id].sign(statement))
+    assert swarm.verify(task, request_chunks=lambda request: swarm.request_chunks(0, request)).outcome == "deferred"

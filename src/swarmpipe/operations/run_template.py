@@ -107,7 +107,7 @@ KEY_DESCRIPTIONS = {
     "Storage and membership": {
         "snapshot_steps": "Steps between full snapshots on each replica's disk.",
         "retained_steps": "Recent steps in the store, for rollbacks. Unset: holding_steps up to 2,048, or else 64.",
-        "state_backup_steps": "Most steps between backups of a tile's optimizer state. Unset, it follows the replicas.",
+        "state_backup_steps": "Mean steps for which a tile keeps its auditor. Unset, it follows the replicas.",
         "heartbeat_timeout_s": "Seconds of silence that end a session. After half of them, the worker is unwired.",
         "rebalance_after_s": "Seconds of training before replicas may move between stages.",
         "min_wire_version": "Refuse releases with an older wire version; `swarmpipe --version` shows it.",

@@ -1,0 +1,67 @@
+# What the check of a tile costs
+
+## The problem
+
+0.5.0 replayed every tile from all its inputs and its parent state, on a newly drawn auditor, and also sent a backup of the next state.
+In bits for each parameter of `20b`, a contribution has 2.07, a published update 0.5, and a state 14. With n replicas, each one uploads
+2.57 (n - 1) / n to average, and uploaded 2.07 + 14 / n to be checked. That doubled a round at 167 replicas, and nearly quadrupled it at 3.
+A pilot with 6 replicas saved 12 steps where 0.4.0 saved 53 (measured).
+
+There are two separate costs. The inputs do not shrink with n, and the state grows as n falls. Each needed its own change.
+
+## Bytes
+
+MB that a replica of a middle stage uploads in one step (computed from the formats):
+
+| Replicas | 3 | 6 | 20 | 167 |
+|---|---|---|---|---|
+| Averaging | 179 | 224 | 255 | 268 |
+| The check in 0.5.0, without its backups | 706 | 461 | 290 | 226 |
+| Only with auditors that keep their tiles | 246 | 248 | 253 | 226 |
+| Only with sketches | 706 | 396 | 122 | 18 |
+| Both, and without the auditor's own input | 173 | 183 | 85 | 18 |
+
+## The state: a tile keeps its auditor
+
+An auditor computes the next state, so it is the second copy, and the backups are gone. If it also audits the next step, no state moves at all.
+But the aggregator then knows its auditor, and 0.25% of all pairs collude. Options:
+
+| Option | Why not |
+|---|---|
+| A new secret auditor in every step | 490 MB a step at 3 replicas |
+| The old auditor sends the state ahead of time | The same bytes, and the uplink is the limit. A colluding old auditor also reveals the new one |
+| Every replica keeps every state, and gets every contribution | 2.07 (n - 1) bits: 432 MB at 3 replicas against 352, and worse from there |
+| Every replica keeps every state, and aggregators publish sums | A sum needs at least 4 bits where an update has 0.5, and joiners and referees need the states |
+| Two standing auditors, of which a secret one checks | Both need the inputs to keep their states |
+| A standing auditor and only the routine samples | A pair could save all its tiles, a sixth of the stage, before a sample finds one |
+| **A standing auditor, and a new one for a secret share of the tiles** | Chosen |
+
+One failed tile omits all tiles of its aggregator. If a share r is redrawn, a pair that forges k tiles therefore saves them with probability about (1 - r)^k,
+and saves about 1 / r tiles in its life: 8 of 960 at 6 replicas. r spends an eighth of the averaging bytes, which was the budget of the required backups.
+
+The first idea was to redraw each tile independently. An emulated stage has only 7 tiles, so some stage of 24 would then move a whole replica's states in every step.
+Sharing one random number between the stages would have put those moves in the same steps, but a partner that is audited first would reveal it.
+The redrawn tiles now fit a budget of bytes. In an emulation no tile fits, so it omits these 31 MB at 6 replicas.
+
+A state used to be pushed, so a tile could move only to its backup's target, over several steps. Random auditors would have made balancing a random walk, and would have given all six tiles
+of a crashed aggregator to one replica. A new aggregator now fetches the state while the contributions arrive. That also replaced the handover of a leaving replica.
+
+## The sum: norm-bounded sketches
+
+[The design](../docs/design/rounds.md#replays) has the rules. Without the norm bound, a sum times -100 passes, because the aggregator hides the difference in its own sketch.
+Exact fingerprints and homomorphic hashes fail in the same way. Sampled rows do not work since contributions are rotated, and sampled columns miss local forgeries.
+
+Changes from the prototype:
+
+- **The sum has 8.5 bits instead of bfloat16's 16.** That moves the break-even from 9 replicas to 6. One scale for each row was the first choice, but one colluder's spike could then raise the rounding
+  error above any tolerance, and force the opening of all inputs. With a scale for 64 values, the error is at most 3.1%, and about 0.6% on real sums. The tolerance is 4%.
+- **Each aggregator gets its own seed when it reports,** so no slow one delays the others' proofs. A seed hashed from the commitment would save a round trip, but a forger could grind it:
+  a sparse forgery of 1.5 times the bound passes 18 of 10,000 seeds.
+- **A contributor signs the RMS of its input, and the sketch before clipping.** The auditor derives the median clip of a vocabulary tile from those, so nothing is announced with the seed.
+- **Any tile is viewed as 128 rows,** so one projection serves gains, vocabulary tiles and small models.
+- **The aggregator waits for a sketch as long as the input's upload would take,** so a silent contributor costs at most twice the cheaper choice.
+
+A 4-bit whitened sum would save 70 MB more at 6 replicas. It was not built: its error has no bound, so the tolerance would be about 15%, and it adds a sixteenth to the contributions' noise.
+
+A sketch of a 128 x 5,888 tile takes 6 ms, after 9 ms to decode the input, on one busy core (measured). That is 16 core-seconds a step, about what the replay from inputs took.
+

@@ -120,3 +120,22 @@ def test_round_that_starts_after_a_conviction_omits_its_work_if_a_later_step_can
     update.header = replace(update.header, dependencies=pack_ids([UPSTREAM_ID, 100, 101]))
     saved_ids = list_saved_ids(stage.prepare_record())
     assert 102 in saved_ids and (101 in saved_ids) == (is_expiring or not has_other_work)
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_few_expiring_hops_cost_no_wait_and_no_new_contribution_unless_the_step_is_the_last(is_paused):
+    stage = ScriptedStage(member_count=24)
+    stage.save_steps(4)
+    if is_paused:
+        stage.apply_entry(entries.PauseChanged(True))
+    stage.prepare_record()
+    first_plan, version = stage.supervisor.round.plan, stage.state.step - CONFIG.pipeline.max_staleness
+    update = stage.submit_update(101, sequence=50, version=version, valid_count=1)
+    update.header = replace(update.header, dependencies=pack_ids([100, 101]))
+    stage.submit_update(102, sequence=50, version=version)
+    flag_node(stage, 100)
+    assert bool(stage.supervisor._repetition.handle_flags(0.0)) == is_paused
+    stage.prepare_record()
+    contributors = stage.supervisor.round.plan.contributors
+    changed_ids = {key for key, updates in first_plan.contributors.items() if contributors.get(key) != updates}
+    assert changed_ids == ({100, 102} if is_paused else {100})

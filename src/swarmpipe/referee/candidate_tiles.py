@@ -22,10 +22,12 @@ class CandidateTiles:
         self._stage = stage
         self._digests: dict[int, bytes] = {}  # of payloads
         self._roots: dict[int, tuple[bytes, bytes]] = {}  # by tile index: a payload, and the tile's root after it
+        self._new_payloads: dict[int, bytes] = {}  # since the latest prepare_roots
         self._lock = asyncio.Lock()  # Each stage takes one thread.
 
     def add_tile(self, tile_index: int, payload: bytes) -> None:
         self.payloads[tile_index], self._digests[tile_index] = payload, hash_bytes(payload)
+        self._new_payloads[tile_index] = payload
 
     def get_update_root(self) -> bytes:
         """Return the root of the held payloads, or b"" while one is missing."""
@@ -37,12 +39,13 @@ class CandidateTiles:
         """Return the held payloads by digest."""
         return {digest: self.payloads[index] for index, digest in self._digests.items()}
 
-    async def prepare_root(self, tile_index: int) -> None:
+    async def prepare_roots(self) -> None:
         """compute_roots repeats a computation that fails here, and reports its error."""
         with contextlib.suppress(ProtocolError, UnavailableError):
             async with self._lock:
-                if self._stage.step == self.step - 1:
-                    await asyncio.to_thread(self._compute_root, tile_index, self.payloads[tile_index])
+                if self._new_payloads and self._stage.step == self.step - 1:
+                    payloads, self._new_payloads = self._new_payloads, {}
+                    await asyncio.to_thread(list, map(self._compute_root, payloads, payloads.values()))
 
     async def compute_roots(self, payloads: Sequence[bytes]) -> bytes:
         """Return the joined tile roots. Raises ProtocolError for a tile that replicas refuse."""

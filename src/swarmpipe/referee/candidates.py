@@ -63,7 +63,7 @@ class CandidateStore:
         if tiles is None or message.step >= tiles.step:  # It can arrive after the download of its tile.
             tiles = self._get_tiles(message)
             tiles.add_tile(message.tile_index, message.payload)
-            self._tasks.spawn(tiles.prepare_root(message.tile_index))
+            self._tasks.spawn(tiles.prepare_roots())
             self._requests.notify()
 
     def handle_request(self, connection: Connection, request: StoreCandidate) -> None:

@@ -46,6 +46,9 @@ def count_proof_bytes(layout: StageLayout, contributor_count: int, is_sketched: 
 def prefers_sketches(layout: StageLayout, contributor_count: int) -> bool:
     """Return whether a round proves its sums with sketches instead of their inputs. 20b does from 6 contributors on."""
     input_bytes, sketch_bytes = (count_proof_bytes(layout, contributor_count, value) for value in (False, True))
+    if layout.config.verification.emulated_size_ratio > 1:  # Wide tiles lack the overhead of the narrow ones here.
+        input_bytes *= layout.parameter_count * layout.config.optimizer.contribution_bits / 8
+        input_bytes /= get_contribution_size(layout)
     return input_bytes - sketch_bytes > MIN_SAVED_BYTES * min(contributor_count, len(layout.tiles))
 
 

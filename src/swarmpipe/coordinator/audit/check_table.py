@@ -57,6 +57,7 @@ class Check(abc.ABC):
         self.connected_s = 0.0  # The subject had a session at this time.
         self.failure_count = 0  # of the referee's attempts
         self.extension_count = 0  # of the timeouts during which evidence was arriving
+        self.has_fixed_peer = False  # It keeps this duty during a dispute, since only it has the parent states.
         self.is_lost = False  # The subject released the evidence in a history that a restore has lost.
 
     @property
@@ -225,7 +226,7 @@ class CheckTable:
 
     def _list_free_peers(self, check: Check) -> list[Member]:
         busy_ids = {key for key, count in self._task_counts[check.kind].items() if count >= check.max_task_count}
-        busy_ids |= self.barred_ids
+        busy_ids |= set() if check.has_fixed_peer else self.barred_ids
         return [peer for peer in check.list_peers(self._stage) if peer.node_id not in busy_ids]
 
     def _create_assignment(self, check: Check, verifier_id: int, source: Contact | None) -> AuditAssignment:

@@ -21,6 +21,7 @@ from swarmpipe.protocol.audit_messages import (
     ReceiptsConsumed,
     ReceiptTask,
     RetainEvidence,
+    TileTask,
     UpdateTask,
     Verdict,
 )
@@ -88,6 +89,12 @@ class AuditScheduler:
     def excluded_ids(self) -> set[int]:
         """The nodes with a disputed or held check, or with many open ones. They get no work, and their updates wait."""
         return self._log.excluded_ids
+
+    def list_barred_aggregators(self) -> set[int]:
+        """A dispute about a pass leaves a node its tiles, which are all replayed. Moving their states costs more."""
+        pausing = [check for check in self._table.checks.values() if check.pauses_subject]
+        barred_ids = {check.node_id for check in pausing if check.state == "held" or isinstance(check.task, TileTask)}
+        return barred_ids | (self.excluded_ids - {check.node_id for check in pausing})
 
     def handle(self, sender_id: int, message: Message) -> None:
         match message:

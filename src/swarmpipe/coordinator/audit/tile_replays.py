@@ -77,6 +77,7 @@ class Replay(Check):
         self._task_ids = list(self.statements)
         task = replace(task, statement=statements[0])
         super().__init__(self._task_ids[0], task, transfer_s + replays.plan.schedule.timeout_s)
+        self.has_fixed_peer = auditor is not None
 
     def get_statement_id(self) -> bytes:
         """After a failed replay, only that statement remains."""
@@ -213,11 +214,7 @@ class TileReplays:
 
     def _assign_auditors(self, subject: Member, statements: Sequence[Signed]) -> None:
         stage, byte_count = self.stage, 0
-        available = {
-            member
-            for member in set(self.auditors.values())
-            if self.replicas.get(member.node_id) is member and member.node_id not in self.table.barred_ids
-        }
+        available = {member for member in set(self.auditors.values()) if self.replicas.get(member.node_id) is member}
         groups: defaultdict[Member | None, list[Signed]] = defaultdict(list)
         for signed in statements:
             tile = stage.layout.tiles[signed.read(AggregateStatement).tile_index]

@@ -19,6 +19,7 @@ from swarmpipe.runlog.entries import TileRecord
 
 MAX_SLOWNESS = 1.8  # a new aggregator's service time, relative to the stage's median
 MAX_INCUMBENT_SLOWNESS = 2.5
+SHORT_HOP_FRACTION = 0.25  # of step_interval_s; aggregating takes less than a hop, so such a replica is fast enough
 INCUMBENT_TOLERANCE = 1.15  # of an aggregator's rate and load, since moving a tile moves its state
 MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate too, or a few uplinks would carry all
 OTHER_CONNECTION_COUNT = 40  # of an aggregator: to the lab, the neighbouring stages and joiners
@@ -57,7 +58,8 @@ def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent
 
     def is_fast(member: Member) -> bool:
         limit = MAX_INCUMBENT_SLOWNESS if member.node_id in incumbent_ids else MAX_SLOWNESS
-        return not typical_service_s or member.service_s <= limit * typical_service_s
+        max_service_s = max(limit * typical_service_s, SHORT_HOP_FRACTION * stage.config.optimizer.step_interval_s)
+        return not typical_service_s or member.service_s <= max_service_s
 
     def has_spare_upload(member: Member) -> bool:
         tolerance = INCUMBENT_TOLERANCE if member.node_id in incumbent_ids else 1.0

@@ -454,7 +454,7 @@ class Supervisor:
         return "" if state.is_started else "step 0 waits for the other stages and for start_worker_count workers"
 
     def _start_round(self) -> None:
-        stage, replicas, excluded_ids = self.stage, self._list_replicas(), self.audits.excluded_ids
+        stage, replicas, excluded_ids = self.stage, self._list_replicas(), self.audits.list_barred_aggregators()
         if stage.state.imposed_roots:
             self.round = RollbackRound(stage, replicas, {}, [])
         else:

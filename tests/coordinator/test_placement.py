@@ -158,3 +158,31 @@ def test_rollback_moves_a_spare_replica_that_is_one_step_behind():
 def test_joiners_during_a_rollback_count_idle_and_syncing_replicas_alike():
     loads = create_rollback_loads([["idle", "syncing"], ["idle", "idle"]])
     assert sorted(place_joiner(loads) for _ in range(2)) == [0, 1]
+
+
+def create_fleet_statuses(capacities, condition="working"):
+    """capacities has one dictionary by node id for each stage."""
+    return {
+        index: StageStatus(
+            index,
+            [ReplicaStatus(Contact(key, "", 0), f"host-{key}", 5, value, condition) for key, value in stage.items()],
+            "",
+            0.0,
+            0.0,
+        )
+        for index, stage in enumerate(capacities)
+    }
+
+
+def test_one_of_two_fast_machines_moves_and_keeps_its_capacity_until_it_is_confirmed():
+    slow = [dict.fromkeys(range(start, start + 10), 1.0) for start in (1000, 2000)]
+    capacities = CapacityFilter()
+
+    def plan_fleet(now, stages):
+        statuses = capacities.smooth_statuses(create_fleet_statuses(stages), now, 160.0)
+        return plan_moves(measure_stages(2, statuses, {}, ()))
+
+    assert plan_fleet(0, [slow[0] | {100: 30.0, 101: 30.0}, slow[1]]) == {100: 1}
+    unconfirmed = [slow[0] | {101: 30.0}, slow[1] | {100: 1.0}]
+    assert not any(plan_fleet(now, unconfirmed) for now in range(10, 900, 10))
+    assert any(plan_fleet(now, unconfirmed) for now in range(900, 2000, 10))

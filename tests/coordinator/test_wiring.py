@@ -3,7 +3,12 @@ from collections import Counter
 
 import pytest
 
-from swarmpipe.coordinator.supervisor.wiring import drop_relayed_edges, sample_wiring, swap_relayed_edges
+from swarmpipe.coordinator.supervisor.wiring import (
+    compute_shares,
+    drop_relayed_edges,
+    sample_wiring,
+    swap_relayed_edges,
+)
 
 SENDERS = range(100)
 
@@ -93,3 +98,21 @@ def test_relayed_edges_stay_if_open_nodes_cannot_replace_them(counts):
     wiring = swap_relayed_edges(sample_wiring({}, sender_ids, capacities, 6, 0.0, generator), reachabilities, generator)
     assert drop_relayed_edges(wiring, reachabilities) == wiring
     assert all(len(successors) == 6 for successors in wiring.values())
+
+
+def test_shares_load_each_receiver_by_its_capacity_in_a_mixed_stage():
+    speeds = [30.0] * 5 + [3.0] * 25 + [1.0] * 70
+    sender_ids, receiver_ids = list(range(100, 200)), list(range(200, 300))
+    capacities = dict(zip(sender_ids + receiver_ids, 2 * [100 * speed / sum(speeds) for speed in speeds], strict=True))
+    receivers = {node_id: capacities[node_id] for node_id in receiver_ids}
+    wiring = sample_wiring({}, sender_ids, receivers, 6, 0.0, random.Random(0), (), capacities)
+    assert [len(wiring[node_id]) for node_id in (100, 110, 199)] == [32, 6, 6]
+    loads = Counter()
+    for sender_id, shares in compute_shares(wiring, capacities).items():
+        assert sum(shares) == pytest.approx(1, abs=0.01)
+        loads.update({key: share * capacities[sender_id] for key, share in zip(wiring[sender_id], shares, strict=True)})
+    assert sum(min(loads[node_id], capacity) for node_id, capacity in receivers.items()) > 95
+
+
+def test_senders_without_successors_have_no_shares():
+    assert compute_shares({100: []}, {100: 1.0}) == {100: []}

@@ -85,3 +85,14 @@ def test_successor_that_once_reported_a_slow_pass_is_tried_again():
         router.recover_successors(now, 1.0)
         router.record_load(router.successors[0], ForwardAck(True, 0, 0.6), now)
         assert {router.choose_successor(now, ()).contact.node_id for _ in range(50)} == expected_ids
+
+
+def test_fast_successor_gets_its_confirmed_share_and_a_false_report_twice_its_own():
+    router, counts, service_times = create_router(0), Counter(), [0.5, 15.0, 15.0, 15.0, 1e-6]
+    router.set_successors([Contact(node_id, "", 0) for node_id in range(5)], [30 / 34, *4 * [1 / 34]])
+    for _ in range(3400):
+        successor = router.choose_successor(0.0, ())
+        node_id = successor.contact.node_id
+        counts[node_id] = successor.own_open_count = counts[node_id] + 1
+        router.record_ack(successor, ForwardAck(True, counts[node_id], service_times[node_id]), 0.0, 0.0)
+    assert counts[0] > 2850 and counts[4] <= 202 and all(counts[node_id] > 90 for node_id in (1, 2, 3))

@@ -1,4 +1,4 @@
-"""The size of the window, which flow control applies and `plan` models; journal/window.md."""
+"""The window and the hops' share of an uplink, which the swarm applies and `plan` models; journal/window.md."""
 
 import math
 
@@ -7,6 +7,20 @@ from swarmpipe.config.run import RunConfig
 CRITICAL_BATCH_COEFFICIENT = 12.0  # The critical batch is this many times the root of the trained tokens.
 FREE_ROUND_TRIP_STEPS = 0.75  # A mean round trip up to this share of step_interval_s does not lengthen the steps.
 LINK_DELAY_FACTOR = 2.0  # The window covers this many times the links' mean delay, because that delay varies.
+SAVE_STEP_SHARE = 0.75  # of step_interval_s. A longer save delays the next cutoff.
+# For each of a hop's tensors. A thinner uplink sends fewer bits, or lengthens the steps; journal/mixed-fleets.md.
+MIN_TENSOR_SHARE = 0.265
+
+
+def get_hop_share(config: RunConfig, stage_index: int, round_s: float, other_s: float) -> float:
+    """Return the share of an uplink that hops may take, if their tensors overtake a step's other uploads.
+
+    round_s is the time of a full contribution and publication on that uplink, and other_s that of all those uploads.
+    """
+    if not config.pipeline.has_long_passes:
+        return 1.0
+    min_share = MIN_TENSOR_SHARE * (1 + (0 < stage_index < config.model.stage_count - 1))
+    return max(min_share, 1 - max(round_s / SAVE_STEP_SHARE, other_s) / config.optimizer.step_interval_s)
 
 
 def get_critical_batch_tokens(config: RunConfig, token_count: float) -> float:

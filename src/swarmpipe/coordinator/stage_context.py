@@ -65,6 +65,7 @@ class Member:
     core_shares: dict[str, float] = field(default_factory=dict)
     pipeline: PipelineReport = field(default_factory=PipelineReport)
     saved_hops: MovingAverage = field(default_factory=lambda: MovingAverage(0.0))  # Each saved step adds a count.
+    latest_hop_count: int = 0  # The average alone would confirm a GPU's capacity only after many steps.
     submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence
     release: str = ""
     max_connection_count: int = 0  # 0 is no limit

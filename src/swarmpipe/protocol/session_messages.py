@@ -157,6 +157,7 @@ class Wiring(Message, frozen=True):
     successors: list[Contact]
     permit: Signed  # WiringPermit
     tag_key: bytes  # for the recipient's PathLinks
+    shares: list[float] = []  # of the recipient's microbatches, for each successor; equal ones by default
 
 
 class FlowControl(Message, frozen=True):

@@ -7,6 +7,9 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from swarmpipe.config.flow import get_hop_share
+from swarmpipe.model.layout import get_published_size
+from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
@@ -63,6 +66,7 @@ class Replica:
         self._close_time = 0.0  # The latest update began to close at this time.
         self._close_durations = CloseDurations(context.view.step_interval_s / 10)
         self._hop_share_meter = HopShareMeter(time.monotonic())
+        self._round_bytes = get_contribution_size(context.layout) + get_published_size(context.layout)
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
         self._replica_budget = FetchBudget(context.layout.parameter_count)
         self._outside_budget = FetchBudget(context.layout.parameter_count, MAX_OUTSIDE_BUDGETS)
@@ -228,6 +232,8 @@ class Replica:
         context, state = self.context, self.pipeline.state
         totals = context.endpoint.get_upload_busy_s(), state.statistics.backward_time.sample_count
         step_s = self._uplink_meter.measure_step_s(context.saved_step, *totals, state.upload_s)
+        round_s = self._round_bytes / context.get_upload_rate()
+        state.hop_share = get_hop_share(context.config, context.stage_index, round_s, step_s)
         return state.service_s and step_s * state.upload_s / state.service_s
 
     def _get_submit_margin_s(self) -> float:

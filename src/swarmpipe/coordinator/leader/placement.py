@@ -2,7 +2,8 @@
 
 import itertools
 import statistics
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -12,6 +13,7 @@ from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
 IMBALANCE_TOLERANCE = 1.05
 SMOOTHING_STEPS, MIN_SMOOTHING_S = 4, 40.0  # Placement averages capacities over the longer of these times.
+CONFIRMATION_STEPS = 6  # A supervisor believes the capacity of a fast newcomer after about this many saved steps.
 MIN_SPARE_MOVERS = 1.5  # A donor must exceed the tolerance by this many times the capacity that it gives up.
 MAX_MOVE_COUNT = 64  # in one plan, unless MAX_MOVE_FRACTION allows more
 MAX_MOVE_FRACTION = 0.02  # of all replicas; a third of one stage in 24 is then replaced in one drain
@@ -33,6 +35,7 @@ class StageLoad:
         self.replica_capacity = replica_capacity  # of a typical replica
         self.capacity = sum(replica.capacity or replica_capacity for replica in replicas)
         self.syncing_capacity = sum(r.capacity or replica_capacity for r in replicas if r.condition == "syncing")
+        self.hop_cost = 1.0  # A moved replica's capacity changes inversely to it.
         self.is_split = False  # Its rounds fail, so its replicas may lack the hosts for a save on every side.
         self.suspended_holders: list[ReplicaStatus] = []  # These get no work, but a round counts their copies.
         self._host_count = count_hosts(replicas)
@@ -47,9 +50,9 @@ class StageLoad:
         """Stages that lack the hosts for a save come first, then those with the least capacity."""
         return min(self.host_count, MIN_HOLDER_COUNT), self.capacity
 
-    def add_arrivals(self, count: int, relative_capacity: float = 1.0) -> None:
+    def add_arrivals(self, count: int, replica_capacity: float = 0.0) -> None:
         self._arriving_count += count
-        self.capacity += (capacity := count * relative_capacity * self.replica_capacity)
+        self.capacity += (capacity := count * (replica_capacity or self.replica_capacity))
         self.syncing_capacity += capacity
 
     def remove_replica(self, replica: ReplicaStatus) -> None:
@@ -58,26 +61,45 @@ class StageLoad:
         self._host_count = count_hosts(self.replicas)
 
 
-class CapacityFilter:
-    """Averages each replica's capacity over a long time, so that a passing slowdown moves nobody."""
+class CapacityAverage(NamedTuple):
+    stage_index: int
+    mean: float
+    span_s: float = 0.0
+    hold_s: float = 0.0  # After a move, mean is a minimum for this much time of work.
 
-    def __init__(self) -> None:
-        self._averages: dict[tuple[int, int], tuple[float, float]] = {}  # (stage index, node id) has (mean, seconds).
+
+class CapacityFilter:
+    """Averages each replica's capacity over a long time, so that a passing slowdown moves nobody.
+
+    A moved replica keeps its capacity until its new stage can confirm it. That stage would otherwise get more movers.
+    """
+
+    def __init__(self, get_hop_cost: Callable[[int], float] = lambda stage_index: 1.0) -> None:
+        self._get_hop_cost = get_hop_cost
+        self._averages: dict[int, CapacityAverage] = {}  # by node id
         self._time = 0.0
 
     def smooth_statuses(
-        self, statuses: Mapping[int, StageStatus], now: float, step_interval_s: float
+        self, statuses: Mapping[int, StageStatus], now: float, step_interval_s: float, moved_ids: Collection[int] = ()
     ) -> dict[int, StageStatus]:
-        previous, self._averages, elapsed_s, self._time = self._averages, {}, now - self._time, now
+        """moved_ids may be in no roster yet."""
+        previous, elapsed_s, self._time = self._averages, now - self._time, now
+        self._averages = {node_id: previous[node_id] for node_id in moved_ids if node_id in previous}
         horizon_s = max(MIN_SMOOTHING_S, SMOOTHING_STEPS * step_interval_s, elapsed_s)
 
         def smooth_replica(stage_index: int, replica: ReplicaStatus) -> ReplicaStatus:
             if not replica.capacity:
                 return replica
-            mean, span_s = previous.get(key := (stage_index, replica.contact.node_id), (replica.capacity, 0.0))
-            if span_s := min(span_s + elapsed_s, horizon_s):
+            initial = CapacityAverage(stage_index, replica.capacity)
+            former_index, mean, span_s, hold_s = previous.get(replica.contact.node_id, initial)
+            if former_index != stage_index:
+                mean *= self._get_hop_cost(former_index) / self._get_hop_cost(stage_index)
+                span_s, hold_s = 0.0, CONFIRMATION_STEPS * step_interval_s
+            if hold_s > 0:
+                mean, hold_s = max(mean, replica.capacity), hold_s - elapsed_s * (replica.condition != "syncing")
+            elif span_s := min(span_s + elapsed_s, horizon_s):
                 mean += (replica.capacity - mean) * elapsed_s / span_s
-            self._averages[key] = mean, span_s
+            self._averages[replica.contact.node_id] = CapacityAverage(stage_index, mean, span_s, hold_s)
             return replace(replica, capacity=mean)
 
         return {
@@ -152,7 +174,7 @@ def plan_moves(loads: list[StageLoad], draining_ids: Sequence[int] = ()) -> dict
             break
         donor, mover = pair
         donor.remove_replica(mover)
-        receiver.add_arrivals(1, mover.capacity / donor.replica_capacity or 1.0)
+        receiver.add_arrivals(1, mover.capacity * donor.hop_cost / receiver.hop_cost)
         moves[mover.contact.node_id] = receiver.stage_index
     return moves
 

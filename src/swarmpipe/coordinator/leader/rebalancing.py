@@ -31,7 +31,7 @@ class Rebalancer:
         self._state = state
         self._statuses = statuses
         self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
-        self._capacities = CapacityFilter()
+        self._capacities = CapacityFilter(state.get_hop_price)
         self._commit_time = self._outage_time = now
         self._move_count = 0  # of the NodesMoved entries since the latest saved step
         # By the index of each stage that has failed a round since its latest saved work: when it counts as split.
@@ -54,12 +54,15 @@ class Rebalancer:
         state = self._state
         self._arrivals = {n: arrival for n, arrival in self._arrivals.items() if now < arrival[1] + ARRIVAL_TIMEOUT_S}
         arrivals = {node_id: stage_index for node_id, (stage_index, _) in self._arrivals.items()}
-        statuses = self._capacities.smooth_statuses(self._statuses, now, state.step_interval_s)
+        statuses = self._capacities.smooth_statuses(self._statuses, now, state.step_interval_s, arrivals)
         if state.rollback:
             statuses = {index: include_connected_replicas(status) for index, status in statuses.items()}
         elif state.step > 0:  # Otherwise a replica needs no earlier step.
             statuses = {index: exclude_unready_hosts(status, state.step) for index, status in statuses.items()}
-        return measure_stages(state.config.model.stage_count, statuses, arrivals, state.drain_end_steps)
+        loads = measure_stages(state.config.model.stage_count, statuses, arrivals, state.drain_end_steps)
+        for load in loads:
+            load.hop_cost = state.get_hop_price(load.stage_index)
+        return loads
 
     def propose_entry(self, now: float) -> entries.NodesDraining | entries.NodesMoved | None:
         state, loads = self._state, self.measure_stages(now)

@@ -26,6 +26,7 @@ def record_saved_hops(members: Mapping[int, Member], record: StageRecord) -> Non
     for node_id, member in members.items():
         if hop_counts.get(node_id) or member.saved_hops.sample_count:
             member.saved_hops.add(hop_counts.get(node_id, 0))
+            member.latest_hop_count = hop_counts.get(node_id, 0)
 
 
 def describe_replicas(
@@ -33,10 +34,12 @@ def describe_replicas(
 ) -> list[ReplicaStatus]:
     typical_service_s = stage.typical_service_s
     typical_hop_count = _get_median(member.saved_hops.value for member in members) or 1.0
+    latest_hop_count = max(typical_hop_count, _get_median(member.latest_hop_count for member in members))
 
     def estimate_capacity(member: Member) -> float:
         """A report of more than the median capacity counts only as far as the log confirms it."""
-        max_ratio = max(1.0, MAX_UNCONFIRMED_RATIO * member.saved_hops.value / typical_hop_count)
+        shares = member.saved_hops.value / typical_hop_count, member.latest_hop_count / latest_hop_count
+        max_ratio = max(1.0, MAX_UNCONFIRMED_RATIO * max(shares))
         service_s = max(member.service_s or typical_service_s, typical_service_s / max_ratio, MIN_SERVICE_S)
         return 1 / service_s if typical_service_s else 0.0
 

@@ -7,7 +7,12 @@ from collections.abc import Collection
 
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.coordinator.supervisor.hop_failures import HopFailures
-from swarmpipe.coordinator.supervisor.wiring import drop_relayed_edges, sample_wiring, swap_relayed_edges
+from swarmpipe.coordinator.supervisor.wiring import (
+    compute_shares,
+    drop_relayed_edges,
+    sample_wiring,
+    swap_relayed_edges,
+)
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import Contact
@@ -19,6 +24,7 @@ from swarmpipe.runtime.errors import ProtocolError
 MAX_BARRED_SHARE = 0.5  # of a stage
 MAX_RESTART_COUNT = 3  # This many restarts within one step can prevent its save, so they count at once.
 WIRING_LIFETIME_STEPS = 10  # on average, a replica has one successor resampled in this many steps
+MAX_SHARE_CHANGE = 0.15  # A replica gets its shares again once this part of its microbatches should go elsewhere.
 
 
 class StageWiring:
@@ -26,6 +32,7 @@ class StageWiring:
         self._stage = stage
         self._sampled_ids: dict[int, list[int]] = {}  # includes the relayed edges that self._successors omits
         self._successors: dict[int, list[Contact]] = {}
+        self._shares: dict[int, list[float]] = {}  # as last sent
         self._permit_steps: dict[int, int] = {}
         self._sample_time = stage.now
         self._receiver_status: StageStatus | None = None
@@ -62,7 +69,7 @@ class StageWiring:
             successor_ids = pack_ids([contact.node_id for contact in contacts])
             permit = WiringPermit(stage.members[node_id].contact, stage.stage_index, successor_ids, step)
             signed, tag_key = stage.secret.grant_signer.sign(permit), stage.secret.derive_tag_key(node_id)
-            stage.send(node_id, messages.Wiring(contacts, signed, tag_key))
+            stage.send(node_id, messages.Wiring(contacts, signed, tag_key, self._shares[node_id]))
 
     def handle_report(self, reporter_id: int, report: messages.PipelineReport) -> None:
         stage = self._stage
@@ -85,14 +92,17 @@ class StageWiring:
         for node_id in list_unwired_ids(stage, receivers):
             del receivers[node_id]
         lifetime_s = WIRING_LIFETIME_STEPS * stage.state.step_interval_s
+        capacities = _get_relative_capacities(status, receivers)
+        sender_capacities = _get_relative_capacities(stage.statuses.get(stage.stage_index), stage.members)
         wiring = sample_wiring(
             self._sampled_ids,
             list(stage.members),
-            {node_id: replica.capacity or 1.0 for node_id, replica in receivers.items()},
+            capacities,
             stage.config.pipeline.successor_count,
             (stage.now - self._sample_time) / lifetime_s,
             stage.random,
             stage.offenses.list_failing_pairs("sending"),
+            sender_capacities,
         )
         reachabilities = {node_id: replica.contact.reachability for node_id, replica in receivers.items()}
         reachabilities |= {node_id: member.contact.reachability for node_id, member in stage.members.items()}
@@ -110,10 +120,24 @@ class StageWiring:
         if stage.layout.is_first:  # it has no predecessors to unwire it
             self._successors |= {node_id: [] for node_id in stage.state.drain_end_steps if node_id in stage.members}
         self._permit_steps = {node_id: self._permit_steps.get(node_id, 0) for node_id in self._successors}
+        edges = {node_id: [item.node_id for item in contacts] for node_id, contacts in self._successors.items()}
+        shares = compute_shares(edges, sender_capacities | capacities)
+        self._shares = {node_id: self._shares.get(node_id, []) for node_id in self._successors}
         for node_id, contacts in self._successors.items():
+            change = sum(abs(new - old) for new, old in zip(shares[node_id], self._shares[node_id], strict=False)) / 2
             is_expiring = stage.state.step >= self._permit_steps[node_id] + PERMIT_LIFETIME_STEPS // 2
-            if contacts != previous.get(node_id) or is_expiring:
+            if contacts != previous.get(node_id) or is_expiring or change > MAX_SHARE_CHANGE:
+                self._shares[node_id] = shares[node_id]
                 self.resend_successors(node_id)
+
+
+def _get_relative_capacities(status: StageStatus | None, node_ids: Collection[int]) -> dict[int, float]:
+    """Return each node's capacity over their mean. An unknown one counts as the median."""
+    known = {item.contact.node_id: item.capacity for item in (status.replicas if status else ()) if item.capacity}
+    median = statistics.median(known.values() or [1.0])
+    capacities = {node_id: known.get(node_id, median) for node_id in node_ids}
+    mean = statistics.fmean(capacities.values() or [1.0])
+    return {node_id: capacity / mean for node_id, capacity in capacities.items()}
 
 
 def list_unwired_ids(stage: StageContext, node_ids: Collection[int]) -> set[int]:

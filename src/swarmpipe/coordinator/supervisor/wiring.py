@@ -1,14 +1,20 @@
 """Stochastic wiring: each replica's small random set of successors."""
 
 import heapq
+import math
 import random
 from collections import Counter
-from collections.abc import Collection, Container, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+
+import numpy as np
 
 from swarmpipe.protocol.contact import Reachability
 
 MIN_KEPT_DEGREE = 2  # a repair needs a substitute
 MIN_KEPT_FRACTION = 1 / 3  # of the sampled degree; a router samples only some successors, which limits one edge's share
+MAX_FAST_DEGREE = 32  # of a sender that gets more successors for its capacity
+SCALING_COUNT = 8  # More would approach extreme shares where the edges cannot carry every replica's capacity.
+MIN_SHARE = 1e-4
 
 Edge = tuple[int, int]  # sender id, receiver id
 
@@ -21,8 +27,11 @@ def sample_wiring(
     resample_probability: float,
     generator: random.Random,
     failing_edges: Container[tuple[int, int | None]] = (),
+    relative_capacities: Mapping[int, float] = {},
 ) -> dict[int, list[int]]:
     """Return each sender's successors, so that a receiver's in-degree is about proportional to its capacity.
+
+    relative_capacities are the senders', over their mean. A sender's degree doubles with each doubling of that.
 
     Existing edges persist, since each costs a connection. With resample_probability a sender loses a random one.
     A sender gets failing_edges only while it has fewer than MIN_KEPT_DEGREE others.
@@ -30,24 +39,33 @@ def sample_wiring(
     if not sender_ids or not capacities:
         return {sender_id: [] for sender_id in sender_ids}
     # Few senders must still reach every receiver about twice.
-    degree = min(len(capacities), max(successor_count, -(-2 * len(capacities) // len(sender_ids))))
-    edges_per_capacity = degree * len(sender_ids) / sum(capacities.values())
-    targets = {node_id: max(1.0, capacity * edges_per_capacity) for node_id, capacity in capacities.items()}
+    min_degree = max(successor_count, -(-2 * len(capacities) // len(sender_ids)))
+
+    def get_degree(sender_id: int) -> int:
+        factor = 2 ** math.floor(math.log2(max(1.0, relative_capacities.get(sender_id, 1.0))))
+        return min(len(capacities), max(min_degree, min(MAX_FAST_DEGREE, int(factor) * successor_count)))
+
+    degrees = {sender_id: get_degree(sender_id) for sender_id in sender_ids}
+    edges_per_capacity = sum(degrees.values()) / sum(capacities.values())
+    targets = {
+        node_id: min(len(sender_ids), max(1.0, capacity * edges_per_capacity))
+        for node_id, capacity in capacities.items()
+    }
     wiring = {
         sender_id: [r for r in previous.get(sender_id, ()) if r in capacities and (sender_id, r) not in failing_edges]
         for sender_id in sender_ids
     }
     in_degrees = dict.fromkeys(capacities, 0)
-    for successors in wiring.values():
-        del successors[degree:]
+    for sender_id, successors in wiring.items():
+        del successors[degrees[sender_id] :]
         for receiver_id in successors:
             in_degrees[receiver_id] += 1
 
     order = generator.sample(sorted(wiring), len(wiring))
     shortfall = sum(max(0, int(0.8 * targets[node_id] + 0.2) - count) for node_id, count in in_degrees.items())
-    shortfall -= sum(degree - len(successors) for successors in wiring.values())
+    shortfall -= sum(degrees.values()) - sum(map(len, wiring.values()))
     for sender_id in order:
-        successors = wiring[sender_id]
+        successors, degree = wiring[sender_id], degrees[sender_id]
         if len(successors) < degree or degree == len(capacities):
             continue
         if shortfall > 0:
@@ -69,7 +87,7 @@ def sample_wiring(
 
     queue = sorted(map(rank_receiver, capacities))
     for sender_id in order:
-        successors, popped_ids = wiring[sender_id], []
+        successors, degree, popped_ids = wiring[sender_id], degrees[sender_id], []
         kept_count = len(successors)
         while len(successors) < degree and queue:
             popped_ids.append(receiver_id := heapq.heappop(queue)[1])
@@ -82,6 +100,21 @@ def sample_wiring(
         for receiver_id in popped_ids:
             heapq.heappush(queue, rank_receiver(receiver_id))
     return wiring
+
+
+def compute_shares(wiring: Mapping[int, Sequence[int]], capacities: Mapping[int, float]) -> dict[int, list[float]]:
+    """Return how each sender divides its microbatches, so that each receiver's load follows its capacity.
+
+    capacities has the senders and the receivers. The flows on the edges are scaled to each side's in turn.
+    """
+    node_ids = np.array([(s, r) for s, successors in wiring.items() for r in successors], np.int64).reshape(-1, 2)
+    sides = [np.unique(column, return_inverse=True) for column in node_ids.T[::-1]]
+    sides = [(np.array([capacities[key] for key in keys.tolist()]), indices) for keys, indices in sides]
+    flows = np.ones(len(node_ids))
+    for side_capacities, indices in SCALING_COUNT * sides:
+        flows *= (side_capacities / np.bincount(indices, flows))[indices]
+    shares = iter(np.maximum(MIN_SHARE, flows / side_capacities[indices]).tolist())
+    return {sender_id: [next(shares) for _ in successors] for sender_id, successors in wiring.items()}
 
 
 def swap_relayed_edges(

@@ -50,7 +50,7 @@ class Exchange:
     def handle_wiring(self, message: Wiring) -> None:
         added = [contact for contact in message.successors if contact.node_id not in self._router.successors]
         self._state.effects += map(Connect, added)
-        self._router.set_successors(message.successors)
+        self._router.set_successors(message.successors, message.shares)
         self._permit, self._tag_key = message.permit, message.tag_key
 
     def take_failures(self) -> list[HopFailure]:

@@ -124,7 +124,7 @@ class HopLifeCycle:
         if not self._admit_hop(open_hop):
             return
         self._scheduler.add_hop(open_hop)
-        self._scheduler.reserve_hop()
+        self._scheduler.reserve_hop(open_hop)
         if not state.layout.is_last:
             state.set_phase(open_hop, Phase.FORWARD)
             self._exchange.request_loads(open_hop)

@@ -62,6 +62,7 @@ class OpenHop:
     predecessor_permit: Signed | None = None
     request: object | None = None  # the unanswered Forward or Repair
     phase: Phase = Phase.NEW
+    release_time: float = 0.0  # Its first pass waits until then for the uplink.
     deadline: float = 0.0  # of EXCHANGE_PHASES
     extension_count: int = 0  # of deadline, after it had passed
     forward: PassProgress = field(default_factory=PassProgress)

@@ -20,7 +20,7 @@ MAX_AVOID_S = 60.0
 UNREPORTED_WEIGHT = 6
 OWN_WEIGHT = 1.0
 OPEN_WEIGHT = 2.0
-MAX_SHARE_RATIO = 2.0  # of the mean, for a successor whose observed round trip does not confirm its reports
+MAX_SHARE_RATIO = 2.0  # of its share, for a successor whose observed round trip does not confirm its reports
 MAX_HOLDING_RATIO = 8.0
 RECOVERY_STEPS = 4  # or round trips if those are longer; a successor's delay and holding_ratio decay in this time
 REPORT_LIFETIME_STEPS = 10  # or round trips; one slow pass would otherwise keep a successor idle, and so unmeasured
@@ -30,6 +30,7 @@ REPORT_LIFETIME_STEPS = 10  # or round trips; one slow pass would otherwise keep
 class Successor:
     contact: Contact
     latency: MovingAverage  # from sending to the acknowledgement
+    share: float = 1.0  # of this replica's microbatches, as the supervisor expects it from confirmed capacities
     send_times: list[float] = field(default_factory=list)  # of the unacknowledged microbatches
     open_count: int = 0  # as it reported, like service_s
     service_s: float = 0.0
@@ -84,12 +85,13 @@ class Router:
     def gradient_timeout_s(self) -> float:
         return (2.0 + 3 * self.round_trip.value) * (1 + self.timeout_count / 10)
 
-    def set_successors(self, contacts: Sequence[Contact]) -> None:
+    def set_successors(self, contacts: Sequence[Contact], shares: Sequence[float] = ()) -> None:
         previous, self.successors = self.successors, {}
-        for contact in contacts:
+        for index, contact in enumerate(contacts):
             successor = previous.get(contact.node_id)
             if successor is None or successor.contact != contact:
                 successor = Successor(contact, DurationAverage(self._initial_latency_s, 0.2))
+            successor.share = shares[index] if shares else 1 / len(contacts)
             self.successors[contact.node_id] = successor
 
     def list_outdated(self, now: float) -> list[Successor]:
@@ -97,7 +99,7 @@ class Router:
 
     def sample_successors(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
         candidates = self._list_candidates(now, excluded_ids)
-        return self._random.sample(candidates, min(CHOICE_COUNT, len(candidates)))
+        return sorted(candidates, key=lambda item: self._random.expovariate(item.share))[:CHOICE_COUNT]
 
     def choose_successor(
         self, now: float, excluded_ids: Collection[int], queried: Collection[Successor] = ()
@@ -108,11 +110,14 @@ class Router:
         reported = [successor.service_s for successor in self.successors.values() if successor.service_s]
         typical_service_s = statistics.median(reported) if reported else 1.0
 
+        def get_service_s(successor: Successor) -> float:
+            return successor.service_s or typical_service_s
+
         mean_open_count = max(1.0, statistics.fmean(successor.open_count for successor in self.successors.values()))
 
         def estimate_delay(successor: Successor) -> float:
             """The wait and the pass now, plus the backward passes that its open microbatches will bring."""
-            pass_s = max(successor.service_s or typical_service_s, typical_service_s / 4) / 4
+            pass_s = get_service_s(successor) / 4
             pass_count = OWN_WEIGHT + OPEN_WEIGHT * successor.count_open_hops(successor.open_count) / mean_open_count
             delay_s = successor.wait_s + pass_count * pass_s + successor.is_queried * typical_service_s
             return delay_s * self._get_penalty(successor)
@@ -121,7 +126,7 @@ class Router:
             return min([item for item in candidates if item in queried] or candidates, key=estimate_delay)
 
         def estimate_load(successor: Successor) -> float:
-            service_s = max(successor.service_s or typical_service_s, typical_service_s / 4)
+            service_s = get_service_s(successor)
             reported_count = successor.open_count * math.exp((successor.report_time - now) / self.round_trip.value)
             count = successor.count_open_hops(reported_count) + UNREPORTED_WEIGHT * len(successor.send_times) + 1
             return max(count * service_s, successor.wait_s) * self._get_penalty(successor)
@@ -187,8 +192,9 @@ class Router:
     def _list_candidates(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
         successors = self.successors.values()
         available = [item for item in successors if item.is_available(now) and item.contact.node_id not in excluded_ids]
-        limit = 1 + MAX_SHARE_RATIO * sum(item.own_open_count for item in successors) / max(1, len(successors))
-        return [item for item in available if item.count_open_hops(0) <= limit or item.delay.value < 0] or available
+        limit = MAX_SHARE_RATIO * sum(item.own_open_count for item in successors)
+        within_limit = [item for item in available if item.count_open_hops(0) <= 1 + item.share * limit]
+        return [item for item in available if item in within_limit or item.delay.value < 0] or available
 
     def _get_penalty(self, successor: Successor) -> float:
         """A successor that is unreachable, or aborts microbatches at once, would otherwise seem idle."""

@@ -11,7 +11,7 @@ from swarmpipe.worker.pipeline.state import PipelineState
 
 MAX_SHORT_JOB_COUNT = 64  # in the compute thread's queue, which then never waits for the event loop
 MAX_FORWARD_PASS_COUNT = 3  # that hold keys and values between their segments
-MAX_UPLINK_SHARE = 0.6
+UPLINK_BURST_STEPS = 0.1  # Hops may be this far ahead of their share of the uplink.
 
 JobListener = Callable[[JobKind, OpenHop, JobResult | Exception], None]
 
@@ -45,21 +45,23 @@ class Scheduler:
         if not state.is_accepting:
             return "idle_not_accepting"
         if self._hops:
-            return "idle_partial_input"
+            return "idle_uplink" if any(item.release_time > state.now for item in self._hops) else "idle_partial_input"
         return "idle_uplink" if state.replica.get_upload_backlog_s() > state.upload_s else "idle_no_microbatch"
 
     def add_hop(self, open_hop: OpenHop) -> None:
         self._hops[open_hop] = None
 
-    def reserve_hop(self) -> None:
+    def reserve_hop(self, open_hop: OpenHop) -> None:
         """Hops that arrive faster than this replica serves them lengthen its reported wait, even while it is idle.
 
-        Their gradients return as closely as they came. A long pass's tensors overtake averaging, so hops count against
-        MAX_UPLINK_SHARE of the uplink.
+        Their gradients return as closely as they came. A long pass's tensors overtake averaging and would starve it,
+        so such a hop waits for its share of the uplink.
         """
         state, compute_s = self._state, self._state.statistics.compute_s
         self._compute_time = max(self._compute_time, state.now - compute_s) + compute_s
-        self._uplink_time = max(self._uplink_time, state.now) + state.upload_s / MAX_UPLINK_SHARE
+        if self._config.pipeline.has_long_passes:
+            open_hop.release_time = self._uplink_time - UPLINK_BURST_STEPS * self._config.optimizer.step_interval_s
+        self._uplink_time = max(self._uplink_time, state.now) + state.upload_s / state.hop_share
 
     def remove_hop(self, open_hop: OpenHop) -> None:
         self._hops.pop(open_hop, None)
@@ -84,7 +86,7 @@ class Scheduler:
                 recomputed_count = count if open_hop.is_kept else open_hop.recomputed_count
                 pass_count += 2 - (recomputed_count + len(open_hop.backward.outputs)) / count
         pass_count += 0.5 * self._deferred_job_count / self._slice_count
-        uplink_s = self._uplink_time - self._state.now - self._state.upload_s / MAX_UPLINK_SHARE
+        uplink_s = self._uplink_time - self._state.now - self._state.upload_s / self._state.hop_share
         reserved_s = max(0.0, self._compute_time - self._state.now) + max(0.0, uplink_s)
         return pass_count * self._state.statistics.compute_s / 4 + reserved_s
 
@@ -116,6 +118,9 @@ class Scheduler:
 
     def _find_candidate(self, open_hop: OpenHop) -> Candidate | None:
         forward, backward, count = open_hop.forward, open_hop.backward, self._config.pipeline.sequence_chunk_count
+        if open_hop.release_time > self._state.now:
+            self._state.request_tick(open_hop.release_time)
+            return None
         if open_hop.phase is Phase.FORWARD:
             is_ready = len(forward.outputs) < forward.input_count
             ready_time = forward.ready_time - self._state.service_s  # shorter than a backward pass, so it goes first

@@ -70,6 +70,18 @@ def create_pass_task(swarm):
     return ReceiptTask(1, hop.forward.signed_receipt)
 
 
+def create_old_swarm(directory, monkeypatch, **options):
+    """Return a swarm whose updates have no offset_root, as before 0.6.0."""
+    monkeypatch.setattr("swarmpipe.worker.pipeline.trainer.replace", lambda header, offset_root: header)
+    return Miniature(directory, **options)
+
+
+def test_summed_offset_of_updates_that_have_their_own_is_convicted(tmp_path):
+    (swarm := Miniature(tmp_path)).create_updates()
+    load_summed_offset(swarm, sum_updates(swarm))
+    assert "contradict their updates" in swarm.verify(create_pass_task(swarm)).reason
+
+
 def sum_updates(swarm):
     trainer = swarm.trainers[1]
     payloads = zip(*(update.tiles.chunks for update in trainer.updates), strict=True)
@@ -86,8 +98,8 @@ def load_summed_offset(swarm, chunks):
 
 
 @pytest.mark.parametrize("factor", [-1.0, 1e-6])
-def test_no_search_among_summed_offsets_hides_a_forged_tile(tmp_path, factor):
-    (swarm := Miniature(tmp_path, tile_rows=8)).create_updates()
+def test_no_search_among_summed_offsets_hides_a_forged_tile(tmp_path, monkeypatch, factor):
+    (swarm := create_old_swarm(tmp_path, monkeypatch, tile_rows=8)).create_updates()
     chunks = list(true_chunks := sum_updates(swarm))
     for attempt in itertools.count():
         for index in FORGED_INDICES:
@@ -102,14 +114,14 @@ def test_no_search_among_summed_offsets_hides_a_forged_tile(tmp_path, factor):
 
 def test_summed_offset_is_bounded_in_the_tiles_that_are_not_compared(tmp_path, monkeypatch):
     monkeypatch.setattr("swarmpipe.verification.summed_offsets._draw_tiles", lambda *arguments: [0])
-    (swarm := Miniature(tmp_path)).create_updates()
+    (swarm := create_old_swarm(tmp_path, monkeypatch)).create_updates()
     first, second, *others = sum_updates(swarm)
     load_summed_offset(swarm, [first, scale_tile(swarm, 1, second, 100), *others])
     assert "tile 1 of an offset" in swarm.verify(create_pass_task(swarm)).reason
 
 
-def test_summed_offset_with_stored_admissions_is_checked_from_the_tiles_that_its_signer_kept(tmp_path):
-    swarm = Miniature(tmp_path, tile_rows=16)
+def test_summed_offset_with_stored_admissions_is_checked_from_the_tiles_that_its_signer_kept(tmp_path, monkeypatch):
+    swarm = create_old_swarm(tmp_path, monkeypatch, tile_rows=16)
     swarm.sign_admission = lambda update_id, is_sampled: swarm.signers[0].sign(Admission(update_id, is_sampled))
     swarm.create_updates()
     load_summed_offset(swarm, chunks := sum_updates(swarm))

@@ -44,7 +44,7 @@ async def fetch_offsets(context: TaskContext, manifest: WeightsManifest) -> Offs
         raise ProtocolError(f"{name} include an update of {version=}")
     summed_root = manifest.summed_offset_root
     roots = [summed_root] if summed_root else [header.offset_root for header in headers]
-    if not all(roots) or len(roots) > len(headers):
+    if not all(roots) or (summed_root and (not headers or any(header.offset_root for header in headers))):
         raise ProtocolError(f"{name} contradict their updates")
     offsets = await gather_in_order(context.fetch_tiles(root, config.optimizer.offset_bits) for root in roots)
     if summed_root:

@@ -19,6 +19,7 @@ import numpy as np
 from benchmarks.round_trip import create_settings, summarize_events
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.model.layout import create_layout
+from swarmpipe.planning.requirements import get_activation_size
 from swarmpipe.planning.roofline import StageModel, estimate_run
 from swarmpipe.testbed.projection import describe_scenario
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
@@ -36,14 +37,16 @@ def list_machine_indices(world):
 def run_variant(task):
     arguments, variant, dataset = task
     settings, steps = create_settings(arguments, variant, dataset), []
-    scenario, machine_indices = settings.scenario, {}
+    scenario, machine_indices, hop_sizes = settings.scenario, {}, []
 
     def record_step(entry, records):
         if records:
             machine_indices.update(list_machine_indices(simulation.world))
-            counts = {w.node_id: sum(len(u.batch_ids) for u in w.updates) for record in records for w in record.work}
-            stage_counts = [sum(counts[work.node_id] for work in record.work) for record in records]
-            replicas = (machine.worker.replica for machine in simulation.world.workers if machine.worker)
+            works = [work for record in records for work in record.work]
+            counts = {w.node_id: w.delivered_share * sum(len(u.batch_ids) for u in w.updates) for w in works}
+            stage_counts = [round(sum(counts[work.node_id] for work in record.work)) for record in records]
+            replicas = [machine.worker.replica for machine in simulation.world.workers if machine.worker]
+            hop_sizes[:] = [item.pipeline.state.statistics.hop_upload_bytes for item in replicas if item]
             stages = {replica.context.node_id: replica.context.stage_index for replica in replicas if replica}
             steps.append((simulation.world.scheduler.now * scenario.time_scale, stage_counts, counts, stages))
             if arguments.verbose:
@@ -65,16 +68,18 @@ def run_variant(task):
     for _, _, hop_counts, stages in measured:
         for node_id, stage_index in stages.items():
             machine = swarm.machines[machine_indices[node_id]]
-            limit = step_s * min(models[stage_index].get_hop_rates(machine, step_s).values())
+            limit = step_s * min(models[stage_index].get_hop_limits(machine, step_s).values())
             totals[f"{machine.operation_rate / 1e9:.0f}/{machine.upload_mbps:g}"] += hop_counts.get(node_id, 0), limit
             stage_limits[stage_index] += limit
     hop_count = np.sum([stage_counts for _, stage_counts, _, _ in measured], 0).min()
     goodput = hop_count * config.microbatch_tokens / duration_s
+    nominal_size = 2 * get_activation_size(scenario.create_run_config())
     return {
         "variant": variant,
         "tokens_per_s": round(goodput),
         "share_of_limits": round(hop_count / stage_limits.mean(), 3),
         "plan_over_measured": round(estimate.goodput_tokens_per_s / goodput, 3),
+        "hop_size_ratio": round(np.percentile(hop_sizes, 75) / nominal_size, 2),
         "step_s": round(step_s),
         "planned_step_s": round(estimate.step_interval_s),
         "planned_round_trip_s": round(estimate.round_trip_s),

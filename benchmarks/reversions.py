@@ -189,7 +189,7 @@ REGRESSION_TESTS = {
     "learning_rate": "tests/coordinator/test_lifecycle.py::test_implausible_learning_rate_needs_a_confirmation",
     "hop_prices": "tests/ledger/test_accounting.py::test_price_follows_the_arithmetic_of_a_stage",
     "restore": "tests/ledger/test_payouts.py::test_restore_keeps_the_logged_payouts",
-    "traffic_cap": "tests/cli/test_volunteer_journey.py::test_volunteer_over_a_cap_still_answers_its_open_audits",
+    "traffic_cap": "tests/cli/test_volunteer_journey.py::test_volunteer_over_a_cap_loses_no_credit_of_its_open_audits",
 }
 
 

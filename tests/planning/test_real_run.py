@@ -44,11 +44,10 @@ def test_estimates_of_traffic_memory_and_disk_hold(tmp_path):
     stages = [StageModel(create_layout(config, index), REPLICA_COUNT, SWARM) for index in range(2)]
     batch_count = report["microbatch_latency_s"]["count"]
 
-    hop_bytes = batch_count * sum(stage.hop_bytes for stage in stages)
+    hop_bytes = batch_count * sum(stage.traffic.hop_bytes for stage in stages)
     exchanged_bytes = sum(get_contribution_size(stage.layout) + get_published_size(stage.layout) for stage in stages)
-    total_bytes = sum(
-        batch_count * stage.audited_hop_bytes + step_count * REPLICA_COUNT * stage.step_bytes for stage in stages
-    )
+    step_bytes = REPLICA_COUNT * sum(stage.count_step_bytes(SWARM.main_machine) for stage in stages)
+    total_bytes = batch_count * sum(stage.audited_hop_bytes for stage in stages) + step_count * step_bytes
     sent_hop_bytes = uploads["Forward"] + uploads["Backward"]
     # The entropy coder needs about half of the estimate in these first steps.
     assert 0.4 < sent_hop_bytes / hop_bytes < 1.1

@@ -12,7 +12,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.volunteer.limits import DailyHours, Limits, get_billing_period
 from swarmpipe.volunteer.progress import ProgressDisplay
 from swarmpipe.volunteer.state_files import TrafficMeter
-from swarmpipe.volunteer.suitability import check_traffic
+from swarmpipe.volunteer.suitability import check_work
 from tests.cli.commands import capture_command
 
 NOON = datetime(2027, 1, 31, 12)
@@ -82,13 +82,33 @@ def test_local_time_follows_a_change_of_the_time_zone(monkeypatch):
     assert round((second_time - first_time) / timedelta(hours=1)) == 9
 
 
-def test_doctor_says_what_the_caps_on_upload_and_traffic_allow():
+def describe_work(gflops, upload_mbps, **limits):
     config = create_config({"model": "20b", "stage_count": 24})
-    assert [finding[:2] for finding in check_traffic(config, 2e12, 1.5, 1e12)] == [("fail", "upload")]
-    assert check_traffic(config, 2e12, None, 1e9)[1].level == "fail"
-    upload, traffic = check_traffic(config, 2e12, None, 1e12)
-    assert upload.level == traffic.level == "ok"
-    assert 20 < float(re.search(r"allows (\S+) hours a month", traffic.text)[1]) < 100
+    findings = check_work(config, 1e9 * gflops, upload_mbps, Limits(**limits))
+    return {finding.subject: f"{finding.level}: {finding.text}" for finding in findings}
+
+
+def read_credit(findings):
+    return int(re.match(r"ok: about (\S+) a day", findings["credit"])[1].replace(",", ""))
+
+
+def test_doctor_says_what_the_caps_on_upload_and_traffic_allow():
+    assert [text[:4] for text in describe_work(2000, 1.5).values()] == ["fail"]
+    assert describe_work(2000, None, monthly_traffic_bytes=1e9)["traffic"].startswith("fail")
+    capped = describe_work(2000, None, monthly_traffic_bytes=1e12)
+    assert all(text.startswith("ok") for text in capped.values()) and "--monthly-traffic-gb" in capped["credit"]
+    monthly_gb, hours = map(float, re.search(r"about (\S+) GB a month .* in (\S+) hours", capped["traffic"]).groups())
+    assert 20 < hours < 100 and 850 < monthly_gb < 1000
+
+
+def test_doctor_accepts_a_thin_uplink_and_names_the_limit():
+    thin, slow, fast = describe_work(2000, 10), describe_work(800, 40), describe_work(25_000, 100)
+    assert all(text.startswith("ok") for text in thin.values())
+    assert "the uplink" in thin["credit"] and "speed" in slow["credit"] and "the uplink" in fast["credit"]
+    assert read_credit(slow) == pytest.approx(86_400 / 14, rel=0.25)  # a hop takes about 14 s
+    assert 0 < read_credit(thin) < read_credit(slow) < read_credit(fast) / 5
+    part_time = describe_work(800, 40, hours=DailyHours.parse("22-4"))
+    assert read_credit(part_time) == pytest.approx(read_credit(slow) / 4, abs=1)
 
 
 def test_blocked_output_does_not_block_the_caller(monkeypatch):

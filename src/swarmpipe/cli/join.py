@@ -284,7 +284,7 @@ def run_doctor(arguments: argparse.Namespace) -> None:
         Finding,
         check_resources,
         check_speed,
-        check_traffic,
+        check_work,
         measure_operation_rate,
         probe_run,
     )
@@ -305,7 +305,7 @@ def run_doctor(arguments: argparse.Namespace) -> None:
         thread_count = get_thread_count(arguments)
         operation_rate = measure_operation_rate(config, thread_count, arguments.device)
         findings.append(check_speed(config, operation_rate, thread_count, arguments.device))
-        findings += check_traffic(config, operation_rate, arguments.upload_mbps, limits.monthly_traffic_bytes)
+        findings += check_work(config, operation_rate, arguments.upload_mbps, limits)
     print(format_table(findings, "<<<"), flush=True)
     if subjects := [finding.subject for finding in findings if finding.level == "fail"]:
         raise UserError(f"this machine cannot join; failed checks: {', '.join(subjects)}")

@@ -14,8 +14,8 @@ from swarmpipe.planning.roofline import (
     Swarm,
     estimate_hop_overhead_s,
     estimate_step_overhead_s,
-    get_screen_share,
 )
+from swarmpipe.planning.traffic import get_screen_share
 from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.runtime.errors import UserError
 

@@ -2,10 +2,8 @@
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.dashboard.status import MachineCosts
-from swarmpipe.model.layout import get_published_size, get_quantized_size
 from swarmpipe.planning.reference_stage import REFERENCE_STAGE
 from swarmpipe.planning.report import SECONDS_PER_MONTH, estimate_worker_requirements
-from swarmpipe.planning.requirements import list_distinct_layouts
 from swarmpipe.planning.roofline import Machine, Swarm, estimate_run
 
 UPLOAD_MBPS = 40.0
@@ -16,17 +14,11 @@ def estimate_machine_costs(config: RunConfig) -> MachineCosts:
     machine = Machine(operation_rate=REFERENCE_STAGE.operation_rate, upload_mbps=UPLOAD_MBPS, rtt_s=0.125)
     replica_counts = [4000 // config.model.stage_count] * config.model.stage_count
     estimate = estimate_run(config, Swarm(replica_counts=replica_counts, machines=[machine], churn_per_hour=0.15))
-    step_bytes = max(
-        4 * layout.parameter_count / config.membership.snapshot_steps
-        + get_published_size(layout)
-        + config.optimizer.local_steps * get_quantized_size(layout, config.optimizer.update_bits)
-        for layout in list_distinct_layouts(config)
-    )
     needs = estimate_worker_requirements(config)
     return MachineCosts(
         upload_mbps=UPLOAD_MBPS,
-        monthly_traffic_bytes=2 * (estimate.hop_upload_rate + estimate.step_upload_rate) * SECONDS_PER_MONTH,
-        daily_write_bytes=(step_bytes / estimate.step_interval_s + estimate.hop_upload_rate) * 86_400,
+        monthly_traffic_bytes=estimate.machines[0].traffic_rate * SECONDS_PER_MONTH,
+        daily_write_bytes=estimate.machines[0].write_rate * 86_400,
         memory_bytes=needs.memory_bytes,
         disk_bytes=needs.disk_bytes,
     )

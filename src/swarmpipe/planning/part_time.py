@@ -1,7 +1,8 @@
 """The swarm that is online when volunteers work only some hours a day, or have a monthly traffic cap."""
 
-import bisect
 import math
+import statistics
+from collections.abc import Sequence
 from dataclasses import replace
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
@@ -15,6 +16,7 @@ DRAIN_TRAFFIC_FRACTION = 0.95
 # Beyond the day's allowance, a session continues until its initial download is this share of its traffic.
 MAX_JOIN_TRAFFIC_FRACTION = 0.05
 DAYS_PER_MONTH = 30
+MAX_ITERATION_COUNT, HOURS_TOLERANCE = 12, 0.01
 
 
 def estimate_join_bytes(config: RunConfig) -> float:
@@ -28,37 +30,43 @@ def estimate_daily_hours(config: RunConfig, monthly_bytes: float, hourly_bytes: 
     return min(24.0, max(0.0, work_bytes) / hourly_bytes / DAYS_PER_MONTH)
 
 
-def create_online_swarm(config: RunConfig, swarm: Swarm, hours_per_day: float, monthly_bytes: float | None) -> Swarm:
-    """Return the part of swarm that works at one time, if its sessions are spread evenly over the day and the month."""
+def create_online_swarm(config: RunConfig, swarm: Swarm) -> tuple[Swarm, list[float]]:
+    """Return the part of swarm that works at one time, and the mean hours a day of each of its machines.
 
-    def select_workers(daily_hours: float, session_hours: float) -> Swarm:
-        online = swarm.resize_stages([max(1, round(count * daily_hours / 24)) for count in swarm.replica_counts])
-        return replace(online, sessions_per_hour=1 / session_hours, online_fraction=daily_hours / 24)
+    Sessions are spread evenly over the day and the month. Capped machines move more bytes an hour when fewer of them
+    are online, so their hours fall until they fit.
+    """
+    daily_hours = [machine.hours_per_day for machine in swarm.machines]
+    session_hours = [hours if hours < 24 else math.inf for hours in daily_hours]
+    for _ in range(MAX_ITERATION_COUNT):
+        online = _select_online(swarm, daily_hours, session_hours)
+        if not any(machine.monthly_bytes for machine in swarm.machines):
+            break
+        previous_hours, estimates = daily_hours.copy(), estimate_run(config, online).machines
+        for index, machine in enumerate(swarm.machines):
+            hourly_bytes = 3600 * estimates[index].traffic_rate
+            hours = estimate_daily_hours(config, machine.monthly_bytes, hourly_bytes) if machine.monthly_bytes else 24
+            if hours < daily_hours[index]:
+                min_hours = estimate_join_bytes(config) / MAX_JOIN_TRAFFIC_FRACTION / hourly_bytes
+                daily_hours[index], session_hours[index] = hours, min(machine.hours_per_day, max(hours, min_hours))
+        if all(new >= (1 - HOURS_TOLERANCE) * old for new, old in zip(daily_hours, previous_hours, strict=True)):
+            break
+    return _select_online(swarm, daily_hours, session_hours), daily_hours
 
-    def estimate_hourly_bytes(online: Swarm) -> float:
-        estimate = estimate_run(config, online)
-        return 2 * 3600 * (estimate.hop_upload_rate + estimate.step_upload_rate)
 
-    online = select_workers(hours_per_day, hours_per_day if hours_per_day < 24 else math.inf)
-    if monthly_bytes is not None:
-        hourly_bytes = estimate_hourly_bytes(online)
-        min_session_hours = estimate_join_bytes(config) / MAX_JOIN_TRAFFIC_FRACTION / hourly_bytes
-
-        def select_capped_workers(minute_count: int) -> Swarm:
-            return select_workers(minute_count / 60, min(hours_per_day, max(minute_count / 60, min_session_hours)))
-
-        def exceeds_cap(minute_count: int) -> bool:
-            """A worker's traffic an hour depends on how many others are online."""
-            hourly_bytes = estimate_hourly_bytes(select_capped_workers(minute_count))
-            return minute_count / 60 > estimate_daily_hours(config, monthly_bytes, hourly_bytes)
-
-        if estimate_daily_hours(config, monthly_bytes, hourly_bytes) < hours_per_day:
-            minute_counts = range(1, int(60 * hours_per_day))
-            online = select_capped_workers(bisect.bisect_left(minute_counts, True, key=exceeds_cap))
-    daily_hours = 24 * online.online_fraction
-    if (replica_count := round(min(swarm.replica_counts) * daily_hours / 24)) < MIN_HOLDER_COUNT:
+def _select_online(swarm: Swarm, daily_hours: Sequence[float], session_hours: Sequence[float]) -> Swarm:
+    weights = [machine.fraction * hours / 24 for machine, hours in zip(swarm.machines, daily_hours, strict=True)]
+    online_fraction = sum(weights) / sum(machine.fraction for machine in swarm.machines)
+    replica_counts = [round(count * online_fraction) for count in swarm.replica_counts]
+    if min(replica_counts) < MIN_HOLDER_COUNT:
         raise UserError(
-            f"{sum(swarm.replica_counts):,} workers at {daily_hours:.3g} hours a day leave {replica_count} "
-            f"online in a stage, below the {MIN_HOLDER_COUNT} copies that a step needs"
+            f"{sum(swarm.replica_counts):,} workers at {24 * online_fraction:.3g} hours a day leave "
+            f"{min(replica_counts)} online in a stage, below the {MIN_HOLDER_COUNT} copies that a step needs"
         )
-    return online
+    machines = zip(swarm.machines, weights, strict=True)
+    return replace(
+        swarm.resize_stages(replica_counts),
+        machines=[replace(machine, fraction=weight / sum(weights)) for machine, weight in machines],
+        sessions_per_hour=statistics.fmean([1 / hours for hours in session_hours], weights),
+        online_fraction=online_fraction,
+    )

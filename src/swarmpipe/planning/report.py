@@ -80,6 +80,9 @@ def _describe_swarm(
         update_rate * UPDATE_RECORD_BYTES + hop_rate * HOP_RECORD_BYTES + tile_count * TILE_RECORD_BYTES / interval_s
     )
     machines, step_count = swarm.machines, round(token_count / goodput / interval_s) if goodput else 0
+    pairs = list(zip(machines, estimate.machines, strict=True))
+    traffic_rate = sum(machine.fraction * own.traffic_rate for machine, own in pairs)
+    write_rate = sum(machine.fraction * own.write_rate for machine, own in pairs)
     lab = estimate_lab_requirements(config, swarm, step_count, interval_s)
     return {
         "Assumptions": "",
@@ -115,7 +118,8 @@ def _describe_swarm(
         "  hours a day": f"{24 * swarm.online_fraction:.3g}",
         "  upload for hops": _format_rate(estimate.hop_upload_rate),
         "  upload for steps, audits, joins": _format_rate(estimate.step_upload_rate),
-        "  up and down, a month": format_bytes(2 * upload_rate * swarm.online_fraction * SECONDS_PER_MONTH),
+        "  up and down, a month": format_bytes(traffic_rate * swarm.online_fraction * SECONDS_PER_MONTH),
+        "  disk writes a day": format_bytes(write_rate * swarm.online_fraction * 86400),
         "The lab supplies": "",
         "  coordinator messages a second": f"{worker_count + update_rate + 2 * batch_rate:,.0f}",
         "  coordinator upload of tokens": _format_rate(goodput * int(get_token_dtype(config)[-1])),

@@ -72,6 +72,8 @@ def create_plan(scenario: Scenario, machine_count: int = 1) -> Plan:
         )
     if machine_count > 1 and any(event.phase for event in scenario.events):
         raise UserError("events.phase holds a process of the launcher's machine, so it needs machine_count=1")
+    if any(profile.hours_per_day < 24 or profile.monthly_traffic_gb for profile in scenario.profiles):
+        raise UserError("only `plan` reads profiles.hours_per_day and monthly_traffic_gb; use swarm.churn_per_hour")
     replica_counts = scenario.get_replica_counts()
     if referee_count > len(REFEREE_IDS):
         raise UserError(f"referee_count={referee_count} must be at most {len(REFEREE_IDS)}")

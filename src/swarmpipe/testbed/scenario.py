@@ -120,6 +120,8 @@ class Profile(Table, frozen=True, kw_only=True):
     rtt_ms: tuple[NonNegative, NonNegative] = (50.0, 200.0)
     slowdown: Annotated[float, Meta(ge=1, le=1000)] = 1.0
     gflops: Positive | None = None  # of the passes, for `plan` and in an emulation, where it replaces hop_s
+    hours_per_day: Annotated[float, Meta(gt=0, le=24)] = 24.0  # only for `plan`, like the next
+    monthly_traffic_gb: Positive | None = None
     kernels: Kernels = "native"
 
     def __post_init__(self) -> None:
@@ -254,6 +256,11 @@ def _expand_cheaters(scenario: Scenario) -> Iterator[CheaterGroup]:
             yield group
 
 
+def validate_fractions(profiles: list[Profile]) -> None:
+    if abs((total := sum(profile.fraction for profile in profiles)) - 1) > 0.011:
+        raise ValueError(f"the values of profiles.fraction sum to {total:g}; expected 1")
+
+
 def _validate_relations(scenario: Scenario) -> None:
     if "model" not in scenario.run:
         raise ValueError("run.model is required")
@@ -270,8 +277,7 @@ def _validate_relations(scenario: Scenario) -> None:
         raise ValueError(f"swarm.replicas_per_stage and swarm.churn_per_hour give more than {MAX_WORKER_COUNT} workers")
     if (start_count := scenario.create_run_config().membership.start_worker_count) > sum(counts):
         raise ValueError(f"run.start_worker_count={start_count} exceeds the {sum(counts)} initial workers")
-    if abs((total := sum(profile.fraction for profile in scenario.profiles)) - 1) > 0.011:
-        raise ValueError(f"the values of profiles.fraction sum to {total:g}; expected 1")
+    validate_fractions(scenario.profiles)
     if scenario.emulation and not swarm.shape_links:
         raise ValueError("the emulation table needs swarm.shape_links=true")
     for index, group in enumerate(scenario.cheaters):

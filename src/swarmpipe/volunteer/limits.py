@@ -31,6 +31,10 @@ class DailyHours:
                 return cls(start, end)
         raise UserError(f"hours={text!r} is not a range of two different 24-hour times, such as 22:00-07:30")
 
+    @property
+    def duration_hours(self) -> float:
+        return ((self.end_minute - self.start_minute) % _MINUTES_PER_DAY or _MINUTES_PER_DAY) / 60
+
     def contains(self, time: datetime) -> bool:
         minute = 60 * time.hour + time.minute
         if self.start_minute < self.end_minute:

@@ -2,11 +2,11 @@
 
 import asyncio
 import contextlib
-import math
 import platform
 import shutil
 import tempfile
 import time
+from dataclasses import replace
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -22,13 +22,15 @@ from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import StageExecutor, configure_process
 from swarmpipe.native.kernels import list_instruction_sets
 from swarmpipe.operations.messages import DescribeRun, RunOffer
+from swarmpipe.planning.fleet_report import estimate_daily_credit, estimate_monthly_bytes
 from swarmpipe.planning.part_time import DAYS_PER_MONTH, estimate_daily_hours, estimate_join_bytes
+from swarmpipe.planning.reference_stage import REFERENCE_STAGE
 from swarmpipe.planning.requirements import (
     count_hop_operations,
     estimate_requirements,
     list_distinct_layouts,
 )
-from swarmpipe.planning.roofline import Estimate, Machine, Swarm, estimate_run
+from swarmpipe.planning.roofline import Machine, Swarm, estimate_run
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite
 from swarmpipe.protocol.session_messages import JoinRequest
@@ -46,6 +48,7 @@ from swarmpipe.worker.settings import WorkerSettings
 
 OFFER_TIMEOUT_S = 8.0
 TYPICAL_REPLICA_COUNT, TYPICAL_UPLOAD_MBPS = 100, 40.0  # of the other volunteers, which set the step interval
+LIMIT_NAMES = {"compute": "this machine's speed", "upload": "the uplink", "hops an update": "the hops of one update"}
 BENCHMARK_DURATION_S = 0.5
 # The smallest stage with a large one's FLOP/s. The medium preset's matrices are too small to divide among threads.
 BENCHMARK_SHAPE = {"width": 2048, "feed_forward_width": 5632, "sequence_length": 1024, "blocks_per_stage": 1}
@@ -143,33 +146,34 @@ def check_speed(config: RunConfig, rate: float, thread_count: int, device: str) 
     return Finding("ok", "speed", text)
 
 
-def check_traffic(
-    config: RunConfig, operation_rate: float, upload_mbps: float | None, monthly_bytes: float | None
-) -> list[Finding]:
-    """Project a swarm of machines like this one, and say what the caps on upload and traffic allow."""
+def check_work(config: RunConfig, operation_rate: float, upload_mbps: float | None, limits: Limits) -> list[Finding]:
+    """Project this machine in a typical swarm: what limits it, its traffic and its credit."""
+    own = Machine(
+        fraction=0.0, operation_rate=operation_rate, upload_mbps=upload_mbps or TYPICAL_UPLOAD_MBPS, rtt_s=0.1
+    )
+    typical_rate = min(operation_rate, REFERENCE_STAGE.operation_rate)
+    typical = replace(own, fraction=1.0, operation_rate=typical_rate, upload_mbps=TYPICAL_UPLOAD_MBPS)
+    replica_counts = [TYPICAL_REPLICA_COUNT] * config.model.stage_count
+    estimate = estimate_run(config, Swarm(replica_counts=replica_counts, machines=[own, typical], churn_per_hour=0))
+    machine = estimate.machines[0]
+    step_mbps, hop_mbps = (rate / 125_000 for rate in (machine.step_upload_rate, machine.hop_upload_rate))
+    text = f"rounds and audits take about {step_mbps:.1f} of {own.upload_mbps:g} Mbps"
+    if not machine.hop_rate and machine.limit == "upload":
+        return [Finding("fail", "upload", f"{text}, which leaves none for hops, and only those earn credit")]
+    text += f", and hops {hop_mbps:.1f}" + ("" if upload_mbps else "; give your own rate as --upload-mbps")
+    findings = [Finding("ok", "upload", text)]
 
-    def estimate_swarm(rate_mbps: float) -> Estimate:
-        machine = Machine(operation_rate=operation_rate, upload_mbps=rate_mbps, rtt_s=0.1)
-        replica_counts = [TYPICAL_REPLICA_COUNT] * config.model.stage_count
-        return estimate_run(config, Swarm(replica_counts=replica_counts, machines=[machine], churn_per_hour=0))
-
-    typical = estimate_swarm(TYPICAL_UPLOAD_MBPS)
-    step_mbps, hop_mbps = (rate / 125_000 for rate in (typical.step_upload_rate, typical.hop_upload_rate))
-    used_mbps = min(step_mbps + hop_mbps, upload_mbps or math.inf)
-    text = f"averaging and audits take about {step_mbps:.1f} Mbps, and hops at full speed {hop_mbps:.1f} more"
-    if used_mbps <= step_mbps:
-        return [Finding("fail", "upload", f"{text}; {used_mbps:.1f} Mbps leave none for hops, which earn the credit")]
-    if is_limited := used_mbps == upload_mbps:
-        text += f"; --upload-mbps {upload_mbps:g} allows {(used_mbps - step_mbps) / hop_mbps:.0%} of that speed"
-    findings = [Finding("warn" if is_limited else "ok", "upload", text)]
-    hourly_bytes = 2 * 3600 * 125_000 * used_mbps
-    join_bytes = estimate_join_bytes(config)
-    text = f"about {format_bytes(hourly_bytes)} an hour in both directions, and {format_bytes(join_bytes)} a start"
-    if monthly_bytes is None:
-        return [*findings, Finding("ok", "traffic", text)]
-    daily_hours = estimate_daily_hours(config, monthly_bytes, hourly_bytes)
-    text += f"; --monthly-traffic-gb allows {DAYS_PER_MONTH * daily_hours:.3g} hours a month, {daily_hours:.1f} a day"
-    return [*findings, Finding("ok" if daily_hours else "fail", "traffic", text)]
+    hours, limit = limits.hours.duration_hours if limits.hours else 24.0, LIMIT_NAMES[machine.limit]
+    if limits.monthly_traffic_bytes is not None:
+        capped_hours = estimate_daily_hours(config, limits.monthly_traffic_bytes, 3600 * machine.traffic_rate)
+        hours, limit = min((hours, limit), (capped_hours, "--monthly-traffic-gb"), key=lambda item: item[0])
+    text = (
+        f"about {format_bytes(estimate_monthly_bytes(estimate, 0, hours))} a month in both directions, in "
+        f"{DAYS_PER_MONTH * hours:.3g} hours, and {format_bytes(estimate_join_bytes(config))} a start"
+    )
+    findings.append(Finding("ok" if hours else "fail", "traffic", text))
+    text = f"about {estimate_daily_credit(config, estimate, 0, hours):,.0f} a day in a full swarm, limited by {limit}"
+    return [*findings, Finding("ok", "credit", text)]
 
 
 def measure_operation_rate(config: RunConfig, thread_count: int, device: str) -> float:

@@ -15,11 +15,11 @@ MB that a replica of a middle stage uploads in one step (computed from the forma
 
 | Replicas | 3 | 6 | 20 | 167 |
 |---|---|---|---|---|
-| Averaging | 179 | 224 | 255 | 268 |
-| The check in 0.5.0, without its backups | 706 | 461 | 290 | 226 |
-| Only with auditors that keep their tiles | 246 | 248 | 253 | 226 |
-| Only with sketches | 706 | 396 | 122 | 18 |
-| Both, and without the auditor's own input | 173 | 183 | 85 | 18 |
+| Averaging | 180 | 225 | 256 | 268 |
+| The check in 0.5.0, without its backups | 705 | 461 | 290 | 226 |
+| Only with auditors that keep their tiles | 250 | 248 | 242 | 226 |
+| Only with sketches | 705 | 396 | 122 | 19 |
+| Both, and without the auditor's own input | 177 | 183 | 73 | 19 |
 
 ## The state: a tile keeps its auditor
 
@@ -30,14 +30,14 @@ But the aggregator then knows its auditor, and 0.25% of all pairs collude. Optio
 |---|---|
 | A new secret auditor in every step | 490 MB a step at 3 replicas |
 | The old auditor sends the state ahead of time | The same bytes, and the uplink is the limit. A colluding old auditor also reveals the new one |
-| Every replica keeps every state, and gets every contribution | 2.07 (n - 1) bits: 432 MB at 3 replicas against 352, and worse from there |
+| Every replica keeps every state, and gets every contribution | 2.07 (n - 1) bits: 434 MB at 3 replicas against 357, and worse from there |
 | Every replica keeps every state, and aggregators publish sums | A sum needs at least 4 bits where an update has 0.5, and joiners and referees need the states |
 | Two standing auditors, of which a secret one checks | Both need the inputs to keep their states |
 | A standing auditor and only the routine samples | A pair could save all its tiles, a sixth of the stage, before a sample finds one |
 | **A standing auditor, and a new one for a secret share of the tiles** | Chosen |
 
-One failed tile omits all tiles of its aggregator. If a share r is redrawn, a pair that forges k tiles therefore saves them with probability about (1 - r)^k,
-and saves about 1 / r tiles in its life: 8 of 960 at 6 replicas. r spends an eighth of the averaging bytes, which was the budget of the required backups.
+One failed tile omits all tiles of its aggregator. If a share r is redrawn, a pair that forges k tiles therefore saves them with probability about (1 - r)^k.
+When a forged tile is redrawn, the forger can withhold it, and is then suspended and checked on one redrawn tile. The routine samples end the rest, after about 50 tiles of 960. r spends an eighth of the averaging bytes, which was the budget of the required backups.
 
 The first idea was to redraw each tile independently. An emulated stage has only 7 tiles, so some stage of 24 would then move a whole replica's states in every step.
 Sharing one random number between the stages would have put those moves in the same steps, but a partner that is audited first would reveal it.

@@ -8,7 +8,7 @@ from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.session_messages import TilesMissing
 from swarmpipe.runlog.entries import CheckOpened
 from swarmpipe.runtime.errors import ProtocolError
-from tests.coordinator.scripted_stage import ScriptedMember, ScriptedStage
+from tests.coordinator.scripted_stage import TICK_S, ScriptedMember, ScriptedStage
 
 SUBJECT_ID = 100
 
@@ -236,3 +236,14 @@ def test_check_of_an_omitted_tile_has_its_proof(sketched_stage):
     sketched_stage.prepare_record()
     (check,) = sketched_stage.supervisor.audits._log.checks.values()
     assert check.task.proof.signer_id == SUBJECT_ID
+
+
+@pytest.mark.parametrize("silent_method", ["handle_seed", "handle_assignment"])
+def test_one_silent_node_delays_a_long_round_by_a_few_median_attempts(sketched_stage, silent_method):
+    stage = sketched_stage
+    pass_referee_replays(stage)
+    setattr(stage.members[SUBJECT_ID], silent_method, lambda message: None)
+    while not stage.supervisor.round:
+        assert stage.prepare_record(timeout_s=TICK_S) is None
+    stage.supervisor.round.phase_times["proven_s"] = 60.0
+    assert stage.prepare_record(timeout_s=2.5)

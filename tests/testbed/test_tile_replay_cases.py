@@ -2,6 +2,9 @@
 
 import pytest
 
+from swarmpipe.testbed.simulation.environment import replace_environment
+from swarmpipe.verification.evidence import replay_evidence
+from tests.testbed.test_stored_evidence import write_evidence
 from tests.testbed.trust_cases import start_case
 
 RARE_SAMPLES = {"audit_rate": 1e-6, "probation_audit_rate": 1e-6}
@@ -26,6 +29,9 @@ def test_forged_tile_is_never_saved(tmp_path, strategy, run):
         assert case.list_events("cheated") and bool(case.world.network.message_counts["TilesProven"]) == bool(run)
     assert {tile.aggregator_id for tile in tiles}.isdisjoint(case.list_cheater_ids())
     assert list(case.state.flags) == case.list_cheater_ids() and tiles[-1].aggregator_id
+    path = write_evidence(tmp_path, *case.state.flags.values())
+    with replace_environment(case.world):  # It has the simulator's signatures.
+        assert replay_evidence(path).is_confirmed
 
 
 @pytest.mark.parametrize("step_count", [1, 5])

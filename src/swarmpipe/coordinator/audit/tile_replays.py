@@ -5,6 +5,7 @@ gets a seed for its statements, and auditors only once it has committed to its p
 """
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -39,6 +40,8 @@ from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import is_planned, read_proof
 
 MIN_OUTLIER_COUNT = 2  # of replays
+OUTLIER_RATIO = 2  # of an overdue attempt or proof to the median one
+OPENED_SHARE = 1 / 3  # of its inputs; a proof may wait for missing sketches as long as their upload takes
 REFEREE_GRACE_S = 3 * GRACE_S  # A slow attempt costs less than an omitted tile.
 
 
@@ -128,6 +131,8 @@ class Replay(Check):
     def handle_event(self, event: Event, verifier_id: int, verdict: Verdict, is_closed: bool) -> None:
         offenses, first_id = self._replays.stage.offenses, self.first_peer_id
         self.cancel_peer()
+        if event == "peer_passed":
+            self._replays.pass_durations.append(self._replays.stage.now - self.start_s)
         if self.state in PAUSING_STATES:
             self._replays.report_omission(self.node_id)
         elif is_closed and first_id in self._replays.replicas:  # Either party can make the peer's attempt late.
@@ -168,6 +173,8 @@ class TileReplays:
         self.auditor_ids: dict[int, int] = {}  # By tile index, this replica has passed the tile.
         self.unserved_ids: set[int] = set()  # the aggregators whose omitted tiles no replay has failed
         self.proofs: dict[Signed, Signed] = {}  # by statement
+        self.pass_durations: list[float] = []  # of the peers' attempts, in seconds
+        self._proof_durations: list[float] = []
         self._challenges: dict[int, Challenge] = {}  # the unanswered ones, by aggregator id
         self._replays: dict[int, list[Replay]] = {}  # by aggregator id
         self._omitted_ids: set[int] = set()
@@ -207,7 +214,7 @@ class TileReplays:
         tile_indices = [signed.read(AggregateStatement).tile_index for signed in challenge.statements]
         if message.false_sketch and self.is_contribution(message.false_sketch, tile_indices):
             self.log.open_check(Origin(ContributionTask(self.stage.stage_index, message.false_sketch)))
-        del self._challenges[node_id]
+        self._proof_durations.append(self.stage.now - self._challenges.pop(node_id).start_s)
         self.proofs.update(zip(challenge.statements, message.proofs, strict=True))
         self._assign_auditors(self.replicas[node_id], challenge.statements)
         return list(challenge.statements)
@@ -245,8 +252,8 @@ class TileReplays:
     ) -> set[int]:
         """End the attempts that delay the save, and return the aggregators whose tiles are omitted.
 
-        round_s is the round's duration without replays, which move and compute about as much. An attempt gets that
-        long while most replays have passed, and otherwise the schedule's timeout. A peer must be one of connected.
+        round_s is the round's duration without replays, which move and compute about as much. An attempt gets at most
+        that long while most replays have passed, and otherwise the schedule's timeout. A peer must be one of connected.
         """
         stage, timeout_s = self.stage, self.plan.schedule.timeout_s
         replays = [replay for node_id in sorted(aggregator_ids) for replay in self._replays[node_id]]
@@ -262,9 +269,13 @@ class TileReplays:
         # No single aggregator is worth a longer wait than a repetition of the round.
         is_dispensable = len(subject_ids) == 1 or 2 * pending_count <= stage.layout.parameter_count
         connected_ids = {member.node_id for member in connected}
-        for node_id in sorted(unproven_ids):  # An aggregator waits for sketches no longer than for its inputs.
-            elapsed_s = stage.now - self._challenges[node_id].start_s - GRACE_S
-            if node_id not in self.replicas or elapsed_s >= (round_s if are_few else timeout_s):
+        pass_s = proof_s = timeout_s
+        if are_few:
+            opening_s = OPENED_SHARE * self.plan.schedule.contribution_s
+            pass_s = min(round_s, _get_outlier_s(self.pass_durations))
+            proof_s = min(round_s, _get_outlier_s(self._proof_durations) + opening_s)
+        for node_id in sorted(unproven_ids):
+            if node_id not in self.replicas or stage.now >= self._challenges[node_id].start_s + GRACE_S + proof_s:
                 self.report_omission(node_id)
         for replay in pending:
             elapsed_s = stage.now - replay.start_s - replay.transfer_s
@@ -273,7 +284,7 @@ class TileReplays:
             elif replay.node_id in self._omitted_ids:
                 continue
             elif replay.state == "with_peer":
-                if elapsed_s >= (round_s if are_few else timeout_s) or replay.verifier_id not in connected_ids:
+                if elapsed_s >= pass_s or replay.verifier_id not in connected_ids:
                     self.table.expire_attempt(replay)
                     self.table.start_attempts(replay.node_id)
             elif are_few and is_dispensable and (replay.failure_count or elapsed_s >= round_s + REFEREE_GRACE_S):
@@ -291,7 +302,8 @@ class TileReplays:
             for replay in replays:
                 replay.cancel_peer()
                 self.table.remove_check(replay)
-            replay = max(replays, key=lambda item: (item.state in PAUSING_STATES, self.stage.random.random()))
+            self.stage.random.shuffle(replays)  # A forger withholds from a new auditor, since it knows the others.
+            replay = max(replays, key=lambda item: (item.state in PAUSING_STATES, not item.has_fixed_peer))
             self.open_tile_check(self.stage.random.choice(list(replay.statements.values())), replay.state)
             if replay.state != "disputed":
                 self.unserved_ids.add(aggregator_id)
@@ -302,3 +314,7 @@ class TileReplays:
         self.log.open_check(
             Origin(TileTask(self.stage.stage_index, signed, admitted, proof=self.proofs.get(signed))), state
         )
+
+
+def _get_outlier_s(durations: Sequence[float]) -> float:
+    return OUTLIER_RATIO * (statistics.median(durations or [math.inf]) + GRACE_S)

@@ -69,9 +69,15 @@ class Prover:
         self._sketches = {item.tile.index: {} for item in tiles}
         await self._collect_sketches({term.statement.signer_id for item in tiles for term in item.inputs}, seed)
         proofs, evidence_ids, false_sketches = [], [], []
-        for item in tiles:
-            arguments = item, seed, self._sketches.pop(item.tile.index)
-            entries, false_entries = await context.compute.run_beside("averaging", self._select_entries, *arguments)
+        selections = await asyncio.gather(
+            *(
+                context.compute.run_beside(
+                    "averaging", self._select_entries, item, seed, self._sketches.pop(item.tile.index)
+                )
+                for item in tiles
+            )
+        )
+        for item, (entries, false_entries) in zip(tiles, selections, strict=True):
             opened = [b"" if signed else encode(term) for signed, term in zip(entries, item.inputs, strict=True)]
             sketches_blob = Blob([encode(entries)])
             blobs = [Blob(opened, item.inputs_blob.digests), item.state, sketches_blob, *item.other_blobs]

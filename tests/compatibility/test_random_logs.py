@@ -3,10 +3,12 @@
 import contextlib
 import json
 
+import msgspec
 import pytest
 
 from swarmpipe.operations.upgrade import converter
 from swarmpipe.operations.upgrade.balance import Balance
+from swarmpipe.operations.upgrade.source_log import SourceLog
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
 from swarmpipe.runtime.errors import UserError
@@ -54,6 +56,23 @@ def test_data_position_rate_invites_and_keys_are_unchanged(stored, tmp_path, ind
         "referee_ids": [contact.node_id for contact in state.added_referees],
         "flagged_ids": sorted(state.flags),
     }
+
+
+def test_run_that_allowed_inexact_work_continues_in_bf16(stored, tmp_path, monkeypatch):
+    directory, iterate_entries = stored["upgraded"] / "log-0", SourceLog.iterate_entries
+    expected, changed_types = convert_log(directory / "coordinator-0", tmp_path / "exact"), set()
+
+    def iterate_inexact_entries(source):
+        for fields in map(msgspec.msgpack.decode, iterate_entries(source)):
+            if key := {"RunCreated": "config", "SettingsChanged": "values"}.get(fields["type"]):
+                fields[key] |= {"arithmetic": "inexact", "inexact_accounts": ["*"]}
+                changed_types.add(fields["type"])
+            yield encode(fields)
+
+    monkeypatch.setattr(SourceLog, "iterate_entries", iterate_inexact_entries)
+    actual = convert_log(directory / "coordinator-0", tmp_path / "inexact")
+    assert len(changed_types) == 2 and actual.config == expected.config.replace_values(arithmetic="bf16")
+    assert_same_exports(tmp_path / "inexact", read_exports(directory))
 
 
 def test_transfers_are_split_at_the_size_limit_of_an_entry(stored, tmp_path, monkeypatch):

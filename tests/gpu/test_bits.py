@@ -31,6 +31,7 @@ STAGES = {  # run keys, sequence count, token count, chunk count
     "narrow_heads": ({"width": 48, "head_width": 6, "feed_forward_width": 16}, 2, 33, 1),
     "one_token": ({}, 3, 1, 1),
     "experts": (EXPERTS, 2, 64, 2),
+    "busy_experts": (EXPERTS, 1, 160, 1),
 }
 INPUTS = {
     "normal": lambda values: values,
@@ -179,10 +180,11 @@ def test_layers(device, shape, kind):
 @pytest.mark.parametrize(
     ("arithmetic", "stage", "kind"),
     [
-        *((arithmetic, stage, "normal") for arithmetic in ARITHMETICS for stage in STAGES),
+        *((arithmetic, stage, "normal") for arithmetic in ARITHMETICS for stage in list(STAGES)[:-1]),
         *(("int8", "grouped", kind) for kind in list(INPUTS)[1:]),
         *((arithmetic, "two_sequences", "all_scales") for arithmetic in ARITHMETICS[1:]),
         ("int8", "experts", "all_scales"),
+        ("int8", "busy_experts", "zero"),  # Every token takes the first experts, which then have two tiles of rows.
     ],
 )
 def test_two_hops(device, arithmetic, stage, kind):

@@ -1,12 +1,19 @@
 """Audits of work that declares an exact arithmetic."""
 
+import asyncio
+
 import msgspec
 import pytest
 
+from swarmpipe.config.run import RunConfig
 from swarmpipe.native.kernels import INSTRUCTION_SETS, SETTINGS
-from swarmpipe.protocol.audit_messages import ReceiptTask
-from tests.verification.miniature import Miniature
-from tests.verification.test_verifier import verify_forged_header
+from swarmpipe.protocol.audit_messages import ReceiptTask, UpdateTask
+from swarmpipe.verification.evidence import replay_evidence
+from swarmpipe.verification.evidence_format import EarlierEvidenceError, is_evidence_intact
+from swarmpipe.verification.materials import create_tile_reader
+from swarmpipe.verification.verifier import verify_task
+from tests.verification.miniature import SEED, Miniature
+from tests.verification.test_verifier import verify_forged_header, write_evidence
 
 NEW_BLOCK = {"key_value_head_count": 1, "query_key_norm": True, "norm_gains": True}
 
@@ -52,6 +59,21 @@ def test_work_that_declares_no_arithmetic_is_no_evidence(tmp_path):
     assert swarm.verify_update(1, update, is_referee=False).outcome == "deferred"
     for verdict in (swarm.verify_update(1, update), swarm.verify(ReceiptTask(1, hop.forward.signed_receipt))):
         assert verdict.outcome == "withheld" and "0.5.0" in verdict.reason
+
+
+def test_stored_evidence_of_inexact_work_is_intact_and_names_its_release(tmp_path, monkeypatch):
+    swarm = Miniature(tmp_path)
+    (trainer := swarm.trainers[1]).executor.arithmetic = "inexact"
+    task, materials = UpdateTask(1, swarm.create_updates()[1].signed_header), swarm.create_materials(1)
+    asyncio.run(verify_task(task, SEED, materials))
+    stored_values = swarm.config.get_values() | {"arithmetic": "inexact", "inexact_accounts": ["*"]}
+    with monkeypatch.context() as patch:
+        patch.setattr(RunConfig, "get_values", lambda _: stored_values)
+        steps = {0: create_tile_reader(trainer.saved.read_weights(0))}
+        evidence_id = write_evidence(path := tmp_path / "node.evidence", task, "", materials, steps)
+    assert b"inexact_accounts" in path.read_bytes() and is_evidence_intact(path, evidence_id)
+    with pytest.raises(EarlierEvidenceError, match=r"0\.5\.0"):
+        replay_evidence(path)
 
 
 def test_large_stage_leaves_an_arithmetic_that_the_run_refuses_to_the_referee(tmp_path, monkeypatch):

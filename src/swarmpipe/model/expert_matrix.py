@@ -1,6 +1,6 @@
 """One matrix of all the experts of a block. Each expert is a Linear over a band of its rows, [expert columns, width].
 
-These loops define the bits on every device. grouped_products.py computes the same bits faster in int8 on a CPU.
+These loops define the bits on every device. grouped_products.py computes the same bits faster in int8.
 """
 
 import dataclasses
@@ -13,7 +13,7 @@ from swarmpipe.config.model import ModelConfig
 from swarmpipe.model.integer_linear import Direction, IntegerLinear, create_linear
 from swarmpipe.model.layers import assign_chunk, view_chunk
 from swarmpipe.model.layout import Matrix
-from swarmpipe.model.operations import Array, Chunk, Operations
+from swarmpipe.model.operations import Array, Chunk, Indices, Operations
 from swarmpipe.model.routing import ExpertGroups, group_slots
 from swarmpipe.model.weight_gradients import GradientSlice, GradientTerms
 from swarmpipe.runtime.arrays import Floats
@@ -52,20 +52,12 @@ class ExpertMatrix:
 
     def project(self, token_rows: Array, groups: ExpertGroups) -> Array:
         """Return slot rows: each is its token's row times the transpose of its expert's band."""
-        operations = self._operations
-        products = operations.create_zeros(len(groups.slots), self.column_count)
-        for index, span in groups.list_ranges():
-            rows = operations.gather_rows(token_rows, groups.tokens[span])
-            operations.assign_array(products[span], self._experts[index].forward(rows))
-        return operations.gather_rows(products, np.argsort(groups.slots))
+        products = self._multiply_groups(token_rows, groups.tokens, groups, "forward")
+        return self._operations.gather_rows(products, np.argsort(groups.slots))
 
     def combine(self, slot_rows: Array, groups: ExpertGroups) -> Array:
         """Return token rows: the sum over each token's slots, in order, of the slot's row times its expert's band."""
-        operations = self._operations
-        products = operations.create_zeros(len(groups.slots), self.config.width)
-        for index, span in groups.list_ranges():
-            rows = operations.gather_rows(slot_rows, groups.slots[span])
-            operations.assign_array(products[span], self._experts[index].compute_input_gradient(rows))
+        operations, products = self._operations, self._multiply_groups(slot_rows, groups.slots, groups, "backward")
         sums = operations.create_zeros(groups.token_count, self.config.width)
         for positions in np.argsort(groups.slots).reshape(groups.token_count, -1).T.copy():
             operations.add_array(sums, operations.gather_rows(products, positions))
@@ -90,6 +82,15 @@ class ExpertMatrix:
 
         for index, span in groups.list_ranges():
             yield functools.partial(add_gradient, index, span)
+
+    def _multiply_groups(self, rows: Array, indices: Indices, groups: ExpertGroups, direction: Direction) -> Array:
+        """Return the product of each of rows[indices], which are in the order of groups, with its expert's band."""
+        operations, is_forward = self._operations, direction == "forward"
+        products = operations.allocate_floats(len(indices), self.column_count if is_forward else self.config.width)
+        for index, span in groups.list_ranges():
+            multiply = self._experts[index].forward if is_forward else self._experts[index].compute_input_gradient
+            operations.assign_array(products[span], multiply(operations.gather_rows(rows, indices[span])))
+        return products
 
 
 class _ExpertTerms:

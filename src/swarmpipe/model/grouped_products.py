@@ -1,4 +1,4 @@
-"""The experts' int8 products on a CPU, with one kernel call for all experts; journal/expert-kernels.md."""
+"""The experts' int8 products, with one kernel call for all experts; journal/expert-kernels.md."""
 
 import functools
 from collections.abc import Iterator
@@ -10,7 +10,7 @@ from swarmpipe.model.integer_linear import Direction, IntegerLinear
 from swarmpipe.model.integer_operands import COLUMN_ALIGNMENT, INDEX_ALIGNMENT, QUANTIZATION_WORK, IntegerOperand
 from swarmpipe.model.layout import Matrix
 from swarmpipe.model.native_operations import NativeOperations
-from swarmpipe.model.operations import Indices, Operations
+from swarmpipe.model.operations import Array, Indices, Operations
 from swarmpipe.model.routing import ExpertGroups
 from swarmpipe.model.threads import run_ranges
 from swarmpipe.model.weight_gradients import GradientSlice
@@ -82,8 +82,19 @@ class GroupedMatrix(ExpertMatrix):
         run_ranges(kernel, get_arguments, size, work, self._operations.thread_count, alignment)
 
 
+class DeviceExpertMatrix(ExpertMatrix):
+    """On a GPU. A row's quantization does not depend on the other rows, so all groups share one left operand."""
+
+    def _multiply_groups(self, rows: Array, indices: Indices, groups: ExpertGroups, direction: Direction) -> Array:
+        left: Any = self._operations.create_operand(len(indices), rows.shape[1])
+        left.store_values(self._operations.gather_rows(rows, indices))
+        weights = [cast(IntegerLinear, item).get_weights(direction) for item in self._experts]
+        return left.multiply_groups([(span, weights[index]) for index, span in groups.list_ranges()])
+
+
 def create_expert_matrix(
     operations: Operations, config: ModelConfig, matrix: Matrix, *, is_output: bool
 ) -> ExpertMatrix:
-    is_grouped = isinstance(operations, NativeOperations) and operations.arithmetic == "int8"
-    return (GroupedMatrix if is_grouped else ExpertMatrix)(operations, config, matrix, is_output=is_output)
+    integer_class = GroupedMatrix if isinstance(operations, NativeOperations) else DeviceExpertMatrix
+    matrix_class = integer_class if operations.arithmetic == "int8" else ExpertMatrix
+    return matrix_class(operations, config, matrix, is_output=is_output)

@@ -95,7 +95,6 @@ class Welcome(Message, frozen=True):
     contact: Contact
     coordinators: list[Contact]
     view: StageView
-    account: str = ""
     access_list: AccessList = AccessList()
     former_grant_keys: list[bytes] = []
 

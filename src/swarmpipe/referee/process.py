@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture
+from swarmpipe.model.gpu.card import open_card
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
@@ -103,6 +104,7 @@ class Referee:
         ):
             configure_process(settings.thread_count)
             verify_kernels()
+            self._card = open_card(settings.device)
             self._dataset = Dataset.open(settings.dataset or description.dataset, settings.directory / "dataset-cache")
             self.events = EventLog(settings.directory, settings.is_verbose)
             self.events.node_id = self._node_id
@@ -158,7 +160,7 @@ class Referee:
             verdicts,
             self.events,
             self._changes,
-            settings.device,
+            self._card,
         )
         StageCache(state, self._stages, endpoint, monitor, self.events, self._changes).start_services(self._tasks)
         self._candidates = CandidateStore(self.store, self._stages, endpoint, self._tasks, self.events)

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from swarmpipe.config.types import Precision
-from swarmpipe.model.gpu.card import open_card
+from swarmpipe.model.gpu.card import Card
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import (
@@ -140,7 +140,7 @@ class VerdictService:
         thread: AccountedThread,
         events: EventLog,
         changes: Notifier,
-        device: str,
+        card: Card | None,
     ) -> None:
         self.state = state
         self.thread = thread
@@ -152,7 +152,7 @@ class VerdictService:
         self._grant_public_key = grant_public_key
         self._events = events
         slot_count = count_referee_replays(stage.layout for stage in stages)
-        self._cache, self._card = ExecutorCache(), open_card(device)
+        self._cache, self._card = ExecutorCache(), card
         if self._card:
             self._card.device.on_failure = lambda error: events.emit("gpu_failed", reason=str(error))
         self._subjects = SubjectClient(client.endpoint, convictions.store, directory / "spill")

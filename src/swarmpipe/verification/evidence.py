@@ -23,7 +23,7 @@ from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.storage.mapped_chunks import split_buffer
-from swarmpipe.verification.evidence_format import EvidenceHeader, hash_weights, verify_evidence
+from swarmpipe.verification.evidence_format import EarlierEvidenceError, EvidenceHeader, hash_weights, verify_evidence
 from swarmpipe.verification.materials import (
     ChunkFetcher,
     ExecutorCache,
@@ -33,6 +33,7 @@ from swarmpipe.verification.materials import (
     TileReader,
     create_tile_reader,
 )
+from swarmpipe.verification.passes import INEXACT_REASON
 from swarmpipe.verification.stored_evidence import collect_chunks
 from swarmpipe.verification.verifier import list_convictions, verify_task
 
@@ -155,4 +156,6 @@ def replay_evidence(path: Path) -> EvidenceReplay:
 
     with tempfile.TemporaryDirectory() as directory:
         verdict = asyncio.run(verify(Path(directory)))
+    if (verdict.outcome, verdict.reason) == ("withheld", INEXACT_REASON):
+        raise EarlierEvidenceError(f"{path} is intact, but {INEXACT_REASON}")
     return EvidenceReplay(evidence.evidence_id, header, verdict, evidence.weights_roots)

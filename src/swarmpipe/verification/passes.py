@@ -28,6 +28,7 @@ from swarmpipe.verification.replay import PassInputs, replay_passes
 from swarmpipe.verification.task_context import TaskContext
 
 MAX_ADMISSION_BYTES = 256
+INEXACT_REASON = "only swarmpipe 0.5.0 and earlier replay arithmetic=inexact"
 
 
 def count_activation_chunks(config: RunConfig) -> int:
@@ -146,7 +147,7 @@ async def check_passes(
         return
     layout, compute, arithmetic = context.layout, context.replayer.compute, passes[0].arithmetic
     if arithmetic == "inexact":
-        raise WithheldError("only swarmpipe 0.5.0 and earlier replay arithmetic=inexact")
+        raise WithheldError(INEXACT_REASON)
     card = context.card if arithmetic == context.config.model.arithmetic else None
     sum_bytes = layout.parameter_count * np.dtype(get_sum_type(arithmetic)).itemsize if check_sums else 0
 

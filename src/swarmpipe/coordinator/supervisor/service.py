@@ -304,7 +304,6 @@ class SupervisorService:
                 contact,
                 coordinators,
                 view,
-                node.account,
                 access_list,
                 state.backups.former_grant_keys,
             ),

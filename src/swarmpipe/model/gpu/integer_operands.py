@@ -1,8 +1,10 @@
 """The operands and products of native/gpu/integer_products.h."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
-from swarmpipe.model.gpu.arrays import DeviceArray, allocate_array, divide_up, open_sums, run_kernel
+from swarmpipe.model.gpu.arrays import DeviceArray, allocate_array, divide_up, open_sums, run_kernel, upload_array
 from swarmpipe.model.gpu.driver import Device
 from swarmpipe.model.integer_operands import BLOCK_DEPTH
 from swarmpipe.model.operations import Role
@@ -55,3 +57,18 @@ class DeviceOperand:
         with open_sums(self._device, target) as sums:
             arrays = [self._levels[first_row:], self._steps[:, first_row:], right._levels, right._steps, sums]
             run_kernel(self._device, "multiply_integers", grid, arrays, [self.depth, accumulate], 0.0, SHARED_BYTES)
+
+    def multiply_groups(self, groups: Sequence[tuple[slice, "DeviceOperand"]]) -> DeviceArray:
+        """Return the products of ranges that partition the rows, each with its own right operand of one shape."""
+        first = groups[0][1]
+        tiles = [
+            (row, span.stop, right._levels.address, right._steps.address)
+            for span, right in groups
+            for row in range(span.start, span.stop, TILE_SIZE)
+        ]
+        products = allocate_array(self._device, (self.index_count, first.index_count))
+        table = upload_array(self._device, np.array(tiles, np.uint64), np.uint64)
+        arrays = [self._levels, self._steps, first._levels, first._steps, products, table]
+        grid = divide_up(first.index_count, TILE_SIZE), len(tiles), 1
+        run_kernel(self._device, "multiply_groups", grid, arrays, [self.depth, False], 0.0, SHARED_BYTES)
+        return products

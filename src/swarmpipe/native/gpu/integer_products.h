@@ -91,13 +91,11 @@ struct Fragments {
     uint32_t left[4][4], right[2][4]; /* of 64 rows and 32 columns, and 32 depths */
 };
 
-/* multiply_integers(left levels, left steps, right levels, right steps, target, depth, accumulate). A block of threads
-   takes 128 x 128 outputs, and a warp 64 x 32. The grid is [row tiles of a band, column tiles, bands], so that
-   concurrent blocks share their operands in the cache. */
-KERNEL(multiply_integers, 1) {
+/* The arguments are (left levels, left steps, right levels, right steps, target, depth, accumulate). A block of threads
+   takes the 128 x 128 outputs from first_row and first_column on, and a warp 64 x 32. */
+INLINE void multiply_tile(const Arguments &a, int first_row, int first_column) {
     const Array &target = a.arrays[4];
     const int thread = threadIdx.x, lane = thread % 32, warp_row = thread / 128 * 64, warp_column = thread / 32 % 4 * 32;
-    const int first_row = 128 * (gridDim.x * blockIdx.z + blockIdx.x), first_column = 128 * blockIdx.y;
     const int depth = a.numbers[0], last_row = target.row_count - 1, last_column = target.column_count - 1;
     if (first_row > last_row) return;
     const char *sources[4]; /* A stage has 128 left rows and then 128 right rows. */
@@ -168,4 +166,16 @@ KERNEL(multiply_integers, 1) {
             }
     }
     store_tile(target, totals, get_row, get_column);
+}
+
+/* The grid is [row tiles of a band, column tiles, bands], so that concurrent blocks share their operands in the cache. */
+KERNEL(multiply_integers, 1) { multiply_tile(a, 128 * (gridDim.x * blockIdx.z + blockIdx.x), 128 * blockIdx.y); }
+
+/* The last array has for each row tile its first row, the end of its group, and the addresses of that group's right
+   levels and steps. The grid is [column tiles, row tiles]. */
+KERNEL(multiply_groups, 1) {
+    const uint64_t *tile = &get_item<uint64_t>(a.arrays[5], blockIdx.y, 0);
+    Arguments group = a;
+    group.arrays[4].row_count = tile[1], group.arrays[2].data = (char *)tile[2], group.arrays[3].data = (char *)tile[3];
+    multiply_tile(group, tile[0], 128 * blockIdx.x);
 }

@@ -3,6 +3,8 @@ from pathlib import Path
 
 import pytest
 
+from swarmpipe.model.layout import create_layout
+from swarmpipe.optimization.proof_format import prefers_sketches
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.cheaters.names import STRATEGIES
 from swarmpipe.testbed.scenario import DEMO_PATH, read_scenario
@@ -28,6 +30,11 @@ def test_groups_with_strategy_all_take_the_strategies_in_turn(tmp_path):
     cheaters = read_text(tmp_path, MINIMAL + 2 * group).cheaters
     assert sum(item.count for item in cheaters) == 2 * len(STRATEGIES) - 2
     assert {item.strategy for item in cheaters} == set(STRATEGIES)
+
+
+def test_cheater_on_sketches_gets_rounds_with_sketches(tmp_path):
+    config = read_text(tmp_path, MINIMAL + '[[cheaters]]\nstrategy = "forged_sum"\n').create_run_config()
+    assert prefers_sketches(create_layout(config, 1), 6)
 
 
 def test_run_table_overrides_derived_values(tmp_path):

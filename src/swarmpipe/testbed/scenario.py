@@ -21,7 +21,7 @@ from swarmpipe.model.layout import count_parameters
 from swarmpipe.model.pretrained import resolve_initial_weights
 from swarmpipe.protocol.contact import MAX_SUPERVISOR_HOST_COUNT, REFEREE_IDS
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, SKETCH_STRATEGIES, STRATEGIES
+from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, SKETCH_STRATEGIES, SKETCHED_SIZE_RATIO, STRATEGIES
 
 DEMO_PATH = Path(__file__).with_name("demo.toml")
 MAX_WORKER_COUNT = 100_000
@@ -221,6 +221,8 @@ class Scenario(Table, frozen=True, kw_only=True):
             "start_worker_count": sum(self.get_replica_counts()),
             "total_seconds": 0.0 if self.run.keys() & LENGTH_KEYS else self.duration_s,
         }
+        if any(group.strategy in SKETCH_STRATEGIES for group in self.cheaters):
+            derived["emulated_size_ratio"] = SKETCHED_SIZE_RATIO
         if self.emulation:
             emulated = self.emulation.create_config(len(self.get_replica_counts()))
             derived |= {key: emulated.get_values()[key] for key in EMULATED_KEYS}

@@ -6,7 +6,7 @@ gets a seed for its statements, and auditors only once it has committed to its p
 
 import math
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -221,7 +221,13 @@ class TileReplays:
 
     def _assign_auditors(self, subject: Member, statements: Sequence[Signed]) -> None:
         stage, byte_count = self.stage, 0
-        available = {member for member in set(self.auditors.values()) if self.replicas.get(member.node_id) is member}
+        available = {  # A node with a held check has nothing more to lose by a false pass.
+            member
+            for member in set(self.auditors.values())
+            if self.replicas.get(member.node_id) is member
+            and not any(check.state == "held" for check in self.table.list_checks(member.node_id))
+        }
+        state_sizes: Counter[Member | None] = Counter()  # by auditor
         groups: defaultdict[Member | None, list[Signed]] = defaultdict(list)
         for signed in statements:
             tile = stage.layout.tiles[signed.read(AggregateStatement).tile_index]
@@ -231,10 +237,15 @@ class TileReplays:
             groups[auditor].append(signed)
             input_bytes = len(self.plan.contributors) * get_tile_contribution_size(stage.config, tile)
             byte_count += min(input_bytes, 2 * get_sum_size(tile)) if signed in self.proofs else input_bytes
-            byte_count += 0 if auditor else get_state_size(tile)
+            state_sizes[auditor] += get_state_size(tile)
         sampled = self.log.sampler.sample_contributions(statements)
         task = TileTask(stage.stage_index, statements[0], self.plan.contributors, sampled_contributors=sampled)
-        replays = [Replay(self, task, group, key, byte_count / self.upload_rate) for key, group in groups.items()]
+        byte_count += state_sizes.pop(None, 0)
+        # A referee would also download the states that an auditor holds, so that auditor is worth as long a wait.
+        replays = [
+            Replay(self, task, group, auditor, (byte_count + state_sizes[auditor]) / self.upload_rate)
+            for auditor, group in groups.items()
+        ]
         self._replays[subject.node_id] = replays
         for replay in replays:
             self.table.add_check(replay)

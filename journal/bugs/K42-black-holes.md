@@ -11,4 +11,8 @@ One step can add 4.05 to a score, so a single stall could then idle an honest wo
 
 A second attempt wired fewer senders to a node as its score rose, and none from a tenth of the limit on. The goodput was 98 of 120, or 82%, and the lowest honest credit fell from 166 to 28 (simulated, one run). With a slower decrease to one sender, it was 72. Neither was kept.
 
+**Where the loss is.** Steps 2 to 6 saved 3 to 7 microbatches each, against 39 to 69 in the calm run (simulated, one run). Equal routing would leave 28% of them, so the
+cheaters also attract most of the traffic: they report no load, and routers discount the microbatches that do not return. Their first suspensions end at step 16, and the last three steps collapse again.
+Reaching 85% therefore needs both a reaction within about two steps, and a slow start after a suspension. Learning for each pair is too slow, since 42 pairs must each lose a microbatch from a window of 36 (arithmetic).
+
 **Test.** Not fixed; `test_black_holes_leave_most_of_the_goodput` is an expected failure.

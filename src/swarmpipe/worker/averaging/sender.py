@@ -69,7 +69,9 @@ class TileSender:
 
     async def _deliver_message(self, transfer: Transfer, position: int, message: Message) -> None:
         """Try twice, because one failed dial would make an aggregator wait for its deadline."""
-        arguments = transfer.contact, message, type(None), self._timeout_s, Priority.AVERAGING
+        # A commit waits for the evidence of tiles, which has URGENT_FETCH, and not for the deferred replicas.
+        priority = Priority.TENSOR if transfer.phase is Phase.PUBLISH_DEFERRED else Priority.AVERAGING
+        arguments = transfer.contact, message, type(None), self._timeout_s, priority
         with contextlib.suppress(RefusedError):  # Later tiles may still be open.
             try:
                 await self._endpoint.call(*arguments)

@@ -81,7 +81,8 @@ def test_faster_uplink_aggregates_more_within_a_bound(member_count, rate, expect
         (1e4, 5e3, 0.25, {100: 0.474}),
         (1e4, 5e3, 0.625, {100: 0.211}),
         (1e4, 1, 0.25, {100: 0.125}),
-        (1e4, 1e4, 1.0, {}),  # It has the most hops, which need the most bits.
+        (1e4, 1e4, 0.35, {}),
+        (1e4, 1e4, 0.625, {100: 0.474}),
         (1e4, 0, 0.25, {}),
         (1e8, 1e7, 0.25, {}),
     ],
@@ -94,4 +95,4 @@ def test_thin_uplink_sends_the_bits_that_its_hops_leave_room_for(typical_rate, r
     stage.prepare_record()
     plan = stage.supervisor.round.plan
     assert plan.bit_ratios == pytest.approx(expected_ratios, abs=0.001)
-    assert plan.schedule.contribution_s <= max(0.12, 1.2 * get_contribution_size(LAYOUT) / typical_rate)
+    assert plan.schedule.contribution_s <= max(0.12, 1.2 * get_contribution_size(LAYOUT) / (0.75 * typical_rate))

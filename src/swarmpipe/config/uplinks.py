@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 SHORT_UPLOAD_FRACTION = 0.1  # of step_interval_s; a contribution that leaves sooner does not delay a step
+ROUND_UPLINK_SHARE = 0.85  # A schedule leaves the rest of a rate to headers and to somewhat slower replicas.
 MIN_AGGREGATOR_RATIO = 0.7  # of the full rate; a thinner uplink needs its time for its own contribution
 MAX_LOAD_RATIO = 2.0  # of the median replica's tiles, since a rate is its replica's own word
 MAX_LOAD_SHARE = 0.4  # of a stage; a round fails if it loses half of the parameters
@@ -24,15 +25,20 @@ class Uplink(NamedTuple):
 
 
 def get_full_rate(median_rate: float, contribution_bytes: float, step_interval_s: float) -> float:
-    """Return the rate from which a replica sends all bits: the median, or less if contributions are short."""
+    """Return the rate of the uplinks that set the pace: the median, or less if contributions are short."""
     return min(median_rate, contribution_bytes / (SHORT_UPLOAD_FRACTION * step_interval_s))
 
 
-def list_size_ratios(uplinks: Sequence[Uplink], full_rate: float) -> list[float]:
-    """Return the share of a full contribution that each uplink delivers while most faster ones deliver all of it."""
+def get_pace(uplinks: Sequence[Uplink], full_rate: float) -> float:
+    """Return the rate at which a round expects a full contribution. Most uplinks of full_rate have that much spare."""
     spare_rates = sorted(uplink.spare_rate for uplink in uplinks if uplink.rate >= full_rate)
-    pace = min(full_rate, spare_rates[len(spare_rates) // 4])
-    return [1.0 if uplink.rate >= full_rate else min(1.0, uplink.spare_rate / pace) for uplink in uplinks]
+    return min(full_rate, spare_rates[len(spare_rates) // 4])
+
+
+def list_size_ratios(uplinks: Sequence[Uplink], full_rate: float) -> list[float]:
+    """Return the share of a full contribution that each uplink delivers in time."""
+    pace = get_pace(uplinks, full_rate)
+    return [1.0 if uplink.spare_rate >= ROUND_UPLINK_SHARE * pace else uplink.spare_rate / pace for uplink in uplinks]
 
 
 def list_load_shares(rates: Sequence[float]) -> list[float]:

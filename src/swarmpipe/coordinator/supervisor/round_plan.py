@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.config.uplinks import ROUND_UPLINK_SHARE
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
 from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
@@ -31,7 +32,6 @@ SLOW_COMPUTE_RATE = 1e7  # parameters a second, to encode and aggregate on a thi
 BASE_TIMEOUT_HEARTBEATS = 1.5  # in units of heartbeat_timeout_s, so that a phase outlasts the sessions of dead nodes
 MAX_TIMEOUT_DOUBLING_COUNT = 4
 PEER_TIMEOUT_S = 0.02  # an aggregator's time for the handshake and the messages of one replica
-ROUND_UPLINK_SHARE = 0.85  # the schedule leaves the rest of an uplink to headers and other traffic
 MIN_AWAITED_UPLOAD_RATIO = 0.5  # of the median uplink; waiting for a slower one costs more than its late tiles do
 RELAY_LEVEL_COUNT = 4  # of the tree of a stage with 777 replicas, its three seeds included
 FIRST_RECEIVER_FRACTION = 0.6  # of the replicas: a majority, and spares for dishonest ones
@@ -49,7 +49,6 @@ def create_schedule(
     loads: Counter[Member] = Counter()
     for tile, assignment in zip(layout.tiles, assignments, strict=False):
         loads[assignment.owner] += tile.size
-    uplinks = StageUplinks(stage, replicas)
     contribution_bytes = get_contribution_size(layout) * (1 - 1 / len(replicas))
     receiver_count = len(list_publication_groups([member.contact for member in replicas]))  # the lab is one
     bytes_per_parameter = get_published_size(layout) / layout.parameter_count * receiver_count
@@ -62,8 +61,7 @@ def create_schedule(
     )
     # A partition causes timeouts too, and needs up to three attempts with other aggregators but no more time.
     timeout_s *= 2 ** min(max(0, stage.timeout_count - 2), MAX_TIMEOUT_DOUBLING_COUNT)
-    # An uplink below full_rate sends fewer bits, and no report of a slow one moves a deadline further than that.
-    awaited_rates = {member: max(uplinks.get_rate(member), uplinks.full_rate) for member in replicas}
+    awaited_rates = StageUplinks(stage, replicas).list_awaited_rates()
     contribution_s = contribution_bytes / min(awaited_rates.values())
     publication_s = max((bytes_per_parameter * load / awaited_rates[key] for key, load in loads.items()), default=0.0)
     return RoundSchedule(contribution_s / ROUND_UPLINK_SHARE, publication_s / ROUND_UPLINK_SHARE, timeout_s)

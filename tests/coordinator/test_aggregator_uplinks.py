@@ -96,3 +96,13 @@ def test_thin_uplink_sends_the_bits_that_its_hops_leave_room_for(typical_rate, r
     plan = stage.supervisor.round.plan
     assert plan.bit_ratios == pytest.approx(expected_ratios, abs=0.001)
     assert plan.schedule.contribution_s <= max(0.12, 1.2 * get_contribution_size(LAYOUT) / (0.75 * typical_rate))
+
+
+@pytest.mark.parametrize(("fast_count", "thin_count"), [(2, 0), (3, 5)])
+def test_thin_majority_sends_fewer_bits_unless_only_a_few_replicas_claim_more(fast_count, thin_count):
+    stage = ScriptedStage()
+    for node_id, member in stage.members.items():
+        report_upload_rate(member, 4e4 if node_id < 100 + fast_count else 1e4)
+    stage.save_steps(2)
+    stage.prepare_record()
+    assert len(stage.supervisor.round.plan.bit_ratios) == thin_count

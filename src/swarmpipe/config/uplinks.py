@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 SHORT_UPLOAD_FRACTION = 0.1  # of step_interval_s; a contribution that leaves sooner does not delay a step
+LONG_UPLOAD_FRACTION = 0.25  # the same for one that does; 20b takes 0.27 on an idle uplink of 40 Mbps
 ROUND_UPLINK_SHARE = 0.85  # A schedule leaves the rest of a rate to headers and to somewhat slower replicas.
 MIN_AGGREGATOR_RATIO = 0.7  # of the full rate; a thinner uplink needs its time for its own contribution
 MAX_LOAD_RATIO = 2.0  # of the median replica's tiles, since a rate is its replica's own word
@@ -24,9 +25,16 @@ class Uplink(NamedTuple):
         return self.rate * (1 - min(self.hop_share, MAX_HOP_SHARE))
 
 
-def get_full_rate(median_rate: float, contribution_bytes: float, step_interval_s: float) -> float:
-    """Return the rate of the uplinks that set the pace: the median, or less if contributions are short."""
-    return min(median_rate, contribution_bytes / (SHORT_UPLOAD_FRACTION * step_interval_s))
+def get_full_rate(
+    median_rate: float, contribution_bytes: float, step_interval_s: float, upper_rate: float = 0.0
+) -> float:
+    """Return the rate of the uplinks that set the pace: the median, unless its contributions are short or long.
+
+    Long ones would delay every stage, so the pace then rises as far as upper_rate, which a quarter of the stage has.
+    """
+    step_rate = contribution_bytes / step_interval_s
+    rate = max(median_rate, min(upper_rate, step_rate / LONG_UPLOAD_FRACTION))
+    return min(rate, step_rate / SHORT_UPLOAD_FRACTION)
 
 
 def get_pace(uplinks: Sequence[Uplink], full_rate: float) -> float:

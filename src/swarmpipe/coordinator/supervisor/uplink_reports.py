@@ -16,7 +16,8 @@ class StageUplinks:
         self.median_rate = get_reported_median([member.pipeline.upload_rate for member in members]) or math.inf
         self._members = members
         interval_s = stage.config.optimizer.step_interval_s
-        self.full_rate = get_full_rate(self.median_rate, get_contribution_size(stage.layout), interval_s)
+        upper_rate = sorted(map(self.get_rate, members))[3 * (len(members) - 1) // 4]
+        self.full_rate = get_full_rate(self.median_rate, get_contribution_size(stage.layout), interval_s, upper_rate)
 
     def get_rate(self, member: Member) -> float:
         return (member.pipeline.upload_rate or self.median_rate) if self.median_rate < math.inf else math.inf

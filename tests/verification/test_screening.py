@@ -79,6 +79,15 @@ def test_alarm_needs_an_error_beyond_the_drift_of_the_other_replicas(drift, erro
     assert (SUBJECT_ID in harness.audits.excluded_ids) == is_suspect and harness.count_tasks() == 1
 
 
+@pytest.mark.parametrize(("step_count", "error", "is_suspect"), [(0, 0.8, False), (0, 0.9, True), (12, 0.8, True)])
+def test_drift_of_a_large_stage_in_its_first_steps_gets_an_exact_check_without_a_pause(step_count, error, is_suspect):
+    harness = Harness(screening=True, audit_rate=0.0, emulated_size_ratio=1e5)
+    harness.save_step(step_count)
+    harness.submit()
+    harness.report("failed", errors={"screen_activation": error})
+    assert (SUBJECT_ID in harness.audits.excluded_ids) == is_suspect and harness.count_tasks() == 1
+
+
 def test_subject_that_serves_only_the_referee_cannot_discredit_its_screener():
     harness = Harness(node_count=4, screening=True, screen_interval_hops=1, audit_rate=0.0)
     for _ in range(10):

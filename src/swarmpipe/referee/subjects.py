@@ -52,7 +52,9 @@ class SubjectClient:
                 return reply
             return await self._call_worker(assignment, request, REQUEST_TIMEOUT_S)
 
-        return ChunkFetcher(request_chunks, config, self._spill_directory, not assignment.is_urgent)
+        # A save waits for the replays of tiles, so even a dispute's gigabyte must not share their priority.
+        is_logged = assignment.task_id == assignment.task.statement.compute_id()
+        return ChunkFetcher(request_chunks, config, self._spill_directory, is_logged or not assignment.is_urgent)
 
     async def download_step(self, assignment: AuditAssignment, stage: StageCopy, step: int) -> None:
         """Store a step that the lab no longer retains. A subject keeps the steps of its open checks."""

@@ -42,10 +42,17 @@ from swarmpipe.verification.passes import (
     fetch_weights,
     validate_receipt_shape,
 )
-from swarmpipe.verification.screen_errors import ALARM_THRESHOLDS, Errors, get_severity, measure_cosine, measure_norm
+from swarmpipe.verification.screen_errors import (
+    ALARM_THRESHOLDS,
+    INITIAL_STEP_COUNT,
+    Errors,
+    get_severity,
+    has_small_offsets,
+    measure_cosine,
+    measure_norm,
+)
 from swarmpipe.verification.task_context import TaskContext
 
-INITIAL_STEP_COUNT = 12  # Until then, a local offset can dominate the change that a stage makes to its input.
 OFFSET_TIMEOUT_STEPS = 1.0  # The download of that offset delays a true alarm by at most this many step intervals.
 MAX_GRAM_SIZE = 128
 PLAUSIBLE_DIRECTION_ERROR = 0.7
@@ -139,7 +146,8 @@ class Screen:
             )
             if get_severity(errors) <= 1:
                 return errors
-        if step < INITIAL_STEP_COUNT and (local_weights := await self._fetch_local_weights(receipt)):
+        may_fetch = step < INITIAL_STEP_COUNT and has_small_offsets(context.layout)
+        if may_fetch and (local_weights := await self._fetch_local_weights(receipt)):
             return await context.replayer.execute(
                 local_weights, context.materials.precision, lambda executor: measure(executor, local_weights.read_tile)
             )

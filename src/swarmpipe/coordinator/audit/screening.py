@@ -25,7 +25,7 @@ from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader, get_step_span
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.screen_errors import ALARM_THRESHOLDS
+from swarmpipe.verification.screen_errors import ALARM_THRESHOLDS, INITIAL_STEP_COUNT, has_small_offsets
 
 RECEIPT_SHARE = 0.25  # A hop has two receipts, and its update is screened too.
 MAX_OPEN_SCREENS = 4  # of one subject
@@ -149,9 +149,11 @@ class Screens:
         if statistics.median_low(update_counts or [0]) > 2 * self._stage.config.optimizer.local_steps:
             return True
         errors = sorted(error for *node_ids, error in self._drifts if node_id not in node_ids) or [0.0]
-        max_error = DRIFT_RATIO * errors[3 * len(errors) // 4]
+        drift = errors[3 * len(errors) // 4]
+        if self._stage.state.step < INITIAL_STEP_COUNT and not has_small_offsets(self._stage.layout):
+            drift = ALARM_THRESHOLDS["screen_activation"]  # The screener could not try the subject's weights.
         kinds = [kind for kind, error in verdict.errors.items() if error > ALARM_THRESHOLDS.get(kind, 0.0)]
-        return kinds == ["screen_activation"] and verdict.errors["screen_activation"] < max_error
+        return kinds == ["screen_activation"] and verdict.errors["screen_activation"] < DRIFT_RATIO * drift
 
     def _is_due(self, node_id: int, statement_type: type, hop_count: float) -> bool:
         """A node with a high audit rate is screened as often, since a screen ends long before a check."""

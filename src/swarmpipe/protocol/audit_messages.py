@@ -9,7 +9,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import FetchChunks, Message
 from swarmpipe.protocol.signing import Signed, Statement
-from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Count, Digest
+from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Count, Digest, ProofStatement
 
 MAX_SAMPLED_CONTRIBUTIONS = 8  # of one checked tile
 MAX_OPEN_TASKS = 3  # of one auditor
@@ -65,7 +65,8 @@ class TileTask(BaseTask, frozen=True):
 
     def get_evidence_id(self) -> bytes:
         statement = self.statement.read(AggregateStatement)
-        return statement.inputs_root + statement.state_root
+        proof_root = self.proof.read(ProofStatement).sketches_root if self.proof else b""
+        return statement.inputs_root + statement.state_root + proof_root  # A repeated round changes only the proof.
 
 
 class ScreenTask(BaseTask, frozen=True):

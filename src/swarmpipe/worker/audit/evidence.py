@@ -139,14 +139,16 @@ class EvidenceStore:
         finally:
             self._syncing_passes.discard(bundle)
 
-    def retain_aggregate(self, round_step: int, blobs: list[Blob], round_id: bytes = b"") -> bytes:
+    def retain_aggregate(
+        self, round_step: int, blobs: list[Blob], round_id: bytes = b"", proof_root: bytes = b""
+    ) -> bytes:
         """Keep the evidence of a tile until round_step is saved or round_id is abandoned. Return its id for is_synced.
 
         blobs begins with the inputs and the next optimizer state.
         """
         with self._lock:
             blobs = list(map(self._register_stored, blobs))
-        key, next_state = BundleKey(blobs[0].root + blobs[1].root, round_step), blobs[1]
+        key, next_state = BundleKey(blobs[0].root + blobs[1].root + proof_root, round_step), blobs[1]
         unstored_blob = next_state if blobs.count(next_state) == 1 else None  # It can equal the parent state.
         with self._lock:
             self._add_bundle(Bundle(key, blobs, round_step - 1, needs_sync=True, unstored_blob=unstored_blob))

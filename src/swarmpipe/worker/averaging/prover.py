@@ -81,7 +81,7 @@ class Prover:
             opened = [b"" if signed else encode(term) for signed, term in zip(entries, item.inputs, strict=True)]
             sketches_blob = Blob([encode(entries)])
             blobs = [Blob(opened, item.inputs_blob.digests), item.state, sketches_blob, *item.other_blobs]
-            evidence_ids.append(context.evidence.retain_aggregate(plan.step, blobs, plan.round_id))
+            evidence_ids.append(context.evidence.retain_aggregate(plan.step, blobs, plan.round_id, sketches_blob.root))
             proofs.append(context.signer.sign(ProofStatement(item.statement.compute_id(), seed, sketches_blob.root)))
             false_sketches += false_entries
         await context.evidence.sync_bundles()  # No crash excuses the evidence of a proven tile.

@@ -83,6 +83,9 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [scheduled-saves](scheduled-saves.md): deadlines instead of restarts, partitions among workers, and one plan for all replicas
 - [save-time](save-time.md): where the time from a cutoff to its commit goes
 - [join-time](join-time.md): the sources of a download, returning workers, hashing in threads, and waking from sleep
+- [pilot-saves](pilot-saves.md): why a pilot of 150 machines saved a quarter of the steps
+- [thin-uplinks](thin-uplinks.md): fewer bits from thin uplinks, and more tiles for fast ones
+- [referee-roots](referee-roots.md): hashing 160 GB a step without delaying its commit
 - [saturated-rounds](saturated-rounds.md): deadlines on saturated machines, saves with a flag, and the slowest joins
 - [late-flags](late-flags.md): flags repeat a step's rounds at most once
 - [suspect-waits](suspect-waits.md): whether other nodes' work waits behind a suspect

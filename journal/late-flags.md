@@ -39,3 +39,17 @@ After a frozen leader's failover, four runs with one forger left at most 0.4% of
 - A flag that arrives when the step is nearly ready still costs a whole save, once.
 - The margin is thin. In the run with 5 steps, two repetitions waited 9 and 10 s for a few expiring hops. Skipping the wait for a small share of the hops would gain that time, but leave valid hops unpaid at every flag, so I kept it.
 - With verdicts this frequent, almost every step has late flags. The three runs saved 125 to 198 forged hops. At 15 flags an hour and saves of 3 minutes, about a quarter of the steps would (projected).
+
+## At the client's size
+
+The goal is that 15 flags an hour lengthen the mean step by under 5%. That is 0.7 flags a step, of which about 0.3 repeat the rounds (projected, like this whole section).
+A flag drops the 8% of all updates that crossed its node. Among 167 replicas, one of those always has an expiring hop, so every repetition waited up to 64 s for repeated passes and then 90 s for whole new contributions.
+Flags before a cutoff added a wait too. A step grows by half of what its save does, which makes about 17%, to save about 5% of one step's hops.
+
+A stage now waits, and takes new contributions, only for more than a tenth of a step's hops, or in the last step before a pause or a finish. Otherwise a repetition only subtracts: it publishes and verifies
+its tiles again, in about 25 s, which makes 2 to 4%. The price is about 3% of all hops at that rate of flags, which are unpaid for all workers alike. A small stage loses more than a tenth to most flags, and still waits.
+
+| Other option | Why not |
+|---|---|
+| Send the new contributions with fewer bits | It gains about as much time as it costs in loss, and keeps the wait for the passes |
+| Time the verdicts so that they follow a commit | The step would knowingly save forged work |

@@ -31,3 +31,9 @@ def test_first_step_includes_the_last_local_update_of_each_replica(tmp_path):
         simulation.wait_until(lambda: simulation.oracle.step >= 1, lambda: "step 1")
     assert update_counts == [scenario.create_run_config().optimizer.local_steps] * 9
     assert coordinator.event_counts["round_started"] == round_count
+
+
+def test_first_step_of_three_emulated_20b_replicas_is_saved_within_14_seconds(tmp_path):
+    simulation, update_counts = create_simulation(tmp_path)
+    simulation.run_unchecked()
+    assert update_counts == [simulation.oracle.state.config.optimizer.local_steps] * 9

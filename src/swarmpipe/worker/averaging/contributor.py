@@ -98,7 +98,7 @@ class Contributor:
 
         transfer = Transfer(
             contact=contact,
-            phase=Phase.CONTRIBUTE,
+            phase=Phase.CONTRIBUTE_REDUCED if self._context.node_id in self._plan.bit_ratios else Phase.CONTRIBUTE,
             peer_count=len(self._assignments),
             message_count=len(tiles),
             mean_message_bytes=mean_size * self._context.config.optimizer.contribution_bits // 8,

@@ -24,9 +24,18 @@ RESERVATION_TIMEOUT_S = 3.0  # afterwards, a message to a silent peer no longer 
 class Phase(IntEnum):
     """Lower is sent first: other aggregators wait for contributions."""
 
-    CONTRIBUTE = 0
-    PUBLISH = 1
-    PUBLISH_DEFERRED = 2
+    CONTRIBUTE_REDUCED = 0  # with fewer bits
+    CONTRIBUTE = 1
+    PUBLISH = 2
+    PUBLISH_DEFERRED = 3
+
+
+PRIORITIES = {
+    Phase.CONTRIBUTE_REDUCED: Priority.URGENT_FETCH,  # It has a third of an uplink that hops would fill.
+    Phase.CONTRIBUTE: Priority.AVERAGING,
+    Phase.PUBLISH: Priority.AVERAGING,
+    Phase.PUBLISH_DEFERRED: Priority.TENSOR,  # A commit waits for the evidence of tiles, and not for these.
+}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -69,9 +78,7 @@ class TileSender:
 
     async def _deliver_message(self, transfer: Transfer, position: int, message: Message) -> None:
         """Try twice, because one failed dial would make an aggregator wait for its deadline."""
-        # A commit waits for the evidence of tiles, which has URGENT_FETCH, and not for the deferred replicas.
-        priority = Priority.TENSOR if transfer.phase is Phase.PUBLISH_DEFERRED else Priority.AVERAGING
-        arguments = transfer.contact, message, type(None), self._timeout_s, priority
+        arguments = transfer.contact, message, type(None), self._timeout_s, PRIORITIES[transfer.phase]
         with contextlib.suppress(RefusedError):  # Later tiles may still be open.
             try:
                 await self._endpoint.call(*arguments)

@@ -1,1 +1,108 @@
 # A GPU with the bits of a CPU
+
+**Nothing here has run on a GPU.** Every request for one failed. Bits are emulated, memory and work are counted from the product's own launches, and GPU times are projected.
+
+## Problem
+
+0.5.0 ran GPUs through torch. Their bits differed from a CPU's, so the operator had to trust each account, only the referee could check it, and tolerances let it skip about 5% of a gradient's terms.
+That path also kept 1.09 GB for each trace while it counted 0.24 GB, and downloaded 3.3 GB of weight gradient in every hop.
+
+## Exactness needs no new arithmetic
+
+| Operation | What the GPU must do | Cost |
+|---|---|---|
+| int8 sums of 512 values | Nothing: they are integers, so tensor cores give them | None |
+| Their scales | One FMA for each block, in order, so the depth cannot be split | 64 more registers a thread; tiles stay at 128 x 128 |
+| bf16 and fp32 products, attention | One FMA chain for each output, on the float32 units | 3.5% of the operations, and a third of the floor |
+| Softmax | The true maximum first, then a sum in the order of the keys | No flash attention: the scores go through memory |
+| Norms, loss, gain and embedding gradients | The CPU's 16 chains and row order; no atomics | Small |
+
+`native/formulas.h` holds the constants and elementwise formulas once. A `Vector` is 8 or 16 floats on a CPU and one on a GPU. The loops are not shared, since they are the part that differs.
+
+Integer attention would save at most a tenth of a second in a hop that waits seconds for its upload, and would change every CPU's bits. It was not built.
+
+The signs of zeros needed care in `fp32`, because an audit's witness hashes unquantized results. A product pads its depth with -0 times +0, which changes no sum, and a warp skips exactly
+the blocks of keys that the CPU skips. Adding "harmless" zeros turned an underflowed -0 into +0.
+
+## How it is delivered
+
+| Option | Why not, or why |
+|---|---|
+| torch with exact kernels | Gigabytes to download for a volunteer, and it would only hold arrays |
+| CuPy, as in the prototype | The same, and its compiler flushes subnormals |
+| Triton | It needs a C compiler at run time, and hides the order of reductions |
+| **PTX in the wheel, loaded with `ctypes`** | 0.64 MB compressed (measured), and 23 functions of the driver. `ptxas` compiles it in 5 to 6 s (measured), which the driver does once |
+
+nvcc 13 labels its PTX 9.0, which only driver 580 accepts. `setup.py` relabels it 7.8. The first guess, that the label alone would do, failed on a pragma that is only a hint. Without that pragma, `ptxas` 11.8 assembles the file.
+
+The driver's own pool (`cuMemAllocAsync`) replaces an allocator, and one stream orders all work, so freeing needs no events.
+
+## Testing without a GPU
+
+The prototype's emulator replaced the launcher, so the driver calls would have stayed untested. `tests/gpu/emulator.cpp` is instead a stand-in for the driver's library. Real worker processes load it unchanged.
+It runs each warp alone from barrier to barrier, fills new memory with NaN, delays background copies, and traps on misalignment. `test_bits.py` takes 35 core-seconds.
+
+| Planted fault | Found |
+|---|---|
+| Contraction of multiplications and additions; `fmaxf` | Both |
+| Three missing barriers, two missing double buffers, a wait that ends too early | All six |
+| An unchecked alignment; a padding of +0 | Both |
+| The padding of an expert gate's sum | No; a test was added |
+
+Longer shapes agreed once, outside the suite: depths of 31,488, attention over 2,048 tokens in four chunks, all three stages of `small`, and whole hops of `20b` and `20b-moe` at a width of 256.
+The emulator cannot show a wrong idea of `mma`, `ldmatrix` or `cp.async`. The test at a worker's start would.
+
+## Work and time of a `20b` middle stage
+
+| Part | Work a hop (counted) | Floor on an RTX 3060, ms | On an H200 |
+|---|---|---|---|
+| int8 products | 10.2 TOP | 100 | 5.2 |
+| Products of attention | 0.35 TFLOP | 27 | 5.2 |
+| Other kernels | 20.9 GB, from 30 in the prototype | 58 | 4.4 |
+
+The floors are projected from published peaks. In the disassembly, the loop of the integer product has 87 instructions for 32 `mma`, and those of attention are about 80% FMAs.
+An H200 will probably miss twice its floor: `mma` reaches only part of its peak, and a tile of 128 x 128 needs a byte from the cache for every 128 operations.
+Volunteers' cards have a tenth of its rate or less, so no kernel uses its own instructions.
+
+| Host time of a hop, with a driver that does nothing (measured on a shared core) | Launches | ms |
+|---|---|---|
+| `20b` | 828 | 16 to 30 |
+| `20b-moe`, a loop over the experts | 7,234 | 239 to 262 |
+| `20b-moe`, one launch for all experts' forward or backward products | 1,954 | 68 to 100 |
+
+## Overlap
+
+The CPU needs 0.32 core-seconds a hop for codecs and hashes (measured). Two compute threads, or a lock that a job releases while it encodes, would overlap all of it, but every invariant of the trainer assumes one job at a time.
+The weight gradient is already deferred in 8 slices, and a hop has 8 segments. So the trainer launches one slice before it encodes a segment, which takes two lines.
+That hides up to 55 ms on an RTX 3060 (projected), most of the codecs' time on four cores. The gain is not measured.
+
+## Memory
+
+A formula for the temporaries would go stale with each new layer, so the first test's hop is also the measurement. A test replays the busiest moment on a driver that only counts.
+
+| `20b`, counted | Test hop, GB | Traces on 8 GB | Audits on 8 GB; on 12 GB |
+|---|---|---|---|
+| First stage | 3.95 | 20 | CPU; card |
+| Middle stage | 5.00 | 3 | CPU; card |
+
+The first budget forgot the heads of forward passes between their chunks, and was 0.24 GB short. A fixed reservation for audits left a 12 GB card too few traces, so traces now yield to a replay.
+Moving traces to the host would cost 0.5 GB of transfers a hop, about half the time of recomputing them, and was not built.
+
+## Faulty cards
+
+| Option | Finds | Cost | |
+|---|---|---|---|
+| A whole hop on both, at the start | Wrong drivers and kernels | One hop of the CPU | Built |
+| Real hops on the CPU, sampled | A fault after its signature | 17 to 50 core-seconds each, and weights on the host | |
+| A fixed sample with a known result, before each signature | Every lasting fault of a unit, in time | 5% of the card | Built |
+| Everything twice | Nearly every single fault | Half of the card's rate, and twice the energy | |
+| Checksums inside the integer product | Single faults in about half of the time, and in stored weights | About 3% (projected) | Next, once a GPU can test it |
+
+A rare fault hits a sample before an audited update with a probability of 5 in 7 at an audit rate of 2%, and of 1 in 4 with the first sample of 0.6% (computed). On probation, where most updates are audited, it usually does not. This is a known issue.
+
+A replay on a GPU may only acquit, and the CPU repeats whatever would convict. Repeating it on the GPU would be faster, but an input on which the two differ would then frame a node.
+
+## What went
+
+`inexact_accounts`, the torch operations, seven tolerances with their control replays, and the kernel that measured a tensor's distance from its cells.
+Stored statements can still say `inexact`. They decode, and count as no evidence. A run of 0.5.0 with torch workers and a flag was upgraded, exported and checked (measured once).

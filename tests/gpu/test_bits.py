@@ -143,6 +143,7 @@ def run_hops(operations, values, sequence_count, token_count, chunk_count, kind)
         ((5, 1000, 20), "normal"),
         ((1, 1, 1), "normal"),
         ((136, 24, 656), "outliers"),
+        ((2, 15744, 3), "normal"),
         pytest.param((515, 1009, 2047), "outliers", marks=needs_gpu),
     ],
 )
@@ -175,6 +176,14 @@ def test_attention_in_several_launches(monkeypatch, device):
 )
 def test_layers(device, shape, kind):
     assert_same_bits(device, "int8", run_layers, *shape, kind)
+
+
+def test_sum_of_an_expert_gate_that_underflows_has_the_sign_of_its_padding(device):
+    def run_gate(operations):
+        projections, gradient = (operations.import_array(np.full((1, n), x)) for n, x in ((42, 1e-12), (21, -1e-30)))
+        return operations.differentiate_expert_gate(projections, gradient, np.ones(1, np.float32))
+
+    assert_same_bits(device, "int8", run_gate)
 
 
 @pytest.mark.parametrize(

@@ -19,8 +19,8 @@ def test_gpus_and_cpus_audit_each_other_and_flag_only_the_cheaters(monkeypatch, 
     if not has_gpu():
         monkeypatch.setenv("LD_LIBRARY_PATH", str(emulator_path.parent))
     scenario = tomllib.loads(SCENARIO_PATH.read_text())
-    scenario["run"] |= SHAPE | {"step_interval_s": 2.0, "audit_rate": 1.0, "critical_batch_tokens": 128}
+    scenario["run"] |= SHAPE | {"step_interval_s": 2.0, "audit_rate": 1.0, "max_window_size": 1}
     scenario["swarm"]["replicas_per_stage"] = [6, 3]
     for profile in scenario["profiles"]:
-        profile |= {"upload_mbps": 0.3, "rtt_ms": [10, 30]}  # This keeps the load within two cores.
+        profile |= {"rtt_ms": [150, 200]}  # With max_window_size, this keeps the load within two cores.
     assert run_swarm(tmp_path / "run", scenario)["failures"] == []

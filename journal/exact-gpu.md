@@ -31,7 +31,7 @@ the blocks of keys that the CPU skips. Adding "harmless" zeros turned an underfl
 | torch with exact kernels | Gigabytes to download for a volunteer, and it would only hold arrays |
 | CuPy, as in the prototype | The same, and its compiler flushes subnormals |
 | Triton | It needs a C compiler at run time, and hides the order of reductions |
-| **PTX in the wheel, loaded with `ctypes`** | 0.64 MB compressed (measured), and 23 functions of the driver. `ptxas` compiles it in 5 to 6 s (measured), which the driver does once |
+| **PTX in the wheel, loaded with `ctypes`** | 0.64 MB compressed (measured), and 25 functions of the driver. `ptxas` compiles it in 5 to 6 s (measured), which the driver does once |
 
 nvcc 13 labels its PTX 9.0, which only driver 580 accepts. `setup.py` relabels it 7.8. The first guess, that the label alone would do, failed on a pragma that is only a hint. Without that pragma, `ptxas` 11.8 assembles the file.
 

@@ -21,7 +21,7 @@ if ! command -v weed >/dev/null && [ ! -x .venv/bin/weed ]; then
     ln -sf ../seaweedfs/bin/weed .venv/bin/weed
 fi
 
-pairs="etcd:etcd-server chromium:chromium"
+pairs="etcd:etcd-server chromium:chromium g++:g++"
 # The NAT tests create network namespaces, so they run only as root on Linux.
 [ "$(uname) $(id -u)" != "Linux 0" ] || pairs="$pairs ip:iproute2 nft:nftables miniupnpd:miniupnpd-nftables"
 

@@ -20,4 +20,5 @@ def device(request):
     """The machine's GPU if it has one, and otherwise the emulator."""
     if not has_gpu():
         request.getfixturevalue("emulated_driver")
-    return driver.Device("cuda")
+    yield (device := driver.Device("cuda"))
+    device.close()

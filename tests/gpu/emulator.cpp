@@ -194,6 +194,8 @@ int cuDeviceGetName(char *name, int size, int) { return snprintf(name, size, "em
 int cuDeviceGetAttribute(int *value, int, int) { return *value = emulated_capability, SUCCESS; }
 int cuDevicePrimaryCtxSetFlags_v2(int, unsigned) { return SUCCESS; }
 int cuDevicePrimaryCtxRetain(void **context, int) { return *context = &lock, SUCCESS; }
+int cuDevicePrimaryCtxRelease_v2(int) { return SUCCESS; }
+int cuModuleUnload(void *) { return SUCCESS; }
 int cuDeviceGetDefaultMemPool(void **pool, int) { return *pool = &allocations, SUCCESS; }
 int cuMemPoolSetAttribute(void *, int, void *) { return SUCCESS; }
 int cuMemPoolTrimTo(void *, size_t) { return SUCCESS; }

@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 
+from swarmpipe.model.gpu.driver import Device
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
@@ -51,6 +52,23 @@ def test_worker_whose_card_becomes_faulty_says_so_and_earns_on_the_cpu(tmp_path,
         assert machine.name not in simulation.boundary.list_idle_names(fault_time)
         assert not simulation.oracle.state.flags
         assert "wrong bits" in (detail := machine.worker.get_progress().detail) and "now uses the CPU" in detail
+
+
+def test_paused_or_ended_worker_gives_the_card_back(tmp_path, emulated_driver):
+    free_bytes = (observer := Device("cuda")).measure_free_bytes()
+    with start_swarm(tmp_path, LONG_PASSES) as (simulation, machine):
+        worker, card = machine.worker, machine.worker.replica.context.card
+        used_bytes, call_soon = card.device.count_used_bytes(), machine.process.call_soon
+        call_soon(worker.set_paused, True)
+        simulation.wait_until(lambda: not card.trainer, lambda: "the pause")
+        wait_for_steps(simulation, 2)
+        assert card.device.count_used_bytes() < used_bytes / 2 and not list_events(machine, "hop_dropped")
+        call_soon(worker.set_paused, False)
+        simulation.wait_until(lambda: card.trainer and worker.replica.trainer.hops, lambda: "a hop on the GPU")
+        call_soon(worker.leave, True)
+        simulation.wait_until(lambda: list_events(machine, "left") and card.device.failure, lambda: "the departure")
+        assert observer.measure_free_bytes() == free_bytes and not list_events(machine, "gpu_failed")
+        assert not simulation.oracle.state.flags
 
 
 def test_failed_allocation_drains_the_worker_with_its_cause(tmp_path, emulated_driver):

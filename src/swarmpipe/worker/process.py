@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.model.gpu.card import open_card
-from swarmpipe.model.gpu.driver import DeviceError, DeviceMemoryError
 from swarmpipe.model.layout import create_layout
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process
@@ -40,7 +39,7 @@ from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.audit.evidence_files import has_stored_bundles
 from swarmpipe.worker.audit.recomputation import Recomputation
-from swarmpipe.worker.compute import Urgency
+from swarmpipe.worker.card_keeper import CardKeeper
 from swarmpipe.worker.contact_discovery import ContactDiscovery
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.identity import open_identity, wait_for_restore
@@ -98,7 +97,8 @@ class Worker:
         self._replica_task: asyncio.Task[None] | None = None
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
         self._core_report = (-1, time.monotonic(), Counter[str]())  # the step, time and core seconds of the latest
-        self._start_error = self._card_error = ""
+        self._start_error = ""
+        self._card_keeper: CardKeeper | None = None
         self._exit_error: UserError | None = None  # It ends this process once the open audits are answered.
 
     async def run(self) -> None:
@@ -119,6 +119,8 @@ class Worker:
                 for task in tasks:
                     task.cancel()
                 await asyncio.gather(*tasks, return_exceptions=True)
+                if self._card:  # A volunteer's process outlasts its worker.
+                    self._card.device.close()
 
     def leave(self, drain: bool) -> None:
         """Stop. Draining first waits until this node's work is saved and its audits are closed."""
@@ -145,7 +147,7 @@ class Worker:
                 detail=self.session.last_error if self.node_id else self._start_error,
                 may_have_audits=has_stored_bundles(self.settings.evidence_directory),
             )
-        detail = replica.saver.error or self._card_error
+        detail = replica.saver.error or (self._card_keeper.status if self._card_keeper else "")
         if self._is_draining and self._awaits_resumption(replica):
             outage = f"the lab is unreachable: {self.session.last_error}"
             condition, detail = "awaiting_resumption", detail if self.session.supervisor else outage
@@ -202,10 +204,8 @@ class Worker:
             settings.directory, self._evidence, self._compute, self.events, self._tasks, self._card
         )
         if self._card:
-            loop = asyncio.get_running_loop()
-            self._card.device.on_failure = lambda error: loop.call_soon_threadsafe(
-                lambda: self._tasks.spawn_service(self._leave_card(error))
-            )
+            self._card_keeper = CardKeeper(self._card, self._drain_with_error)
+            self._tasks.spawn_service(self._card_keeper.run())
         self.session.get_last_update = self._evidence.get_last_update
         roles: list[Role] = ["worker", "referee", "coordinator"]
         self.endpoint.register(FetchChunks, self._serve_evidence, roles, REPLY_PRIORITIES[FetchChunks])
@@ -249,8 +249,7 @@ class Worker:
         except UserError as error:
             if not self._evidence.may_be_checked:
                 raise
-            self._exit_error = error
-            self.leave(drain=True)
+            self._drain_with_error(error)
         context = self.replica.context if self.replica else None
         if (
             context is None
@@ -301,27 +300,14 @@ class Worker:
             for message_type, (_, roles) in self.replica.handlers.items():
                 priority = REPLY_PRIORITIES.get(message_type, Priority.CONTROL)
                 self.endpoint.register(message_type, self._dispatch, roles, priority)
-        self._refresh_enabled()
         self.replica.is_audit_only = settings.is_audit_only or bool(self._exit_error)
-        if self._card and not self.replica.is_audit_only:
-            self._tasks.spawn_service(
-                self._compute.run(Urgency.UPDATE, "update", self.replica.trainer.enter_card, self._card)
-            )
+        self._refresh_enabled()
         self._replica_task = self._tasks.spawn_service(self.replica.run())
         self._tasks.spawn(self._leave_when_finished(context))
 
-    async def _leave_card(self, error: DeviceError) -> None:
-        """The CPU takes over. If the GPU lacks memory, its owner probably needs it, so the worker also drains."""
-        assert self._card is not None
-        self.events.emit("gpu_failed", reason=str(error))
-        if isinstance(error, DeviceMemoryError):
-            self._exit_error = UserError(f"{error}; free its memory and join again, or join with --device cpu")
-            self.leave(drain=True)
-        self._card_error = f"{error}, so this worker now uses the CPU"
-        await self._compute.run(Urgency.UPDATE, "update", self._card.evict_trainer)
-        if self.replica:
-            self.replica.base_step = -1  # It loads its weights again.
-            self.replica.context.changes.notify()
+    def _drain_with_error(self, error: UserError) -> None:
+        self._exit_error = error
+        self.leave(drain=True)
 
     async def _leave_when_finished(self, context: ReplicaContext) -> None:
         await context.changes.wait_until(lambda: context.view.phase == "finished")
@@ -392,6 +378,8 @@ class Worker:
         return replace(heartbeat, core_shares={category: seconds / total_s for category, seconds in changes.items()})
 
     def _refresh_enabled(self) -> None:
+        if self._card_keeper:
+            self._card_keeper.follow_replica(self.replica, self._is_paused)
         if self.replica:
             self.replica.is_enabled = not self._is_paused and not self._leave_request.is_set()
             self.replica.refresh_acceptance()

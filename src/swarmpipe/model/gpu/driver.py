@@ -5,10 +5,10 @@ import ctypes
 import gc
 import re
 import sys
-import threading
 from collections.abc import Callable
 from ctypes import byref, c_int, c_size_t, c_uint64, c_void_p
 from pathlib import Path
+from threading import RLock
 from typing import Any, NoReturn
 
 from numpy.typing import NDArray
@@ -51,10 +51,10 @@ class Device:
         self.peak_bytes = 0  # of the allocations
         self._sizes: dict[int, int] = {}  # by address
         self._used_bytes = 0
-        self._allocation_lock = threading.Lock()
+        self._lock = RLock()
         self._released_addresses: collections.deque[int] = collections.deque()  # Finalizers must not take the lock.
         self._functions: dict[str, c_void_p] = {}
-        self._context, self._module, self._pool = c_void_p(), c_void_p(), c_void_p()
+        self._handle, self._context, self._module, self._pool = c_int(), c_void_p(), c_void_p(), c_void_p()
         try:
             self._library = ctypes.CDLL(LIBRARY_NAME)
             self._open_device(int(match[1] or 0))
@@ -64,7 +64,7 @@ class Device:
             raise UserError(f"device={name!r} is not usable: {error}") from error
 
     def _open_device(self, index: int) -> None:
-        count, handle, capability, text = c_int(), c_int(), c_int(), ctypes.create_string_buffer(256)
+        count, handle, capability, text = c_int(), self._handle, c_int(), ctypes.create_string_buffer(256)
         self._call("cuInit", 0)
         self._call("cuDeviceGetCount", byref(count))
         if index >= count.value:
@@ -90,7 +90,7 @@ class Device:
 
     def allocate(self, byte_count: int) -> int:
         """Return an address, which is a multiple of 256."""
-        with self._allocation_lock:
+        with self._lock:
             self._free_released()
             self._call("cuMemAllocAsync", byref(address := c_uint64()), c_size_t(max(1, byte_count)), None)
             self._sizes[address.value] = byte_count
@@ -99,7 +99,7 @@ class Device:
         return address.value
 
     def count_used_bytes(self) -> int:
-        with self._allocation_lock:
+        with self._lock:
             self._free_released()
             return self._used_bytes
 
@@ -131,9 +131,21 @@ class Device:
     def return_memory(self) -> None:
         """Give the memory of freed arrays back to other programs, also after a failure."""
         gc.collect()
-        self.count_used_bytes()
-        self._library.cuCtxSynchronize()
-        self._library.cuMemPoolTrimTo(self._pool, c_size_t(0))
+        with self._lock:
+            if self._context:
+                self._free_released()
+                self._library.cuCtxSynchronize()
+                self._library.cuMemPoolTrimTo(self._pool, c_size_t(0))
+
+    def close(self) -> None:
+        """Give all memory back, even that of live arrays. Every later call raises DeviceError."""
+        with self._lock:
+            self.failure = self.failure or DeviceError(f"the GPU {self.name} is closed")
+            self._released_addresses.extend(self._sizes)
+            self.return_memory()
+            self._library.cuModuleUnload(self._module)
+            self._library.cuDevicePrimaryCtxRelease_v2(self._handle)
+            self._context = c_void_p()
 
     def fail(self, error: DeviceError) -> NoReturn:
         if self.failure is None:
@@ -144,16 +156,18 @@ class Device:
     def _free_released(self) -> None:
         self._library.cuCtxSetCurrent(self._context)
         while self._released_addresses:
-            self._used_bytes -= self._sizes.pop(address := self._released_addresses.popleft())
-            self._library.cuMemFreeAsync(c_uint64(address), None)
+            if (address := self._released_addresses.popleft()) in self._sizes:  # unless close has freed it
+                self._used_bytes -= self._sizes.pop(address)
+                self._library.cuMemFreeAsync(c_uint64(address), None)
 
     def _call(self, name: str, *arguments: Any) -> None:
-        if self.failure:
-            raise type(self.failure)(*self.failure.args)
-        if self._context:
-            self._library.cuCtxSetCurrent(self._context)  # of this thread; if that fails, so does the next call
-        if not (status := getattr(self._library, name)(*arguments)):
-            return
+        with self._lock:
+            if self.failure:
+                raise type(self.failure)(*self.failure.args)
+            if self._context:
+                self._library.cuCtxSetCurrent(self._context)  # of this thread; if that fails, so does the next call
+            if not (status := getattr(self._library, name)(*arguments)):
+                return
         if status == _OUT_OF_MEMORY:
             self.fail(DeviceMemoryError(f"the GPU {self.name} is out of memory, which another program may have taken"))
         self._library.cuGetErrorString(status, byref(text := ctypes.c_char_p(b"unknown error")))

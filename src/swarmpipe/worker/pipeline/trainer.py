@@ -80,7 +80,8 @@ class Trainer:
         return len(self.hops) + len(self.salvaged_hops) + sum(len(item.header.batch_ids) for item in self.updates)
 
     def enter_card(self, card: Card) -> None:
-        """Move the weights and the sums to card if it passes its test. Call this before the first load of weights."""
+        """Move the weights and the sums to card if it passes its test. Like leave_card, this drops the open work."""
+        self.leave_card()
         with contextlib.suppress(DeviceError):  # The device reports its failure.
             self._set_operations(card.open_trainer(self.layout))
             self._card = self.kept_passes.card = card
@@ -92,8 +93,8 @@ class Trainer:
         self._card = self.kept_passes.card = self.weights = None
         self._passes.clear()
         self.release_traces(0)
-        self._set_operations(create_operations(self.config.model.arithmetic))
-        self._drop_accumulator("gpu_released")
+        self._drop_accumulator("device_changed")
+        self._set_operations(create_operations(self.config.model.arithmetic))  # untouched pages, until a load
 
     def release_traces(self, max_bytes: int) -> None:
         self.kept_passes.limit_bytes(max_bytes)

@@ -127,6 +127,38 @@ def test_node_that_is_never_sampled(run):
     assert_violation(run, Rule.NO_SELF_ASSESSMENT, "was sampled")
 
 
+def test_sampling_follows_a_changed_audit_rate(run):
+    run.log.append(entries.SettingsChanged({"audit_rate": 0.02}))
+    run.train_batch(100, is_sampled=True)
+    for batch_id in range(1, 34):
+        run.train_batch(batch_id)
+    assert_clean(run)
+    run.log.append(entries.SettingsChanged({"audit_rate": 1.0}))
+    for batch_id in range(34, 38):
+        run.train_batch(batch_id)
+    assert_violation(run, Rule.NO_SELF_ASSESSMENT, "was sampled at audit_rate=1.0")
+
+
+def test_escrow_follows_a_changed_audit_rate(run, monkeypatch):
+    def train_and_confirm(batch_ids):
+        for batch_id in batch_ids:
+            run.train_batch(batch_id, is_sampled=True)
+            for record in (run.records[run.step, stage_index] for stage_index in range(2)):
+                (opened,) = record.audits.checks
+                record.audits.checks.append(entries.CheckClosed(opened.check_id, opened.node_id, "passed"))
+
+    run.log.append(entries.SettingsChanged({"audit_rate": 0.02}))
+    train_and_confirm(range(1, 6))
+    with monkeypatch.context() as patch:
+        patch.setattr(check, "iterate_hops", lambda archive: (replace(r, state="final") for r in iterate_hops(archive)))
+        assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "was released after only 4 later updates")
+    run.log.append(entries.SettingsChanged({"audit_rate": 1.0}))
+    train_and_confirm([6])
+    run.log.append(entries.SettingsChanged({"audit_rate": 0.02}))
+    train_and_confirm([7])
+    assert_clean(run)
+
+
 def test_padded_update(tmp_path):
     run = create_run(tmp_path, "padded_update")
     run.lease_batches(1)

@@ -110,7 +110,6 @@ class CreditRules:
     ) -> None:
         self._has_signatures = has_signatures
         self._config: RunConfig = run.config
-        self._max_audit_rate = run.config.verification.audit_rate  # A lot that has matured stays so at a lower rate.
         self._batches_per_epoch = run.batches_per_epoch
         self._host_ids = host_ids
         self._findings = findings
@@ -127,7 +126,6 @@ class CreditRules:
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved | entries.SettingsChanged):
             self._position.follow_entry(entry)
-            self._max_audit_rate = max(self._max_audit_rate, self._position.config.verification.audit_rate)
         self._payouts.check_entry(entry)
         match entry:
             case entries.StepSaved():
@@ -378,10 +376,8 @@ class CreditRules:
         return "" if self._is_settled else self._find_escrow_fault(row.sequence, work, node)
 
     def _find_escrow_fault(self, sequence: int, work: SavedWork, node: NodeHistory) -> str:
-        rate, later_count = (
-            self._max_audit_rate,
-            node.folded_count + len(node.updates) - 1 - work.position,
-        )
+        rate = max(self._position.list_audit_rates(work.step))  # A lot that has matured stays so at a lower rate.
+        later_count = node.folded_count + len(node.updates) - 1 - work.position
         held_steps = (self._step if node.flag_step is None else node.flag_step) - work.step
         later_credit = math.ceil((node.hop_amount + node.audit_amount) / PRICE_SCALE) - work.total_credit
         is_replaced = later_credit * rate >= 2 * work.credit

@@ -20,6 +20,7 @@ class LogPosition:
         self._is_rolling_back = False
         self._pending_values: dict[str, object] = {}
         self._min_version = 0
+        self._earlier_audit_rates: list[tuple[int, float]] = []  # with the latest saved step at each replacement
 
     def follow_entry(self, entry: entries.Entry) -> None:
         match entry:
@@ -35,12 +36,20 @@ class LogPosition:
                 self._is_rolling_back = isinstance(entry, entries.RollbackRequested)
             case entries.SettingsChanged():
                 self._pending_values.update({key: entry.values[key] for key in PASS_KEYS if key in entry.values})
+                if "audit_rate" in entry.values:
+                    self._earlier_audit_rates.append((self.step, self.config.verification.audit_rate))
+                    self.config = apply_changes(self.config, {"audit_rate": entry.values["audit_rate"]})
             case entries.StepSaved():
                 self.parent_step, self.step = self.step, entry.step
                 self._min_version = self.closing_step
                 if self._is_rolling_back or self._pending_values:
                     self.closing_step, self.config = entry.step, apply_changes(self.config, self._pending_values)
                     self._is_rolling_back, self._pending_values = False, {}
+
+    def list_audit_rates(self, first_step: int) -> list[float]:
+        """Return each audit_rate that has applied since first_step was saved."""
+        earlier_rates = (rate for step, rate in self._earlier_audit_rates if step >= first_step)
+        return [*earlier_rates, self.config.verification.audit_rate]
 
     def check_version(self, subject: str, version: int) -> None:
         """Verify the version of a gradient in the latest step."""

@@ -46,8 +46,7 @@ class LogRules(LogPosition):
         self._optimizer = OptimizerRules(findings)
         self._trusted_invite_ids: set[bytes] = set()
         self._owners: dict[int, str | int] = {}  # the account, or the node id if the operator vouches for its host
-        self._min_audit_rate = 1.0  # so far
-        self._unsampled_counts: dict[int, int] = {}  # of each node's latest saved updates
+        self._unsampled: dict[int, tuple[int, float]] = {}  # count and probability of a node's latest updates
         self._stage_masks: dict[int, int] = {}  # batch id -> the stages that saved it
         self._old_batches: defaultdict[int, int] = defaultdict(int)  # a bitmap by page, of the other saved batches
         self._unsaved_steps: dict[int, int] = {}  # lease_steps of the batches that no stage has saved
@@ -176,17 +175,21 @@ class LogRules(LogPosition):
                 self._findings.coverage["saved hops"] += len(update.batch_ids)
                 lease_steps = [self._mark_saved(batch_id, record.stage_index) for batch_id in update.batch_ids]
                 self.check_version(f"a lease of {subject}", min(lease_steps, default=update.version))
-                self._check_sampling(work.node_id, update.is_sampled)
+                self._check_sampling(work.node_id, update)
 
-    def _check_sampling(self, node_id: int, is_sampled: bool) -> None:
-        count = self._unsampled_counts[node_id] = 0 if is_sampled else self._unsampled_counts.get(node_id, 0) + 1
-        rate = self._min_audit_rate = min(self._min_audit_rate, self.config.verification.audit_rate)
-        if (1 - rate) ** count < MIN_UNSAMPLED_PROBABILITY and count > MIN_UNSAMPLED_COUNT:
-            self._unsampled_counts[node_id] = 0
+    def _check_sampling(self, node_id: int, update: entries.SavedUpdate) -> None:
+        count, probability = self._unsampled.pop(node_id, (0, 1.0))
+        if update.is_sampled:
+            return
+        rate = min(self.list_audit_rates(update.version))  # Its supervisor admitted it after that step.
+        count, probability = count + 1, probability * (1 - rate)
+        if probability < MIN_UNSAMPLED_PROBABILITY and count > MIN_UNSAMPLED_COUNT:
             self._findings.add_violation(
                 Rule.NO_SELF_ASSESSMENT,
                 f"none of {count} updates of node {node_id} was sampled at audit_rate={rate}",
             )
+        else:
+            self._unsampled[node_id] = count, probability
 
     def _mark_saved(self, batch_id: int, stage_index: int) -> int:
         """Return the step of the batch's latest lease."""

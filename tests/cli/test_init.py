@@ -116,6 +116,8 @@ def test_file_saved_on_windows_gives_the_same_run(path):
         ("learning_rate = 0,01", "is not valid TOML"),
         ("learning_rate = nan", "learning_rate"),
         ("learnign_rate = 0.01", "did you mean 'learning_rate'"),
+        ("audit_deadline_s = 60", "delete the key audit_deadline_s"),
+        ('inexact_accounts = ["*"]', "delete the key inexact_accounts"),
         ("vocabulary_size = 100", "set vocabulary_size = 256"),
         ("audit_rate = 0.9\nprobation_audit_rate = 0.5", "is below audit_rate=0.9"),
         ("total_steps = 1\nwarmup_steps = 2", "must exceed warmup_steps"),

@@ -22,6 +22,7 @@ GRADIENT_DITHER = 1 / 64  # The configuration in a flag's evidence may lack this
 LONG_RUN_WIDTH = 2048
 LONG_RUN_STEP_COUNT = 500
 WIDE_BITS = {"activation_bits": 7.0, "gradient_bits": 6.0, "published_bits": 8, "offset_bits": 4}
+REMOVED_KEYS = {"audit_deadline_s": "audits have no deadline", "inexact_accounts": "GPUs need no permission"}
 
 
 def get_default_bits(config: RunConfig) -> dict[str, float]:
@@ -49,9 +50,9 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
     model = values.get("model")
     if not isinstance(model, str) or model not in PRESETS:
         raise UserError(f"model={model!r} is not a preset; expected one of {', '.join(PRESETS)}")
-    if "audit_deadline_s" in values:
-        raise UserError("audits have no deadline since 0.6.0; delete the key audit_deadline_s from [run]")
     for key in values:
+        if key in REMOVED_KEYS:
+            raise UserError(f"{REMOVED_KEYS[key]} since 0.6.0; delete the key {key} from [run]")
         if key not in RUN_KEYS:
             matches = difflib.get_close_matches(key, RUN_KEYS, n=1)
             raise UserError(f"[run] has unknown key {key!r}" + (f"; did you mean {matches[0]!r}?" if matches else ""))

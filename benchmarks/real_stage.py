@@ -76,6 +76,7 @@ class Benchmark:
             depends_on_flagged=lambda path: False,
         )
         self.saved, self.checkpoints = SavedWeights(self.layout), Checkpoints(directory / "checkpoints", self.layout)
+        self.evidence.find_history = self.checkpoints.find_history
         self.trainer = Trainer(self.context, self.saved, itertools.count())
         self.states, self.open_hops, self.process = {}, deque(), psutil.Process()
         self.seconds, self.written_bytes = defaultdict(list), defaultdict(list)
@@ -106,6 +107,7 @@ class Benchmark:
         self.open_hops.append(hop := self.peers.create_hop(self.trainer.weights.step))
         if not self.layout.is_last:
             await self.run_job("forward", "forward", self.run_segments, self.trainer.run_forward, hop, 1)
+            await asyncio.to_thread(self.evidence.sync_pass, self.config, hop, hop.forward)
 
     async def run_hop(self):
         """The previous weight gradient stays deferred during the backward pass, so both buffers are in use."""
@@ -115,6 +117,7 @@ class Benchmark:
         if hop not in trainer.kept_passes:
             await self.run_job("recompute", "backward", self.run_segments, trainer.run_recompute, hop, 1)
         await self.run_job("backward", "backward", self.run_segments, trainer.run_backward, hop, -1)
+        await asyncio.to_thread(self.evidence.sync_pass, self.config, hop, hop.backward)
         await self.add_weight_gradient(job_count)
 
     async def add_weight_gradient(self, job_count):
@@ -126,12 +129,11 @@ class Benchmark:
             await self.run_hop()
         await self.add_weight_gradient(self.trainer.deferred_job_count)
         update, _ = await self.run_job("close", "update", self.trainer.close_update)
+        await self.evidence.sync_bundles()
         admissions = [self.peers.signers[0].sign(Admission(update.update_id, bool(on_sample)))]
         checked_ids = [update.update_id] if on_sample else []
         self.evidence.apply_retention(RetainEvidence(self.trainer.weights.step, -1, checked_ids, admissions=admissions))
         if on_sample:
-            with self.measure("evidence"):
-                await self.evidence.sync_bundles()
             on_sample(update.signed_header, len(update.header.batch_ids))
         await self.run_job("load", "update", self.trainer.load_local_weights)
 
@@ -167,6 +169,7 @@ class Benchmark:
             tile_roots = b"".join(map(hash_tile, tiles))
         summary = StepSummary(step, rate, update.root, b"")
         self.saved.advance(summary, self.checkpoints.get_update(summary), tile_roots)
+        self.checkpoints.serve_step(summary, b"", has_snapshot=False)
 
     async def run_step(self, end_time, on_sample=None):
         """The step starts at a cutoff, and its round ends after half of its local updates."""
@@ -210,6 +213,7 @@ class Benchmark:
     async def warm_up(self):
         """Reach the mean distance from a snapshot, and the unsaved updates and open hops of a cutoff."""
         self.checkpoints.create_initial_step(self.saved)
+        self.checkpoints.serve_step(StepSummary(0, 0.0, b"", self.saved.root), b"", has_snapshot=True)
         for _ in range(self.config.membership.snapshot_steps // 2 - 1):
             self.save_step(is_hashed=False)
         self.trainer.rebase(self.saved.step, -1)
@@ -242,14 +246,14 @@ class Benchmark:
         mean_s["audit"] = round(sum(self.seconds["audit_slice"]), 3)
         mean_s.setdefault("recompute", round(fmean(self.seconds["recompute"] or [0]), 3))
         written_bytes = {name: values[-1] for name, values in self.written_bytes.items()}
-        written_bytes["audit"] -= written_bytes["evidence"] + written_bytes["steps"] / arguments.step_count
+        written_bytes["audit"] -= written_bytes["steps"] / arguments.step_count
         with self.measure("snapshot"):
             await asyncio.to_thread(self.checkpoints.put_snapshot, self.saved)
         sampler.cancel()
         written_bytes["snapshot"] = self.written_bytes["snapshot"][0]
         audit_count = config.verification.audit_rate * hop_count / audits[0][1]
         snapshot_count = arguments.step_count / config.membership.snapshot_steps
-        counts = {"steps": 1, "audit": audit_count, "evidence": audit_count, "snapshot": snapshot_count}
+        counts = {"steps": 1, "audit": audit_count, "snapshot": snapshot_count}
         elapsed_s = self.seconds["steps"][0] + audit_count * mean_s["audit"]
         elapsed_s += snapshot_count * self.seconds["snapshot"][0] / arguments.thread_count
         product_count = 6 * count_active_parameters(self.layout) * hop_count * config.microbatch_tokens
@@ -272,6 +276,8 @@ class Benchmark:
             "written_gb_per_day": {
                 name: round(count * written_bytes[name] * day_factor / 1e9) for name, count in counts.items()
             },
+            "written_mb_per_step": round(written_bytes["steps"] / arguments.step_count / 1e6),
+            "hop_input_mb": round(self.peers.count_input_bytes() / 1e6, 2),
             "mean_s": mean_s,
             "core_s_per_step": {key: round(value / arguments.step_count, 1) for key, value in sorted(core_s.items())},
         }

@@ -37,6 +37,10 @@ class Peers:
 
         self._published_tiles = list(map_tiles(encode_published_tile, layout.tiles))
 
+    def count_input_bytes(self):
+        """Return the size of a hop's activation and gradient. They are noise, so larger than real ones."""
+        return sum(len(chunk) for chunks in self._tensors.values() for chunk in chunks)
+
     def create_hop(self, step):
         """Return a hop as it is after its activation has arrived."""
         config, stage_index = self.config, self.layout.stage_index

@@ -16,7 +16,6 @@ from swarmpipe.runlog.credit import get_stake
 from swarmpipe.runlog.divergence import measure_loss_rise
 
 ALARM_RATE = 0.5
-RECEIPT_RATE_SHARE = 1 / 2  # of audit_rate, for each hop
 CONTRIBUTORS_PER_SAMPLE = 4
 CERTAIN_CHECK_LOSS_RISE = 0.25  # In nats. This is half of the rise at which a run pauses itself.
 
@@ -62,9 +61,9 @@ class Sampler:
 
         The gaps between a node's samples are uniform, which bounds them at twice their mean.
         """
-        stage, node_id = self._stage, header.signer_id
+        stage, node_id, config = self._stage, header.signer_id, self._stage.config.verification
         gap = self._receipt_gaps.pop(node_id, 0.0) or 2 * stage.secret.sample("receipt", header.compute_id())
-        if (gap := gap - RECEIPT_RATE_SHARE * stage.config.verification.audit_rate * len(records)) > 0:
+        if (gap := gap - config.pass_audit_share * config.audit_rate * len(records)) > 0:
             self._receipt_gaps[node_id] = gap
             return None
         record = self._stage.random.choice(records)

@@ -64,6 +64,7 @@ PRESETS: dict[str, dict[str, Any]] = {
         "whiten_contributions": True,
         "published_bits": 0.5,
         "published_vocabulary_bits": 2,
+        "pass_audit_share": 0.25,  # Such a check downloads as much as 16 hops; journal/disk-wear.md.
         "snapshot_steps": 48,  # journal/disk-wear.md
     },
 }

@@ -10,6 +10,7 @@ HOLDING_S = 72 * 3600.0
 class VerificationConfig(msgspec.Struct, frozen=True, kw_only=True):
     audit_rate: Fraction = 0.02  # the floor
     probation_audit_rate: Fraction = 1.0  # caps the rate of a node with little escrow; below 1, new keys can profit
+    pass_audit_share: Fraction = 0.5  # of audit_rate: the rate at which a hop of an unsampled update is checked
     screening: bool = True
     screen_interval_hops: Count = 32  # This is the mean number of hops between random screens.
     probe_rate: Fraction = 0.002

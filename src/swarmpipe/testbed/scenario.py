@@ -40,6 +40,7 @@ EMULATED_KEYS = (
     "published_vocabulary_bits",
     "local_steps",
     "snapshot_steps",
+    "pass_audit_share",
     "state_backup_steps",
     "kept_activation_mib",
 )

@@ -168,3 +168,17 @@ def test_sender_of_unfinished_activations_may_send_segments_again_after_some_ste
     assert not streams.accepts_segments(100)
     node.saved_step += 3
     assert streams.accepts_segments(100)
+
+
+@pytest.mark.parametrize("node_id", [100, 200, 300])
+def test_long_passes_keep_to_their_share_of_the_uplink(tmp_path, node_id):
+    network = Network(tmp_path, [1, 1, 1], 10, **ALL)
+    state, interval_s = network.nodes[node_id].machine.state, 1.0
+    state.max_upload_rate = state.statistics.hop_upload_bytes / interval_s
+    network.run_until()
+    start_times = {}
+    for job_node_id, _, batch_id, time in network.jobs:
+        if job_node_id == node_id and batch_id is not None:
+            start_times.setdefault(batch_id, time)
+    assert max(start_times.values()) - min(start_times.values()) > 0.5 * 9 * interval_s  # Real tensors are smaller.
+    assert network.list_saved_batches() == [list(range(10))] * 3 and not network.events["hop_dropped"]

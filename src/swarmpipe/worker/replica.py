@@ -27,7 +27,7 @@ from swarmpipe.worker.pipeline.driver import Pipeline
 from swarmpipe.worker.pipeline.trainer import Trainer
 from swarmpipe.worker.pipeline.update_schedule import CloseDurations, UpdateSchedule
 from swarmpipe.worker.saver import Saver
-from swarmpipe.worker.uplink_meter import HopShareMeter, UplinkMeter
+from swarmpipe.worker.uplink_meter import HopShareMeter, PeakRateMeter, UplinkMeter
 from swarmpipe.worker.work_items import LocalUpdate
 
 RETRY_DELAY_S = 0.5
@@ -66,7 +66,8 @@ class Replica:
         self._close_time = 0.0  # The latest update began to close at this time.
         self._close_durations = CloseDurations(context.view.step_interval_s / 10)
         self._hop_share_meter = HopShareMeter(time.monotonic())
-        self._round_bytes = get_contribution_size(context.layout) + get_published_size(context.layout)
+        self._peak_meter = PeakRateMeter(context.config.optimizer.step_interval_s)
+        self.round_bytes = get_contribution_size(context.layout) + get_published_size(context.layout)
         self._uplink_meter = UplinkMeter(context.saved_step, context.endpoint.get_upload_busy_s())
         self._replica_budget = FetchBudget(context.layout.parameter_count)
         self._outside_budget = FetchBudget(context.layout.parameter_count, MAX_OUTSIDE_BUDGETS)
@@ -228,12 +229,13 @@ class Replica:
         return min(max(min_s, 2 * self.pipeline.state.statistics.link_time.value - min_s), MAX_LINK_RATIO * min_s)
 
     def _measure_step_upload_s(self) -> float:
-        """Other uploads cost hops only as far as hops need the uplink."""
+        """Other uploads cost hops only as far as hops need the uplink. They also set the hops' share of it."""
         context, state = self.context, self.pipeline.state
         totals = context.endpoint.get_upload_busy_s(), state.statistics.backward_time.sample_count
         step_s = self._uplink_meter.measure_step_s(context.saved_step, *totals, state.upload_s)
-        round_s = self._round_bytes / context.get_upload_rate()
-        state.hop_share = get_hop_share(context.config, context.stage_index, round_s, step_s)
+        rate = self._peak_meter.measure_rate(time.monotonic(), context.get_upload_rate())
+        share = get_hop_share(context.config, context.stage_index, self.round_bytes / rate, step_s)
+        state.max_upload_rate = share * rate
         return state.service_s and step_s * state.upload_s / state.service_s
 
     def _get_submit_margin_s(self) -> float:

@@ -1,5 +1,7 @@
 """The time that each step costs a worker's uplink besides its hops, and the share that the hops take."""
 
+import math
+
 from swarmpipe.runtime.averages import MovingAverage
 
 
@@ -31,3 +33,15 @@ class HopShareMeter:
         excess_s = (hop_count - previous_count) * upload_s - self._share * (now - previous_time)
         self._share += excess_s / max(now - previous_time, step_interval_s)
         return min(1.0, max(0.0, self._share))
+
+
+class PeakRateMeter:
+    """A pacer drains a queue at a small part of its rate. A hop that was charged at that rate would block others."""
+
+    def __init__(self, decay_s: float) -> None:
+        self._decay_s = decay_s
+        self._time = self._rate = 0.0
+
+    def measure_rate(self, now: float, rate: float) -> float:
+        self._rate, self._time = max(rate, self._rate * math.exp((self._time - now) / self._decay_s)), now
+        return self._rate

@@ -12,7 +12,7 @@ from swarmpipe.runlog.messages import ReplicaStatus, StageTraffic
 
 MIN_SERVICE_S = 1e-6
 MAX_MEDIAN_RATIO = 3.0
-MAX_UNCONFIRMED_RATIO = 1.5  # A capacity may exceed the share of saved hops by this ratio, so that the share can grow.
+MAX_UNCONFIRMED_RATIO = 2.0  # A capacity may exceed the share of saved hops by this ratio, so that the share can grow.
 
 
 def get_reported_median(values: Collection[float]) -> float:

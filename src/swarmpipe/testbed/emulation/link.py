@@ -10,6 +10,7 @@ from swarmpipe.compression.tiles import get_tile_size
 from swarmpipe.config.run import RUN_KEYS, RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout, get_published_tile_size
 from swarmpipe.optimization.contribution_format import BIT_RATIOS, get_size_ratio, get_tile_contribution_size
+from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import Chunks, Contribute, Message
 from swarmpipe.protocol.work import AggregateInput
@@ -42,6 +43,7 @@ class EmulatedLink(ShapedLink):
         """An end stage of a large preset trades a block for its vocabulary matrix, and one of a small preset cannot."""
         real, emulated = (create_layout(config, stage_index) for config in (self._config, self._emulated))
         self._parameter_weight = emulated.parameter_count / real.parameter_count
+        self.round_bytes = sum(map(sum, _list_tile_sizes(emulated)[-2:])) / self.tensor_weight  # as Replica counts
         # Row scales are a larger share of a narrow tile, so each format has its own weight. A size identifies it.
         real_sizes = _list_tile_sizes(real)
         weights = [sum(large) / sum(small) for small, large in zip(real_sizes, _list_tile_sizes(emulated), strict=True)]
@@ -126,11 +128,12 @@ def _get_hop_size(config: RunConfig) -> int:
 
 
 def _list_tile_sizes(layout: StageLayout) -> list[list[int]]:
-    """Return the size of each tile as an update, an offset, a published update and a contribution."""
+    """Return the size of each tile as an update, an offset, a state, a published update and a contribution."""
     config = layout.config
     sizes = [
         [get_tile_size(tile.row_count, tile.column_count, bits) for tile in layout.tiles]
         for bits in (config.optimizer.update_bits, config.optimizer.offset_bits)
     ]
+    sizes.append(list(map(get_state_size, layout.tiles)))
     sizes.append([get_published_tile_size(config, tile) for tile in layout.tiles])
     return [*sizes, [get_tile_contribution_size(config, tile) for tile in layout.tiles]]

@@ -61,7 +61,7 @@ class Scheduler:
         self._compute_time = max(self._compute_time, state.now - compute_s) + compute_s
         if self._config.pipeline.has_long_passes:
             open_hop.release_time = self._uplink_time - UPLINK_BURST_STEPS * self._config.optimizer.step_interval_s
-        self._uplink_time = max(self._uplink_time, state.now) + state.upload_s / state.hop_share
+        self._uplink_time = max(self._uplink_time, state.now) + state.uplink_interval_s
 
     def remove_hop(self, open_hop: OpenHop) -> None:
         self._hops.pop(open_hop, None)
@@ -86,7 +86,7 @@ class Scheduler:
                 recomputed_count = count if open_hop.is_kept else open_hop.recomputed_count
                 pass_count += 2 - (recomputed_count + len(open_hop.backward.outputs)) / count
         pass_count += 0.5 * self._deferred_job_count / self._slice_count
-        uplink_s = self._uplink_time - self._state.now - self._state.upload_s / self._state.hop_share
+        uplink_s = self._uplink_time - self._state.now - self._state.uplink_interval_s
         reserved_s = max(0.0, self._compute_time - self._state.now) + max(0.0, uplink_s)
         return pass_count * self._state.statistics.compute_s / 4 + reserved_s
 

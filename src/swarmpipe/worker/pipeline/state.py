@@ -57,7 +57,7 @@ class PipelineState:
         self.queued_hops: set[OpenHop] = set()
         self.is_accepting = False
         self.max_open_count = MAX_UPDATE_HOPS  # The next local update has room for this many more hops.
-        self.hop_share = 1.0  # of the uplink; the replica sets it by get_hop_share
+        self.max_upload_rate = math.inf  # of hops, in bytes a second; the replica sets it by get_hop_share
         self.statistics = HopStatistics(self.layout)
         self.initial_latency_s = max(0.6, config.optimizer.step_interval_s / 20)
         remaining_stage_count = config.model.stage_count - 1 - self.layout.stage_index
@@ -79,10 +79,15 @@ class PipelineState:
         return self.statistics.hop_upload_bytes / self.replica.get_upload_rate()
 
     @property
+    def uplink_interval_s(self) -> float:
+        """The interval between hops that fills their share of the uplink."""
+        return self.statistics.hop_upload_bytes / self.max_upload_rate
+
+    @property
     def service_s(self) -> float:
         """The interval between hops that the compute thread and the uplink can sustain; 0 before the first hop."""
         compute_s = self.statistics.compute_s / (1 - self.statistics.other_share)
-        return compute_s and max(compute_s, self.upload_s / self.hop_share)
+        return compute_s and max(compute_s, self.upload_s, self.uplink_interval_s)
 
     @property
     def expected_service_s(self) -> float:

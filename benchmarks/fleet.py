@@ -22,6 +22,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.planning.requirements import get_activation_size
 from swarmpipe.planning.roofline import StageModel, estimate_run
 from swarmpipe.testbed.projection import describe_scenario
+from swarmpipe.testbed.scenario import read_scenario
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.search import create_pool
@@ -95,10 +96,11 @@ def main():
     parser.add_argument("variants", nargs="+")
     parser.add_argument("--common", default="", help="a variant that the others modify")
     parser.add_argument("--calm", action="store_true", help="without churn and cheaters")
-    parser.add_argument("--duration-s", type=float, default=100)
+    parser.add_argument("--duration-s", type=float, help="default: that of the scenario")
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--verbose", action="store_true", help="print each step")
     arguments = parser.parse_args()
+    arguments.duration_s = arguments.duration_s or read_scenario(arguments.scenario).duration_s
     with tempfile.TemporaryDirectory() as directory, create_pool(arguments.processes) as pool:
         prepare_stdlib_corpus(dataset := Path(directory) / "dataset")
         tasks = [(arguments, variant, str(dataset)) for variant in arguments.variants]

@@ -23,7 +23,8 @@ def test_traffic_cap_lowers_the_hours_only_if_it_is_reached():
     options = ("--worker-count", 3840, "--hours-per-day", 6)
     assert read_plan(*options, "--monthly-traffic-gb", 50_000) == read_plan(*options)
     monthly_tb = float(re.search(r"up and down, a month +(\S+) TB", run_command(*COMMAND, "--worker-count", 144))[1])
-    assert read_plan(*options, "--monthly-traffic-gb", 1000)[0] == pytest.approx(3840 / monthly_tb, rel=0.2)
+    work_tb = 0.9  # The rest of the cap is for downloads and the drain.
+    assert read_plan(*options, "--monthly-traffic-gb", 1000)[0] == pytest.approx(3840 * work_tb / monthly_tb, rel=0.2)
 
 
 @pytest.mark.parametrize(

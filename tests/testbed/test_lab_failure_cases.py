@@ -88,6 +88,7 @@ def test_referee_that_is_cut_off_after_the_last_step_voids_no_credit(tmp_path, m
 def test_slow_upload_holds_no_replay_slot_and_is_paid_however_long_it_takes(tmp_path, monkeypatch):
     slow_ids = []
     delay_evidence(monkeypatch, lambda node_id: 14.0 * (node_id in slow_ids))
+    monkeypatch.setattr("swarmpipe.verification.materials.MAX_CONCURRENT_REQUESTS", 4)  # so that the delays add up
     monkeypatch.setattr(verdicts, "count_referee_replays", lambda _: 1)
     with start_case(tmp_path, "zero_update", {"audit_rate": 1.0}, probability=0.0) as case:
         end_training_with_open_checks(case, monkeypatch)

@@ -16,7 +16,7 @@ DRAIN_TRAFFIC_FRACTION = 0.95
 # Beyond the day's allowance, a session continues until its initial download is this share of its traffic.
 MAX_JOIN_TRAFFIC_FRACTION = 0.05
 DAYS_PER_MONTH = 30
-MAX_ITERATION_COUNT, HOURS_TOLERANCE = 12, 0.01
+FREE_ITERATION_COUNT, MAX_ITERATION_COUNT, HOURS_TOLERANCE = 3, 12, 0.01
 
 
 def estimate_join_bytes(config: RunConfig) -> float:
@@ -33,12 +33,12 @@ def estimate_daily_hours(config: RunConfig, monthly_bytes: float, hourly_bytes: 
 def create_online_swarm(config: RunConfig, swarm: Swarm) -> tuple[Swarm, list[float]]:
     """Return the part of swarm that works at one time, and the mean hours a day of each of its machines.
 
-    Sessions are spread evenly over the day and the month. Capped machines move more bytes an hour when fewer of them
-    are online, so their hours fall until they fit.
+    Sessions are spread evenly over the day and the month. The bytes an hour of capped machines depend on how many
+    are online, so this iterates. After FREE_ITERATION_COUNT iterations their hours only fall, until they fit.
     """
     daily_hours = [machine.hours_per_day for machine in swarm.machines]
     session_hours = [hours if hours < 24 else math.inf for hours in daily_hours]
-    for _ in range(MAX_ITERATION_COUNT):
+    for iteration in range(MAX_ITERATION_COUNT):
         online = _select_online(swarm, daily_hours, session_hours)
         if not any(machine.monthly_bytes for machine in swarm.machines):
             break
@@ -46,10 +46,10 @@ def create_online_swarm(config: RunConfig, swarm: Swarm) -> tuple[Swarm, list[fl
         for index, machine in enumerate(swarm.machines):
             hourly_bytes = 3600 * estimates[index].traffic_rate
             hours = estimate_daily_hours(config, machine.monthly_bytes, hourly_bytes) if machine.monthly_bytes else 24
-            if hours < daily_hours[index]:
+            if hours < (machine.hours_per_day if iteration < FREE_ITERATION_COUNT else daily_hours[index]):
                 min_hours = estimate_join_bytes(config) / MAX_JOIN_TRAFFIC_FRACTION / hourly_bytes
                 daily_hours[index], session_hours[index] = hours, min(machine.hours_per_day, max(hours, min_hours))
-        if all(new >= (1 - HOURS_TOLERANCE) * old for new, old in zip(daily_hours, previous_hours, strict=True)):
+        if all(math.isclose(*pair, rel_tol=HOURS_TOLERANCE) for pair in zip(daily_hours, previous_hours, strict=True)):
             break
     return _select_online(swarm, daily_hours, session_hours), daily_hours
 

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
-from swarmpipe.audit.sampling import RECEIPT_RATE_SHARE
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.uplinks import MIN_AGGREGATOR_RATIO, Uplink, get_full_rate, list_load_shares, list_size_ratios
@@ -77,7 +76,8 @@ class StageTraffic:
 
     def count_hop_check_bytes(self, audit_rate: float) -> float:
         """Return a hop's share of the inputs of audited updates, and of the inputs and offsets of sampled passes."""
-        pass_rate = RECEIPT_RATE_SHARE * self.layout.config.verification.audit_rate
+        verification = self.layout.config.verification
+        pass_rate = verification.pass_audit_share * verification.audit_rate
         pass_bytes = PASS_OFFSET_STEPS * self.step_offset_bytes + self.hop_bytes / 2
         return audit_rate * self.hop_bytes + pass_rate * pass_bytes
 
@@ -106,8 +106,9 @@ class StageTraffic:
         """Apply a supervisor's rules to a stage that has these fractions of uplinks. A fraction can be zero."""
         bounds = list(itertools.accumulate(fractions))
         sample = [uplinks[bisect.bisect(bounds, bounds[-1] * (i + 0.5) / SAMPLE_COUNT)] for i in range(SAMPLE_COUNT)]
-        median_rate = statistics.median_low(uplink.rate for uplink in sample)
-        full_rate = get_full_rate(median_rate, self.contribution_bytes, self.layout.config.optimizer.step_interval_s)
+        all_rates, interval_s = sorted(uplink.rate for uplink in sample), self.layout.config.optimizer.step_interval_s
+        median_rate, upper_rate = statistics.median_low(all_rates), all_rates[3 * SAMPLE_COUNT // 4]
+        full_rate = get_full_rate(median_rate, self.contribution_bytes, interval_s, upper_rate)
         min_rate = MIN_AGGREGATOR_RATIO * full_rate
         rates = [uplink.rate for uplink in sample if uplink.rate >= min_rate]
 

@@ -47,6 +47,7 @@ class ResourceMonitor:
         sample = {
             "pss_mib": process.memory_full_info().pss / MIB,
             "disk_mib": measure_disk_use(get_node_directory(self._directory, name)) / MIB,
+            "written_mib": process.io_counters().write_chars / MIB,  # since its start; sockets do not count
             "descriptor_count": process.num_fds(),
         }
         wait_ns = sum(int(path.read_text().split()[1]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat"))

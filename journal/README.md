@@ -63,7 +63,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [large-stage-memory](large-stage-memory.md): a `20b` replica's memory and disk writes
 - [step-pauses](step-pauses.md): why no pass ran for 10 to 19 s of a `20b` step
 - [step-costs](step-costs.md): what a `20b` replica pays for each step
-- [disk-wear](disk-wear.md): keeping local updates off the disk within 12 GB of memory
+- [disk-wear](disk-wear.md): keeping local updates off the disk within 12 GB of memory, and an offset for each update
+- [mixed-fleets](mixed-fleets.md): routing and placement for machines of unequal speed and uplink
 - [real-20b-swarm](real-20b-swarm.md): three stages at the full width, on separate machines
 - [initial-weights](initial-weights.md): starting from a pretrained model
 - [exact-gpu](exact-gpu.md): a GPU with the bits of a CPU, its emulator, and the tests of a faulty card

@@ -139,3 +139,21 @@ Dropping the second copy of the weights freed the 1.7 GB that the offsets lacked
 The first run on eight fast cores then peaked at 13.2 GB during an audit. I suspected the buffer pool, wrongly. The tensors of 48 hops a step take 1.4 GB, where the estimate had a fixed 24 hops, and the heap
 blocks of evicted traces became resident again as later traces cycled through them. Unsaved hops now count against the budget, and the heap is trimmed after each hop while memory is short. The peak is 11.95 and 11.98 GB on two machines.
 An early stage, the end stages and a stage of few replicas were not measured again.
+
+## An offset for each update
+
+**Problem.** Once no crash excused missing evidence, a replica synced each 4-bit update (835 MB a step) and each summed offset (314 MB), because the check of a pass compared its offset with the tiles of its terms.
+With the inputs of its tiles, it wrote a projected 755 to 880 GB a day. The goal is 440.
+
+| Option | Why not |
+|---|---|
+| Keep the terms in memory, and recompute them after a crash | A term is needed until its last pass is released: 7 to 12 updates, or 3.3 to 5 GB |
+| Recompute a term for each check | A term's replay needs its own offsets' terms, and costs 2 to 7% of the compute without any crash |
+| Store only some tiles of each term | The subject then knows which tiles are never compared, and forges those without risk |
+| **Each update commits to its own 1-bit offset, and local weights subtract the sum of these** | Chosen. The update's replay verifies the offset in every tile, so a pass needs no terms. Offsets take 209 MB a step |
+
+Only the check of a contribution still reads an update's tiles. They stay in memory until it is released, and after a crash the worker replays the stored passes.
+Both guarantees hold: an honest worker can always answer, and a forger that feigns a crash has no replay that gives its signed root, so its check stays held.
+A worker whose budget cannot hold a replay, or whose saved step is not on disk, stores the tiles as before.
+
+The recomputation first queued behind the audits of others, and in small models each slice waited for a turn. It has its own job kind, and runs for 0.1 s at a time.

@@ -174,3 +174,15 @@ and the month's traffic was that of a worker that is always online.
 
 A capped worker's hours came from the traffic of the uncapped swarm, but the few that are then online each move more bytes an hour. Two fixed-point iterations still projected 1.4 TB for a cap of
 1.2 TB. A bisection over the minutes of a day gives 1.1 TB. It takes 12 estimates, or about 4 s.
+
+## Why a short run sends half the planned hop bytes
+
+`plan` takes 0.88 of a tensor's nominal size, and a short real run sent about half of that. The codec's entropy coder exploits repeated rows, and an untrained model's activations are nearly a function of the token.
+
+| Measured sizes over the nominal one | Activations | Gradients |
+|---|---|---|
+| Untrained `small`, source code as bytes | 0.30 | 0.39 |
+| Random bytes | 0.73 | 0.78 |
+| Tokens that do not repeat in a microbatch | 0.99 | 1.01 |
+
+A trained GPT-2 at 5.5 and 4.5 bits needs 0.85 on English and 0.61 on code, so `plan` keeps 0.88. The test of a real run now trains on random tokens, and expects the nominal size within 10%.

@@ -1,0 +1,38 @@
+# Machines of unequal speed and uplink
+
+**Problem.** `scenarios/emulated_fleet.toml` has uplinks of 10 to 300 Mbps, and speeds that differ by a factor of 30. In a simulation of the earlier code, such a fleet reached 31% of the sum of
+its machines' own limits, with steps of 1,010 s. Its GPUs behind 300 Mbps ran at 9%. That run had `time_scale = 60`, which magnifies fixed delays, so it overstates the steps.
+
+| Cause | Change |
+|---|---|
+| A replica reported the capacity of its whole uplink, and its hops overtake its round. A GPU at 40 Mbps therefore starved its own contribution, and the stage waited | Hops get a share of the uplink, which the scheduler enforces and the reported capacity includes |
+| The router counted a successor as at most four typical ones, and capped it at twice the mean load | No such floor. The cap is twice the successor's share |
+| A fast sender had six successors, which together were slower than it | Its degree doubles with each doubling of its capacity, up to 32 |
+| Three equally likely candidates seldom include the one GPU | Candidates are drawn by shares, which the supervisor scales to the capacities of both sides (eight Sinkhorn iterations) |
+| Saved hops confirm a claimed capacity only over many steps, so the stage that had just received a GPU still looked weakest, and received the next | The latest step also confirms, by a factor of two a step. The leader keeps a moved replica's capacity for six steps |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Equal shares and degrees, with the other changes | 0.871 of the capacities on the bare queues of `benchmarks/alternatives/fleet_routing.py`, with 8 stages of 20 |
+| **Shares and degrees by capacity** | 0.937 there, and 0.95 with 4 stages. The slowest machines run at only 0.52 to 0.78, because a hop through them is late |
+| Placement by replica counts | The weakest stage has 0.46 to 0.8 of the mean capacity in random draws of that fleet |
+| **The leader's moves, by capacity** | 0.97, computed from exact capacities |
+| The same hop share for all uplinks | A wide uplink needs under a tenth for its round, so a fixed 53% would waste a third of it |
+| No minimum share | An uplink of 20 Mbps would carry no hops, although smaller contributions let it keep the pace |
+| Rounds before hops in the uplink | A round occupies 40 Mbps for a minute, and every microbatch through that replica would wait in each stage |
+
+The share is one of the pacer's recent peak rate. A pacer drains a queue at a small part of its rate, and a hop that was charged at that rate blocked the next ones.
+
+## What limits fast desktops
+
+A desktop of 2,400 GFLOP/s at 40 Mbps uploads 731 MB in a step of 164 s (projected): 384 for hops, 287 for its round, and 60 for checks. Joiners take 11 more.
+
+| Change | Gain, projected |
+|---|---|
+| An offset for each update, so that no check downloads tiles of an offset's terms ([disk-wear.md](disk-wear.md#an-offset-for-each-update)) | 50 MB less for each check |
+| `pass_audit_share` of 0.25 instead of 0.5 in `20b` | 31 MB less a step. A forger of every pass whom no screen notices is found after 158 hops instead of 88; its expected credit is still negative, since the rate of update audits is unchanged |
+| No churn and no flags | 6% more goodput. `plan` had 14%, since it charged every update that a flag drops as lost, although replicas repeat those backward passes |
+
+What remains is the hops' bits and the contribution's. Checks could save at most another 8% of the uplink.

@@ -160,7 +160,7 @@ def create_slow_worker_class(thread_class: type[ComputeThread], link: ShapedLink
         async def run(self) -> None:
             if isinstance(link, EmulatedLink):
                 link.set_stage(self.context.stage_index)
-                self.round_bytes = link.round_bytes
+                self.round_bytes = round(link.round_bytes)
             await super().run()
 
         def create_heartbeat(self) -> Heartbeat:

@@ -19,7 +19,7 @@ def test_valid_hops_of_dropped_work_form_an_update_that_passes_its_audit(tmp_pat
     trainer.context.depends_on_flagged = lambda path: FLAGGED_ID in unpack_ids(path)
     trainer.context.view.min_version = 0
     trainer.rebase(0, resolved_sequence=-1)
-    assert not (trainer.updates or trainer.hops or trainer.accumulator.any() or trainer.weights.update_ids)
+    assert not (trainer.updates or trainer.hops or trainer.accumulator.any() or trainer.weights.offsets)
     while trainer.salvaged_hops:
         trainer.repeat_backward()
     update, hops = trainer.close_update()

@@ -140,7 +140,7 @@ def test_audit_displaces_updates_before_the_last_traces(tmp_path):
     for _ in range(PROTECTED_TRACE_COUNT + 1):
         kept_passes.add(mock.Mock())
     context = mock.Mock(changes=mock.AsyncMock(), announce_other_job=contextlib.nullcontext)
-    context.evidence.heap_budget = budget
+    context.evidence.heap_budget, context.evidence.replay_lock = budget, asyncio.Lock()
     context.compute.run = mock.AsyncMock(side_effect=lambda urgency, kind, function: function())
     replayer = WorkerReplayer(context, mock.Mock(kept_passes=kept_passes), is_screen=False)
 

@@ -29,6 +29,7 @@ UNEQUAL_PROFILES = "".join(
 )
 CASES = {  # the file, its changed keys, and any other profiles
     "pilot": ("pilot.toml", {}, None),
+    "tiles": ("pilot.toml", {"microbatch_size": "1\ntile_rows = 32"}, None),  # finer ones, which is closer to 20b
     "three": ("pilot.toml", {"replicas_per_stage": 3}, UNEQUAL_PROFILES),
     "six": ("pilot.toml", {}, UNEQUAL_PROFILES),
     "thin": ("thin_uplinks.toml", {"time_scale": 25}, None),

@@ -20,7 +20,7 @@ from swarmpipe.optimization.contributions import quantize_contribution
 THIN_FRACTION = 0.5
 
 
-def run_variant(arguments: argparse.Namespace, seed: int, mean_bit_ratio: float) -> dict[str, float]:
+def run_variant(arguments: argparse.Namespace, seed: int, mean_bit_ratio: float) -> dict[str, object]:
     experiment = create_swarm_experiment(arguments, seed)
     experiment = msgspec.structs.replace(experiment, slow_fraction=THIN_FRACTION, process_count=1)
 
@@ -45,7 +45,7 @@ def run_variant(arguments: argparse.Namespace, seed: int, mean_bit_ratio: float)
 
     with mock.patch("benchmarks.convergence.swarm.Stage", MixedStage):
         result = run_experiment(experiment, arguments.data_directory)
-    return {"bit_ratio": mean_bit_ratio, "seed": seed, "loss": result["loss"], "wall_s": result["wall_s"]}
+    return {"bit_ratio": mean_bit_ratio, "seed": seed} | {key: result[key] for key in ("loss", "training_losses")}
 
 
 def main() -> None:

@@ -106,3 +106,13 @@ def test_thin_majority_sends_fewer_bits_unless_only_a_few_replicas_claim_more(fa
     stage.save_steps(2)
     stage.prepare_record()
     assert len(stage.supervisor.round.plan.bit_ratios) == thin_count
+
+
+@pytest.mark.parametrize(("member_count", "liar_count"), [(3, 1), (5, 1), (6, 2)])
+def test_false_hop_shares_of_a_minority_do_not_move_the_deadline(member_count, liar_count):
+    stage = ScriptedStage(member_count)
+    for node_id, member in stage.members.items():
+        report_upload_rate(member, *((1.1e4, 1.0) if node_id < 100 + liar_count else (1e4, 0.25)))
+    stage.save_steps(2)
+    stage.prepare_record()
+    assert stage.supervisor.round.plan.schedule.contribution_s < get_contribution_size(LAYOUT) / (0.75 * 0.85 * 1e4)

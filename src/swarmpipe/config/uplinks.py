@@ -3,6 +3,7 @@
 Rates are bytes a second. journal/thin-uplinks.md has the alternatives.
 """
 
+import math
 import statistics
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -38,9 +39,13 @@ def get_full_rate(
 
 
 def get_pace(uplinks: Sequence[Uplink], full_rate: float) -> float:
-    """Return the rate at which a round expects a full contribution. Most uplinks of full_rate have that much spare."""
-    spare_rates = sorted(uplink.spare_rate for uplink in uplinks if uplink.rate >= full_rate)
-    return min(full_rate, spare_rates[len(spare_rates) // 4])
+    """Return the rate at which a round expects a full contribution: what the median replica's hops leave of full_rate.
+
+    Only a majority of false reports can lower it.
+    """
+    hop_rates = [uplink.rate * uplink.hop_share if uplink.rate < math.inf else 0.0 for uplink in uplinks]
+    hop_rate = statistics.median_low(hop_rates)
+    return max(full_rate - hop_rate, (1 - MAX_HOP_SHARE) * full_rate)
 
 
 def list_size_ratios(uplinks: Sequence[Uplink], full_rate: float) -> list[float]:

@@ -37,7 +37,8 @@ But the aggregator then knows its auditor, and 0.25% of all pairs collude. Optio
 | **A standing auditor, and a new one for a secret share of the tiles** | Chosen |
 
 One failed tile omits all tiles of its aggregator. If a share r is redrawn, a pair that forges k tiles therefore saves them with probability about (1 - r)^k.
-When a forged tile is redrawn, the forger can withhold it, and is then suspended and checked on one redrawn tile. The routine samples end the rest, after about 50 tiles of 960. r spends an eighth of the averaging bytes, which was the budget of the required backups.
+When a forged tile is redrawn, the forger can withhold it, so every redrawn tile of an omitted aggregator stays an open check. The first version checked one random tile,
+and in a simulated attack none of 22 exposed forgeries was flagged. A pair therefore saves about 1 / r forged tiles before its flag: 8 of 960 at 6 replicas. r spends an eighth of the averaging bytes, which was the budget of the required backups.
 
 The first idea was to redraw each tile independently. An emulated stage has only 7 tiles, so some stage of 24 would then move a whole replica's states in every step.
 Sharing one random number between the stages would have put those moves in the same steps, but a partner that is audited first would reveal it.
@@ -54,7 +55,9 @@ Exact fingerprints and homomorphic hashes fail in the same way. Sampled rows do 
 Changes from the prototype:
 
 - **The sum has 8.5 bits instead of bfloat16's 16.** That moves the break-even from 9 replicas to 6. One scale for each row was the first choice, but one colluder's spike could then raise the rounding
-  error above any tolerance, and force the opening of all inputs. With a scale for 64 values, the error is at most 3.1%, and about 0.6% on real sums. The tolerance is 4%.
+  error above any tolerance, and force the opening of all inputs. With a scale for 64 values, the error is at most 3.1%, and 0.7% on real sums (99th percentile 1.0%).
+  The tolerance was first 4%, to cover that worst case. But no check ever finds a forgery within it, and the optimizer amplifies a persistent one: with 3.2% of rank 1,
+  a tile's total update had a cosine of 0.24 to 0.41 with the forger's pattern after 60 simulated steps. It is now 1.5%, and a rare worse sum opens all its inputs.
 - **Each aggregator gets its own seed when it reports,** so no slow one delays the others' proofs. A seed hashed from the commitment would save a round trip, but a forger could grind it:
   a sparse forgery of 1.5 times the bound passes 18 of 10,000 seeds.
 - **A contributor signs the RMS of its input, and the sketch before clipping.** The auditor derives the median clip of a vocabulary tile from those, so nothing is announced with the seed.

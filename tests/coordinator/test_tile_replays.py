@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, ReplayCancelled, Verdict, get_replay_id
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.session_messages import TilesMissing
+from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import CheckOpened
 from swarmpipe.runtime.errors import ProtocolError
 from tests.coordinator.scripted_stage import TICK_S, ScriptedMember, ScriptedStage
@@ -25,7 +26,14 @@ def list_aggregator_ids(record):
 
 
 def list_checked_ids(stage):
-    return [event.node_id for event in stage.supervisor.audits.get_outcomes().checks if isinstance(event, CheckOpened)]
+    events = stage.supervisor.audits.get_outcomes().checks
+    return sorted({event.node_id for event in events if isinstance(event, CheckOpened)})
+
+
+def start_long_round(stage):
+    while not stage.supervisor.round:
+        assert stage.prepare_record(timeout_s=TICK_S) is None
+    stage.supervisor.round.phase_times["proven_s"] = 60.0
 
 
 def intercept_assignments(stage):
@@ -52,12 +60,14 @@ def test_tile_without_a_passed_replay_is_not_saved_and_gets_a_check(stage, outco
     assert list_checked_ids(stage) == [SUBJECT_ID]
     assert stage.supervisor.audits.excluded_ids == ({SUBJECT_ID} if outcome == "failed" else set())
     failed_ids = {event["check_id"] for event in stage.list_events("audit_verdict") if event["outcome"] == "failed"}
-    assert failed_ids == (set(stage.supervisor.audits._log.checks) if outcome == "failed" else set())
+    assert failed_ids == {key for key, item in stage.supervisor.audits._log.checks.items() if item.state == "disputed"}
+    assert bool(failed_ids) == (outcome == "failed")
     assert stage.state.find_record_fault(record) == ""
 
 
 def test_each_tile_of_an_aggregator_needs_a_pass_from_its_assigned_auditor(stage):
     assignments = intercept_assignments(stage)
+    start_long_round(stage)
     assert stage.prepare_record(timeout_s=0.2) is None
     (auditor_id, first), *others = [
         (node_id, signed)
@@ -234,8 +244,28 @@ def test_aggregator_without_valid_proofs_learns_no_auditor_and_saves_no_tile(ske
 def test_check_of_an_omitted_tile_has_its_proof(sketched_stage):
     sketched_stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: "withheld"
     sketched_stage.prepare_record()
-    (check,) = sketched_stage.supervisor.audits._log.checks.values()
-    assert check.task.proof.signer_id == SUBJECT_ID
+    assert {check.task.proof.signer_id for check in sketched_stage.supervisor.audits._log.checks.values()} == {
+        SUBJECT_ID
+    }
+
+
+def test_every_redrawn_tile_of_an_omitted_aggregator_is_checked(stage):
+    stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: "withheld"
+    stage.prepare_record()
+    current, checks = stage.supervisor.round, stage.supervisor.audits._log.checks.values()
+    redrawn = {i for i, item in enumerate(current.assignments) if item.owner.node_id == SUBJECT_ID and not item.auditor}
+    assert (
+        len(redrawn) > 1 and {check.task.statement.read(AggregateStatement).tile_index for check in checks} >= redrawn
+    )
+
+
+def test_pass_of_an_expired_attempt_is_ignored(stage):
+    assignments = intercept_assignments(stage)
+    assert stage.prepare_record(timeout_s=0.7) is None
+    for node_id, assignment in assignments:
+        if node_id != REFEREE_ID:
+            ScriptedMember.handle_assignment(stage.members[node_id], assignment)
+    assert not stage.supervisor.round.replays.has_passed(SUBJECT_ID)
 
 
 @pytest.mark.parametrize("silent_method", ["handle_seed", "handle_assignment"])
@@ -243,7 +273,5 @@ def test_one_silent_node_delays_a_long_round_by_a_few_median_attempts(sketched_s
     stage = sketched_stage
     pass_referee_replays(stage)
     setattr(stage.members[SUBJECT_ID], silent_method, lambda message: None)
-    while not stage.supervisor.round:
-        assert stage.prepare_record(timeout_s=TICK_S) is None
-    stage.supervisor.round.phase_times["proven_s"] = 60.0
+    start_long_round(stage)
     assert stage.prepare_record(timeout_s=2.5)

@@ -12,7 +12,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.native.kernels import list_instruction_sets, restrict_kernels
 from swarmpipe.optimization.contributions import quantize_contribution
 from swarmpipe.optimization.outer import get_rms_bound, sum_contributions
-from swarmpipe.optimization.proof_format import count_verification_bytes, decode_sum, encode_sum, prefers_sketches
+from swarmpipe.optimization.proof_format import count_verification_bytes, encode_sum, prefers_sketches
 from swarmpipe.optimization.sketches import Projection
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.signing import Signer
@@ -66,8 +66,8 @@ def test_true_sum_passes_and_a_changed_one_fails(kind, sketched_indices):
     total = case.sum_inputs()
     assert measure_rms(case.verify_sum(total, sketched_indices) - total) < 0.01 * measure_rms(total)
     spike = total.copy()
-    spike[0, 7] += 0.1 * measure_rms(total) * math.sqrt(total.size)
-    for forged in (-total, 1.06 * total, case.sum_inputs(1), spike, 0 * total):
+    spike[0, 7] += 0.03 * measure_rms(total) * math.sqrt(total.size)
+    for forged in (-total, 1.02 * total, case.sum_inputs(1), spike, 0 * total):
         with pytest.raises(ProtocolError, match="differs from its inputs"):
             case.verify_sum(forged, sketched_indices)
 
@@ -113,11 +113,11 @@ def test_aggregator_opens_exactly_the_inputs_of_the_liars(kind, field, value):
             case.verify_sum(total)
 
 
-def test_no_sum_is_rounded_beyond_the_tolerance():
-    tile = TILES["block"]
-    spikes = np.full((tile.row_count, tile.column_count), 1e-9, np.float32)
-    spikes[:, ::64] = 1
-    assert measure_rms(decode_sum(tile, encode_sum(spikes)) - spikes) <= measure_rms(spikes) / 32
+def test_sum_whose_rounding_exceeds_the_tolerance_is_proven_by_opening_every_input(monkeypatch):
+    monkeypatch.setattr("swarmpipe.verification.sum_proofs.SUM_TOLERANCE", 0.001)
+    case = Case("block")
+    assert case.checker.select_sketches(encode_sum(case.sum_inputs()), case.inputs, case.statements) == (set(), set())
+    case.verify_sum(case.sum_inputs(), ())
 
 
 @pytest.mark.parametrize("shape", [(1, 16), (1, 5888), (128, 1), (2, 2), (4, 3), (128, 5888)])

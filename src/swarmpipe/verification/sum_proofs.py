@@ -26,7 +26,8 @@ from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
 MAX_SKETCH_RATIO = 1.25  # of a clipped sketch's norm to its input's clip bound; a larger one must be opened
-SUM_TOLERANCE = 0.04  # of the sum's norm. It is MAX_SKETCH_RATIO times the largest error of encode_sum.
+# Of the sum's norm. No check finds a forgery within it. encode_sum changes real sums by 0.7%, and at most by 1.3%.
+SUM_TOLERANCE = 0.015
 
 
 @dataclass(frozen=True)

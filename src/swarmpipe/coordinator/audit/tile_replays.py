@@ -42,6 +42,8 @@ from swarmpipe.verification.round_rules import is_planned, read_proof
 MIN_OUTLIER_COUNT = 2  # of replays
 OUTLIER_RATIO = 2  # of an overdue attempt or proof to the median one
 OPENED_SHARE = 1 / 3  # of its inputs; a proof may wait for missing sketches as long as their upload takes
+OPENED_PERIOD = 20  # An attempt has the time to download one in this many inputs.
+MAX_OMISSION_CHECK_COUNT = 32  # An aggregator of `20b` has about 20 redrawn tiles.
 REFEREE_GRACE_S = 3 * GRACE_S  # A slow attempt costs less than an omitted tile.
 
 
@@ -75,7 +77,6 @@ class Replay(Check):
         if replays.auditors:  # Each replica then audits some tiles of every aggregator.
             self.max_task_count = math.inf
         self._auditor = auditor
-        self._is_cancelled = False
         self._replays = replays
         self._task_ids = list(self.statements)
         task = replace(task, statement=statements[0])
@@ -100,10 +101,10 @@ class Replay(Check):
             yield replace(assignment, task_id=get_replay_id(first), task=task, other_tiles=others)
 
     def cancel_peer(self) -> None:
-        """Its downloads share the aggregator's uplink with the next attempt, or the next round."""
-        if self.peer_id and self.statements and not self._is_cancelled:
-            self._is_cancelled = True
+        """Its downloads would slow the next attempt. If its late pass counted, a pair could delay every save."""
+        if self.peer_id and self.statements:
             self._replays.stage.send(self.peer_id, ReplayCancelled(self.task_id))
+        self.peer_id = 0
 
     def read_result(self, sender_id: int, report: AuditReport) -> Event | None:
         stage, log, is_peer = self._replays.stage, self._replays.log, sender_id != REFEREE_ID
@@ -130,14 +131,17 @@ class Replay(Check):
 
     def handle_event(self, event: Event, verifier_id: int, verdict: Verdict, is_closed: bool) -> None:
         offenses, first_id = self._replays.stage.offenses, self.first_peer_id
+        duration_s = self._replays.stage.now - self.start_s
         self.cancel_peer()
         if event == "peer_passed":
-            self._replays.pass_durations.append(self._replays.stage.now - self.start_s)
+            self._replays.pass_durations.append(duration_s)
         if self.state in PAUSING_STATES:
             self._replays.report_omission(self.node_id)
         elif is_closed and first_id in self._replays.replicas:  # Either party can make the peer's attempt late.
-            offenses.record_outcome("keeping_tiles", self.node_id, verifier_id != first_id, first_id)
-            offenses.record_outcome("auditing", first_id, verifier_id != first_id, self.node_id)
+            has_failed = verifier_id != first_id  # If the referee has waited too, the auditor was not the cause.
+            is_observed = has_failed and duration_s > _get_outlier_s(self._replays.pass_durations)
+            offenses.record_outcome("keeping_tiles", self.node_id, has_failed, None if is_observed else first_id)
+            offenses.record_outcome("auditing", first_id, has_failed, self.node_id)
 
     def _validate_contributions(self, tile: AggregateStatement, contributions: list[Signed]) -> None:
         """Raise ProtocolError unless the pass of a tile returns each sampled statement that the aggregator consumed."""
@@ -236,7 +240,7 @@ class TileReplays:
                 auditor = None
             groups[auditor].append(signed)
             input_bytes = len(self.plan.contributors) * get_tile_contribution_size(stage.config, tile)
-            byte_count += min(input_bytes, 2 * get_sum_size(tile)) if signed in self.proofs else input_bytes
+            byte_count += get_sum_size(tile) + input_bytes // OPENED_PERIOD if signed in self.proofs else input_bytes
             state_sizes[auditor] += get_state_size(tile)
         sampled = self.log.sampler.sample_contributions(statements)
         task = TileTask(stage.stage_index, statements[0], self.plan.contributors, sampled_contributors=sampled)
@@ -289,16 +293,18 @@ class TileReplays:
             if node_id not in self.replicas or stage.now >= self._challenges[node_id].start_s + GRACE_S + proof_s:
                 self.report_omission(node_id)
         for replay in pending:
-            elapsed_s = stage.now - replay.start_s - replay.transfer_s
+            # The median attempt includes its download, so only its computation adds to transfer_s.
+            computing_s = min(pass_s, OUTLIER_RATIO * GRACE_S) if are_few else pass_s
+            excess_s = stage.now - replay.start_s - max(pass_s, replay.transfer_s + computing_s)
             if replay.node_id not in self.replicas:
                 self.report_omission(replay.node_id)
             elif replay.node_id in self._omitted_ids:
                 continue
             elif replay.state == "with_peer":
-                if elapsed_s >= pass_s or replay.verifier_id not in connected_ids:
+                if excess_s >= 0 or replay.verifier_id not in connected_ids:
                     self.table.expire_attempt(replay)
                     self.table.start_attempts(replay.node_id)
-            elif are_few and is_dispensable and (replay.failure_count or elapsed_s >= round_s + REFEREE_GRACE_S):
+            elif are_few and is_dispensable and (replay.failure_count or excess_s >= REFEREE_GRACE_S):
                 self.report_omission(replay.node_id)
         return self._omitted_ids.intersection(aggregator_ids)
 
@@ -313,10 +319,15 @@ class TileReplays:
             for replay in replays:
                 replay.cancel_peer()
                 self.table.remove_check(replay)
-            self.stage.random.shuffle(replays)  # A forger withholds from a new auditor, since it knows the others.
-            replay = max(replays, key=lambda item: (item.state in PAUSING_STATES, not item.has_fixed_peer))
-            self.open_tile_check(self.stage.random.choice(list(replay.statements.values())), replay.state)
-            if replay.state != "disputed":
+            # A forger knows the other auditors, so it withholds from the new one. It can add true tiles as decoys.
+            replays.sort(key=lambda replay: replay.has_fixed_peer)
+            for position, replay in enumerate(replays):
+                is_checked = position == 0 or replay.state in PAUSING_STATES
+                count = int(is_checked) if replay.has_fixed_peer else MAX_OMISSION_CHECK_COUNT
+                statements = list(replay.statements.values())
+                for signed in self.stage.random.sample(statements, min(count, len(statements))):
+                    self.open_tile_check(signed, replay.state)
+            if all(replay.state != "disputed" for replay in replays):
                 self.unserved_ids.add(aggregator_id)
 
     def open_tile_check(self, signed: Signed, state: OpenState = INITIAL_STATE) -> None:

@@ -44,6 +44,7 @@ TACTICS_RUN_OPTIONS: dict[str, list[Any]] = {
 TACTICS_DURATION_S = 40.0
 WIDE_STAGE_FRACTION = 0.05
 SKETCHED_FRACTION = 0.3
+FIRST_STORED_SEED = 9_000_000  # The regression tests have such seeds, whose workloads must not change.
 CONTROL_PERIOD = 64  # Of the seeds with a control, which cost ten times the others.
 CONTROLLED_WORKER_COUNT = 20  # For each cheater.
 CONTROLLED_DURATION_S = 100.0
@@ -104,8 +105,9 @@ def sample_settings(seed: int) -> SimulationSettings:
         "probe_rate": 0.05,
     }
     run |= _sample_shape(shapes)
-    if (sketches := random.Random(f"sketches {seed}")).random() < SKETCHED_FRACTION:
+    if (sketches := random.Random(f"sketches {seed}")).random() < SKETCHED_FRACTION and seed < FIRST_STORED_SEED:
         run |= {"emulated_size_ratio": SKETCHED_SIZE_RATIO, "contribution_bits": 8}
+        run["state_backup_steps"] = seed % 2 or None  # With that ratio, only 1 redraws the auditor of a single tile.
         if cheaters and sketches.random() < SKETCHED_FRACTION:
             cheaters = [replace(group, strategy=sketches.choice(SKETCH_STRATEGIES)) for group in cheaters]
     has_tactics = any(group.strategy == "combine_tactics" for group in cheaters)

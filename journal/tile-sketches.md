@@ -42,7 +42,8 @@ and in a simulated attack none of 22 exposed forgeries was flagged. A pair there
 
 The first idea was to redraw each tile independently. An emulated stage has only 7 tiles, so some stage of 24 would then move a whole replica's states in every step.
 Sharing one random number between the stages would have put those moves in the same steps, but a partner that is audited first would reveal it.
-The redrawn tiles now fit a budget of bytes. In an emulation no tile fits, so it omits these 31 MB at 6 replicas.
+The redrawn tiles now fit a budget of bytes, with at least one tile. In an emulation no tile fits, which at first omitted 31 MB a step at 6 replicas.
+The last tile is now rounded by the step's number, so an emulation moves all states in one step of eight.
 
 A state used to be pushed, so a tile could move only to its backup's target, over several steps. Random auditors would have made balancing a random walk, and would have given all six tiles
 of a crashed aggregator to one replica. A new aggregator now fetches the state while the contributions arrive. That also replaced the handover of a leaving replica.

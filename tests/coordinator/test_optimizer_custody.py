@@ -6,6 +6,7 @@ import pytest
 from swarmpipe.coordinator.leader import rebalancing
 from swarmpipe.coordinator.leader.rebalancing import DRAIN_STEPS, MAX_DRAIN_STEPS
 from swarmpipe.coordinator.supervisor import aggregators
+from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, StatesHeld
@@ -163,6 +164,18 @@ def test_auditors_change_within_the_budget_for_states_and_no_tile_keeps_one_for_
         redrawn_counts.update(redrawn)
         stage.commit_record()
     assert len(redrawn_counts) == len(LAYOUT.tiles)
+
+
+def test_tiles_that_exceed_the_budget_of_an_emulation_are_redrawn_at_their_mean_rate():
+    stage, redrawn_count = ScriptedStage(member_count=len(LAYOUT.tiles)), 0
+    stage.state.config = stage.state.config.replace_values(emulated_size_ratio=1e4, state_backup_steps=4)
+    stage.context.layout = create_layout(stage.state.config, 1)
+    stage.save_steps(3)
+    for _ in range(8):
+        stage.prepare_record()
+        redrawn_count += sum(not item.auditor for item in stage.supervisor.round.assignments)
+        stage.commit_record()
+    assert redrawn_count == pytest.approx(2 * len(LAYOUT.tiles), rel=0.1)
 
 
 def test_replica_cannot_become_the_auditor_of_a_tile_by_claiming_its_state():

@@ -3,13 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, ReplayCancelled, Verdict, get_replay_id
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.session_messages import TilesMissing
 from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import CheckOpened
 from swarmpipe.runtime.errors import ProtocolError
-from tests.coordinator.scripted_stage import TICK_S, ScriptedMember, ScriptedStage
+from tests.coordinator.scripted_stage import ScriptedMember, ScriptedStage
 
 SUBJECT_ID = 100
 
@@ -30,10 +31,10 @@ def list_checked_ids(stage):
     return sorted({event.node_id for event in events if isinstance(event, CheckOpened)})
 
 
-def start_long_round(stage):
-    while not stage.supervisor.round:
-        assert stage.prepare_record(timeout_s=TICK_S) is None
-    stage.supervisor.round.phase_times["proven_s"] = 60.0
+def lengthen_rounds(monkeypatch):
+    """Let the replays see a round that has taken a minute."""
+    list_rejected_ids = TileReplays.list_rejected_ids
+    monkeypatch.setattr(TileReplays, "list_rejected_ids", lambda *arguments: list_rejected_ids(*arguments[:-1], 60.0))
 
 
 def intercept_assignments(stage):
@@ -67,7 +68,6 @@ def test_tile_without_a_passed_replay_is_not_saved_and_gets_a_check(stage, outco
 
 def test_each_tile_of_an_aggregator_needs_a_pass_from_its_assigned_auditor(stage):
     assignments = intercept_assignments(stage)
-    start_long_round(stage)
     assert stage.prepare_record(timeout_s=0.2) is None
     (auditor_id, first), *others = [
         (node_id, signed)
@@ -269,9 +269,9 @@ def test_pass_of_an_expired_attempt_is_ignored(stage):
 
 
 @pytest.mark.parametrize("silent_method", ["handle_seed", "handle_assignment"])
-def test_one_silent_node_delays_a_long_round_by_a_few_median_attempts(sketched_stage, silent_method):
+def test_one_silent_node_delays_a_long_round_by_a_few_median_attempts(sketched_stage, monkeypatch, silent_method):
     stage = sketched_stage
     pass_referee_replays(stage)
     setattr(stage.members[SUBJECT_ID], silent_method, lambda message: None)
-    start_long_round(stage)
+    lengthen_rounds(monkeypatch)
     assert stage.prepare_record(timeout_s=2.5)

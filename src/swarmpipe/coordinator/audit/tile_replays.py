@@ -287,7 +287,7 @@ class TileReplays:
         pass_s = proof_s = timeout_s
         if are_few:
             opening_s = OPENED_SHARE * self.plan.schedule.contribution_s
-            pass_s = min(round_s, _get_outlier_s(self.pass_durations))
+            pass_s = min(max(GRACE_S, round_s), _get_outlier_s(self.pass_durations))
             proof_s = min(round_s, _get_outlier_s(self._proof_durations) + opening_s)
         for node_id in sorted(unproven_ids):
             if node_id not in self.replicas or stage.now >= self._challenges[node_id].start_s + GRACE_S + proof_s:

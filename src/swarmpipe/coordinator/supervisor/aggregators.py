@@ -156,11 +156,14 @@ def _redraw_auditors(stage: StageContext, assignments: list[TileAssignment], bac
     for index, item in enumerate(assignments):
         if item.auditor:
             indices_by_owner[item.owner].append(index)
+    # This rounds the last tile without a bias. All stages round up in the same steps, which only an emulation notices.
+    min_share = (stage.state.step % backup_steps + 0.5) / backup_steps
     for indices in indices_by_owner.values():
         remaining_bytes = max(min_bytes, sum(sizes[index] for index in indices) / backup_steps)
         for index in stage.random.sample(indices, len(indices)):
-            if (remaining_bytes := remaining_bytes - sizes[index]) >= 0:
+            if remaining_bytes >= min_share * sizes[index]:
                 assignments[index] = replace(assignments[index], auditor=None)
+            remaining_bytes -= sizes[index]
     return assignments
 
 

@@ -107,7 +107,6 @@ def sample_settings(seed: int) -> SimulationSettings:
     run |= _sample_shape(shapes)
     if (sketches := random.Random(f"sketches {seed}")).random() < SKETCHED_FRACTION and seed < FIRST_STORED_SEED:
         run |= {"emulated_size_ratio": SKETCHED_SIZE_RATIO, "contribution_bits": 8}
-        run["state_backup_steps"] = seed % 2 or None  # With that ratio, only 1 redraws the auditor of a single tile.
         if cheaters and sketches.random() < SKETCHED_FRACTION:
             cheaters = [replace(group, strategy=sketches.choice(SKETCH_STRATEGIES)) for group in cheaters]
     has_tactics = any(group.strategy == "combine_tactics" for group in cheaters)

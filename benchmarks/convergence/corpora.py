@@ -1,9 +1,12 @@
-"""Prepares three corpora: "stdlib" as bytes, and "text" (English) and "go" (source code) with small BPE vocabularies.
+"""Prepares "stdlib" as bytes, and "text" (English), "c", "go" and "java" with small BPE vocabularies.
 
-Never tune a setting on "go". It shows whether a result holds on new data.
+Never tune a setting on "go" or "java". They show whether a result holds on new data. Only "c" has the tokens for 16,000
+steps without a repetition.
 
-apt-get download dict-gcide dict-wn linux-doc-6.1 python3.11-doc golang-1.19-src
+apt-get download dict-gcide dict-wn linux-doc-6.1 python3.11-doc golang-1.19-src linux-source-6.1 openjdk-17-source
 for package in *.deb; do dpkg -x $package packages; done
+tar xf packages/usr/src/linux-source-6.1.tar.xz -C packages --wildcards '*.c'
+unzip -q packages/usr/lib/jvm/openjdk-17/lib/src.zip -d packages/java
 python -m benchmarks.convergence.corpora packages DATA_DIRECTORY
 """
 
@@ -21,7 +24,7 @@ from swarmpipe.data.writer import write_dataset
 
 VOCABULARY_SIZE = 1024
 DOCUMENT_LENGTH = 16_384  # characters
-FILE_PATTERNS = {"text": ("*.dict.dz", "*.rst.txt"), "go": ("*.go",)}
+FILE_PATTERNS = {"text": ("*.dict.dz", "*.rst.txt"), "go": ("*.go",), "c": ("*.c",), "java": ("*.java",)}
 
 
 def read_documents(package_directory: Path, patterns: tuple[str, ...]) -> list[str]:
@@ -37,7 +40,7 @@ def read_documents(package_directory: Path, patterns: tuple[str, ...]) -> list[s
 
 def prepare_bpe_corpus(documents: list[str], output_directory: Path) -> None:
     tokenizer = ByteLevelBPETokenizer()
-    tokenizer.train_from_iterator(documents[::8], vocab_size=VOCABULARY_SIZE, show_progress=False)
+    tokenizer.train_from_iterator(documents[:: max(8, len(documents) // 2000)], vocab_size=VOCABULARY_SIZE, show_progress=False)
     encodings = (
         encoding
         for start in range(0, len(documents), 256)

@@ -65,11 +65,10 @@ def create_swarm_experiment(arguments: argparse.Namespace, seed: int) -> Experim
     )
 
 
-def create_reference_experiment(arguments: argparse.Namespace, seed: int, length_ratio: float) -> Experiment:
+def get_reference_rates(step_count: int, width: int) -> dict[str, float]:
     """journal/long-runs.md describes the sweeps behind these rates."""
-    step_count = round(length_ratio * arguments.step_count)
-    learning_rate = 0.0165 * (step_count / 1000) ** -0.25 * (arguments.width / 64) ** -0.8
-    rates = {
+    learning_rate = 0.0165 * (step_count / 1000) ** -0.25 * (width / 64) ** -0.8
+    return {
         "learning_rate": learning_rate,
         "weight_decay": 2.2 / (learning_rate * step_count),
         "embedding_rate_ratio": 40,
@@ -82,6 +81,11 @@ def create_reference_experiment(arguments: argparse.Namespace, seed: int, length
         "warmup_steps": 10,
         "decay_fraction": 0.8,
     }
+
+
+def create_reference_experiment(arguments: argparse.Namespace, seed: int, length_ratio: float) -> Experiment:
+    step_count = round(length_ratio * arguments.step_count)
+    rates = get_reference_rates(step_count, arguments.width)
     return Experiment(
         name="reference",
         run=get_model_values(arguments, seed) | rates | {"microbatch_size": 2},

@@ -1,0 +1,1 @@
+"""A C++ copy of the emulated swarm, for studies that need many long runs. It needs a CPU with AMX."""

@@ -4,7 +4,7 @@
 #include "settings.h"
 
 enum Kind { BLOCK, EMBEDDING, HEAD, GAIN };
-enum KeptState { KEEPS_MOMENTUM = 1, KEEPS_RESIDUAL = 2, KEEPS_SECOND_MOMENTS = 4 };  // Promise 4 forbids each.
+enum KeptState { KEEPS_MOMENTUM = 1, KEEPS_RESIDUAL = 2, KEEPS_SECOND_MOMENTS = 4 };  // Promise 4 forbids each. The last shifts left by Kind.
 
 struct Preconditioner {
     Matrix sketch, transposed_basis, scaled_basis;
@@ -63,7 +63,7 @@ struct Tile {
         if (momenta.empty()) return;
         if (!(s.kept_state & KEEPS_MOMENTUM)) momenta[cohort].scale(0), slow_momenta[cohort].scale(0);
         if (!(s.kept_state & KEEPS_RESIDUAL)) residual.scale(0);
-        if (!(s.kept_state & KEEPS_SECOND_MOMENTS)) step_count = 0, inputs = outputs = {};
+        if (!(s.kept_state & KEEPS_SECOND_MOMENTS << kind)) step_count = 0, inputs = outputs = {};
     }
 
     Matrix compute_direction(const Settings &s, const std::vector<Matrix> &gradients) {
@@ -75,13 +75,19 @@ struct Tile {
             if (s.slow_weight) direction.add(slow_momenta[cohort].scale(s.slow_momentum).add(gradients[cohort], 1 - s.slow_momentum), s.slow_weight);
         }
         direction.add(gradient, s.gradient_weight);
-        const float share = std::max(1 - s.second_moment_decay, 1.0f / ++step_count);
+        const float share = std::max(1 - s.second_moment_decay, 1 / (++step_count + (kind == BLOCK ? s.prior_steps : 0)));
         if (kind != BLOCK) {
             const int size = row_count * column_count / mean_squares.size();
+            float mean = 0;
             FOR(group, mean_squares.size()) {
-                float *values = direction[0] + group * size, *source = gradient[0] + group * size, square = 0;
+                float *source = gradient[0] + group * size, square = 0;
                 FOR(i, size) square += source[i] * source[i];
-                const float inverse = 1 / (sqrtf(mean_squares[group] += share * (square / size - mean_squares[group])) + 1e-8f);
+                mean += (mean_squares[group] += share * (square / size - mean_squares[group])) / mean_squares.size();
+            }
+            const float floor = kind == HEAD ? s.head_floor : kind == EMBEDDING ? s.embedding_floor : 0;
+            FOR(group, mean_squares.size()) {
+                float *values = direction[0] + group * size;
+                const float inverse = 1 / (sqrtf(mean_squares[group] + floor * mean) + 1e-8f);
                 FOR(i, size) values[i] = std::clamp(values[i] * inverse, -4.0f, 4.0f);
             }
             return direction;

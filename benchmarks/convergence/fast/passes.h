@@ -71,18 +71,23 @@ inline void rotate_head(float *head, float sign) {
 
 struct Linear {
     int start, row_count, column_count;
+    bool is_stored_transposed = false;
     Operand weights, transposed;
     inline static thread_local Operand left, right;
 
     void load_weights(const float *parameters, int first, int rows, int columns) {
         start = first, row_count = rows, column_count = columns;
-        weights.pack<LEFT, false>(parameters + start, rows, columns), transposed.pack<LEFT, true>(parameters + start, rows, columns);
+        if (is_stored_transposed) std::swap(rows, columns);
+        (is_stored_transposed ? transposed : weights).pack<LEFT, false>(parameters + start, rows, columns);
+        (is_stored_transposed ? weights : transposed).pack<LEFT, true>(parameters + start, rows, columns);
     }
     void run_forward(const float *inputs, float *outputs, bool accumulates = false) const {
         multiply_operands(weights, right.pack<RIGHT, false>(inputs, column_count, T), outputs, accumulates);
     }
     void run_backward(const float *inputs, const float *gradient, float *accumulator, float *result, bool accumulates = false) const {
-        multiply_operands(left.pack<LEFT, false>(gradient, row_count, T), right.pack<RIGHT, true>(inputs, column_count, T), accumulator + start, true);
+        if (is_stored_transposed) left.pack<LEFT, false>(inputs, column_count, T), right.pack<RIGHT, true>(gradient, row_count, T);
+        else left.pack<LEFT, false>(gradient, row_count, T), right.pack<RIGHT, true>(inputs, column_count, T);
+        multiply_operands(left, right, accumulator + start, true);
         multiply_operands(transposed, right.pack<RIGHT, false>(gradient, row_count, T), result, accumulates);
     }
 };
@@ -109,6 +114,7 @@ struct Block {
         projection.load_weights(parameters, start, 3 * width, width), start += 3 * width * width;
         output.load_weights(parameters, start, width, width), start += width * width;
         gate_up.load_weights(parameters, start, 2 * hidden_width, width), start += 2 * hidden_width * width;
+        down.is_stored_transposed = s.transposes_down;
         down.load_weights(parameters, start, width, hidden_width), start += hidden_width * width;
         router.load_weights(parameters, start, s.get_router_rows(), width), gain_start = start += s.get_router_rows() * width;
         gains.assign(parameters + start, parameters + start + 2 * width + 2 * HEAD_WIDTH);
@@ -150,7 +156,7 @@ struct Block {
         down.run_forward(&trace.hidden[0], outputs, true);
     }
 
-    // Sets `routes` to the softmax over all experts, and `shares` to that over the selected ones, times expert_scale.
+    // Sets `routes` to the softmax over all experts, and `shares` to that over the selected ones, times expert_output_scale.
     void route_tokens(Trace &trace) const {
         float *routes = &trace.routes[0], *shares = &trace.shares[0], thresholds[T], sums[T] = {};
         router.run_forward(&trace.normed_residual[0], routes);
@@ -162,25 +168,25 @@ struct Block {
             FOR_TOKENS thresholds[t] = largest[t];
         }
         FOR(expert, s.expert_count) FOR_TOKENS sums[t] += shares[expert * T + t] = routes[expert * T + t] >= thresholds[t] ? routes[expert * T + t] : 0;
-        FOR_TOKENS sums[t] = s.expert_scale / sums[t];
+        FOR_TOKENS sums[t] = s.expert_output_scale / sums[t];
         FOR(expert, s.expert_count) FOR_TOKENS shares[expert * T + t] *= sums[t];
     }
 
     // Replaces the gradient of the shares by that of the router's logits, and adds that of the balance loss.
     void differentiate_routes(const Trace &trace, float *gradient) const {
-        float means[T] = {}, mean_loads[T] = {}, loads[256] = {}, square_sum = 0;
-        FOR(expert, s.expert_count) FOR_TOKENS means[t] += trace.shares[expert * T + t] * gradient[expert * T + t] / s.expert_scale;
+        float means[T] = {}, mean_loads[T] = {}, magnitudes[T] = {}, loads[256] = {};
+        FOR(expert, s.expert_count) FOR_TOKENS means[t] += trace.shares[expert * T + t] * gradient[expert * T + t] / s.expert_output_scale;
         FOR(expert, s.expert_count) {
             float count = 0;
             FOR_TOKENS {
-                float value = gradient[expert * T + t] = trace.shares[expert * T + t] * (gradient[expert * T + t] - means[t]);
-                square_sum += value * value, count += trace.shares[expert * T + t] > 0;
+                const float share = trace.shares[expert * T + t];
+                magnitudes[t] += fabsf(share * gradient[expert * T + t]), count += share > 0;
+                gradient[expert * T + t] = share * (gradient[expert * T + t] - means[t]);
             }
             loads[expert] = count * s.expert_count / (T * s.active_expert_count);
             FOR_TOKENS mean_loads[t] += loads[expert] * trace.routes[expert * T + t];
         }
-        const float weight = s.balance_weight * sqrtf(square_sum / T);
-        FOR(expert, s.expert_count) FOR_TOKENS gradient[expert * T + t] += weight * trace.routes[expert * T + t] * (loads[expert] - mean_loads[t]);
+        FOR(expert, s.expert_count) FOR_TOKENS gradient[expert * T + t] += s.balance_weight * magnitudes[t] * trace.routes[expert * T + t] * (loads[expert] - mean_loads[t]);
     }
 
     // Replaces `gradient` by that of the inputs. `scratch` has the sizes of a trace.

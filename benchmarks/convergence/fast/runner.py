@@ -58,15 +58,14 @@ STUDY_DEFAULTS: dict[str, Any] = {
     # Alternatives.
     "cohort_count": 1,  # A flag discards the momentum of one cohort of replicas.
     "kept_state": 0,  # KeptState in optimizer.h
+    "head_floor": 0,  # This share of a tile's mean square is added to that of each token.
+    "embedding_floor": 0,
+    "prior_steps": 0,  # A new preconditioner starts as the identity, with the weight of this many steps.
     "slow_momentum": 0.99,
     "slow_weight": 0,
-    "expert_count": 0,
-    "active_expert_count": 0,
-    "expert_scale": 1,  # the sum of a token's shares
     "expert_rate_ratio": 1,
-    "balance_weight": 0.3,
     "router_rate_ratio": 1,
-    "initial_router_scale": 1,
+    "initial_router_scale": 0.65,
 }
 BIT_KEYS = ("activation", "gradient", "update", "offset", "contribution", "published", "published_vocabulary")
 SYNCHRONOUS_VALUES = {f"{name}_bits": EXACT_BITS for name in BIT_KEYS} | {
@@ -83,6 +82,7 @@ SYNCHRONOUS_VALUES = {f"{name}_bits": EXACT_BITS for name in BIT_KEYS} | {
     "preconditions_all_outputs": True,
 }
 SHAPE_KEYS = ("seed", "stage_count", "blocks_per_stage", "width", "feed_forward_width", "tile_rows", "total_steps")
+SHAPE_KEYS += ("expert_count", "active_expert_count")
 
 
 def load_library(directory: Path) -> ctypes.CDLL:
@@ -109,7 +109,7 @@ def load_corpus(directory: Path) -> NDArray[np.uint16]:
 
 
 def resolve_settings(changes: dict[str, Any], vocabulary_size: int) -> dict[str, Any]:
-    if unknown_keys := {key.rstrip("*") for key in changes} - {*RUN_KEYS, *STUDY_DEFAULTS}:
+    if unknown_keys := {key.rstrip("*") for key in changes} - {*RUN_KEYS, *STUDY_DEFAULTS, "transposes_down"}:
         raise ValueError(f"unknown keys {sorted(unknown_keys)}")
     width = changes.get("width", 64)
     values = {key: PRESETS["20b"][key] for key in multiplier.TARGET_KEYS} | {
@@ -121,8 +121,9 @@ def resolve_settings(changes: dict[str, Any], vocabulary_size: int) -> dict[str,
         "feed_forward_width": 3 * width,
         "tile_rows": width // 4,
     }
-    settings = create_config(values | {key: changes[key] for key in SHAPE_KEYS if key in changes}).get_values()
-    settings |= STUDY_DEFAULTS
+    config = create_config(values | {key: changes[key] for key in SHAPE_KEYS if key in changes})
+    settings = config.get_values() | STUDY_DEFAULTS
+    settings |= {"expert_output_scale": config.model.routing_scale, "transposes_down": bool(config.model.expert_count)}
     if changes.get("trainer") == "muon":
         settings |= SYNCHRONOUS_VALUES | multiplier.get_reference_rates(settings["total_steps"], width)
     for key, value in changes.items():

@@ -11,8 +11,8 @@ struct Settings {
     std::map<std::string, double> values;
     SETTING(int, seed); SETTING(int, stage_count); SETTING(int, blocks_per_stage); SETTING(int, width); SETTING(int, feed_forward_width);
     SETTING(int, vocabulary_size); SETTING(int, tile_rows); SETTING(int, microbatch_size); SETTING(int, total_steps);
-    SETTING(int, expert_count); SETTING(int, active_expert_count); SETTING(float, expert_scale); SETTING(float, balance_weight);
-    SETTING(float, router_rate_ratio); SETTING(float, initial_router_scale); SETTING(float, expert_rate_ratio);
+    SETTING(int, expert_count); SETTING(int, active_expert_count); SETTING(float, expert_output_scale); SETTING(float, balance_weight);
+    SETTING(float, router_rate_ratio); SETTING(float, initial_router_scale); SETTING(float, expert_rate_ratio); SETTING(bool, transposes_down);
     SETTING(float, initial_embedding_rms); SETTING(float, initial_input_scale); SETTING(float, initial_residual_scale); SETTING(float, initial_head_scale);
     SETTING(float, activation_bits); SETTING(float, gradient_bits); SETTING(float, noise_gradient_gain); SETTING(float, update_bits);
     SETTING(float, offset_bits); SETTING(float, contribution_bits); SETTING(bool, whiten_contributions); SETTING(float, published_bits);
@@ -24,6 +24,7 @@ struct Settings {
     SETTING(bool, normalizes_hops); SETTING(bool, preconditions_all_outputs); SETTING(float, lookahead); SETTING(float, min_rate_factor);
     SETTING(float, decay_exponent); SETTING(float, local_rate_exponent); SETTING(float, second_moment_decay); SETTING(int, cohort_count);
     SETTING(int, restart_warmup_steps); SETTING(int, kept_state); SETTING(float, slow_momentum); SETTING(float, slow_weight);
+    SETTING(float, head_floor); SETTING(float, embedding_floor); SETTING(float, prior_steps);
     SETTING(float, gain_rate_ratio); SETTING(float, embedding_decay_ratio); SETTING(float, gain_decay_ratio); SETTING(float, head_decay_ratio);
 
     int get_router_rows() const { return (expert_count + 31) / 32 * 32; }

@@ -79,7 +79,9 @@ struct Stage {
             add_matrix(BLOCK, width, width, 1, s.initial_input_scale);
             add_matrix(BLOCK, width, width, s.residual_rate_ratio, s.initial_residual_scale);
             FOR(i, 2) add_matrix(BLOCK, hidden_width, width, expert_ratio, s.initial_input_scale);
-            add_matrix(BLOCK, width, hidden_width, s.residual_rate_ratio * expert_ratio, s.initial_residual_scale);
+            const float active_width = s.expert_count ? s.active_expert_count * s.get_expert_width() : hidden_width;
+            const int column_count = s.transposes_down ? width : hidden_width;
+            add_matrix(BLOCK, width * hidden_width / column_count, column_count, s.residual_rate_ratio * expert_ratio, s.initial_residual_scale * sqrtf(column_count / active_width));
             if (s.expert_count) add_matrix(BLOCK, s.expert_count, width, s.router_rate_ratio, s.initial_router_scale);
             saved.resize(saved.size() + (s.get_router_rows() - s.expert_count) * width);
             for (int count : {width, width, HEAD_WIDTH, HEAD_WIDTH}) add_matrix(GAIN, 1, count, s.gain_rate_ratio, 0);

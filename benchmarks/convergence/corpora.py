@@ -40,7 +40,9 @@ def read_documents(package_directory: Path, patterns: tuple[str, ...]) -> list[s
 
 def prepare_bpe_corpus(documents: list[str], output_directory: Path) -> None:
     tokenizer = ByteLevelBPETokenizer()
-    tokenizer.train_from_iterator(documents[:: max(8, len(documents) // 2000)], vocab_size=VOCABULARY_SIZE, show_progress=False)
+    tokenizer.train_from_iterator(
+        documents[:: max(8, len(documents) // 2000)], vocab_size=VOCABULARY_SIZE, show_progress=False
+    )
     encodings = (
         encoding
         for start in range(0, len(documents), 256)

@@ -2,8 +2,8 @@
 
 python -m benchmarks.convergence.fast.runner corpora '{"total_steps": 4000, "flag_rate": 0.1, "learning_rate*": 0.7}'
 
-A key is one of the run configuration or of STUDY_DEFAULTS. With the suffix "*", it multiplies the default. A result line
-holds the keys as given under "changes", and every resolved number under "settings". "trainer": "muon" selects the
+A key is one of the run configuration or of STUDY_DEFAULTS. With the suffix "*", it multiplies the default. A result
+line holds the keys as given under "changes", and every resolved number under "settings". "trainer": "muon" selects the
 synchronous reference.
 """
 
@@ -25,7 +25,7 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import RUN_KEYS
 from swarmpipe.data.dataset import Dataset
-from swarmpipe.data.manifest import MANIFEST_NAME, Manifest, decode_manifest
+from swarmpipe.data.manifest import MANIFEST_NAME, Manifest, decode_manifest, get_token_dtype
 
 SEQUENCE_LENGTH = 128
 HELDOUT_SEQUENCE_COUNT = 4096
@@ -87,11 +87,15 @@ SHAPE_KEYS += ("expert_count", "active_expert_count")
 
 def load_library(directory: Path) -> ctypes.CDLL:
     source_directory = Path(__file__).parent
-    sources = b"".join(path.read_bytes() for path in sorted(source_directory.iterdir()) if path.suffix in (".h", ".cpp"))
+    sources = b"".join(
+        path.read_bytes() for path in sorted(source_directory.iterdir()) if path.suffix in (".h", ".cpp")
+    )
     path = directory / f"swarm-{hashlib.sha256(sources).hexdigest()[:12]}.so"
     if not path.exists():
         temporary_path = path.with_suffix(f".{os.getpid()}")
-        subprocess.run(["g++", *COMPILER_FLAGS.split(), source_directory / "swarm.cpp", "-o", temporary_path], check=True)
+        subprocess.run(
+            ["g++", *COMPILER_FLAGS.split(), source_directory / "swarm.cpp", "-o", temporary_path], check=True
+        )
         temporary_path.replace(path)
     return ctypes.CDLL(str(path))
 
@@ -100,9 +104,11 @@ def load_corpus(directory: Path) -> NDArray[np.uint16]:
     """Return all training tokens, from a file that concurrent experiments share."""
     path = directory / "tokens.npy"
     if not path.exists():
-        shards = decode_manifest((directory / MANIFEST_NAME).read_bytes(), Manifest, str(directory)).shards
+        manifest = decode_manifest((directory / MANIFEST_NAME).read_bytes(), Manifest, str(directory))
         temporary_path = directory / f"tokens.{os.getpid()}.npy"
-        np.save(temporary_path, np.concatenate([np.fromfile(directory / shard.name, "<u2") for shard in shards]))
+        dtype = get_token_dtype(manifest.vocabulary_size)
+        shards = [np.fromfile(directory / shard.name, dtype) for shard in manifest.shards]
+        np.save(temporary_path, np.concatenate(shards, dtype=np.uint16))
         temporary_path.replace(path)
     tokens: NDArray[np.uint16] = np.load(path, mmap_mode="r")
     return tokens

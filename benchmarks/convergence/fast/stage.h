@@ -44,7 +44,7 @@ struct Executor {
 
 struct Update {
     int step, hop_count;
-    Floats values;
+    Floats values, offset;
 };
 
 struct Replica {
@@ -111,9 +111,8 @@ struct Stage {
             if (matrix.kind == EMBEDDING) continue;
             const int count = matrix.row_count * matrix.column_count;
             float *values = &scratch[matrix.start];
-            memcpy(values, &replica.updates[0].values[matrix.start], 4 * count);
-            FOR(i, replica.updates.size() - 1) add_scaled(values, &replica.updates[i + 1].values[matrix.start], 1, count);
-            quantize_rows(values, matrix.row_count, matrix.column_count, s.offset_bits);
+            memcpy(values, &replica.updates[0].offset[matrix.start], 4 * count);
+            FOR(i, replica.updates.size() - 1) add_scaled(values, &replica.updates[i + 1].offset[matrix.start], 1, count);
             const float factor = -2 * rate * matrix.rate_ratio * (matrix.kind == HEAD ? powf(std::min(1.0f, 256.0f / s.vocabulary_size), 0.75f) : 1);
             FOR(i, count) values[i] = saved[matrix.start + i] + factor * values[i];
         }
@@ -130,7 +129,9 @@ struct Stage {
                 if (s.normalizes_hops) scale_values(values, 1 / std::max(measure_rms(values, count), 1e-20f), count);
                 quantize_rows(values, matrix.row_count, matrix.column_count, s.update_bits);
             }
-            replica.updates.push_back({next_step, replica.hop_count, std::move(replica.accumulator)});
+            Floats offset = replica.accumulator;
+            for (const Tile &matrix : matrices) quantize_rows(&offset[matrix.start], matrix.row_count, matrix.column_count, s.offset_bits);
+            replica.updates.push_back({next_step, replica.hop_count, std::move(replica.accumulator), std::move(offset)});
             replica.accumulator = Floats(saved.size()), replica.hop_count = 0, replica.is_loaded = false;
         }
     }
@@ -148,7 +149,7 @@ struct Stage {
                 Matrix total(tile.row_count, tile.column_count);
                 float weight = 0;
                 for (Update &update : replicas[i].updates)
-                    if (update.step == next_step) add_scaled(total[0], &update.values[tile.start], weight = sqrtf(std::min(update.hop_count, 64)), total.values.size());
+                    if (update.step == next_step) add_scaled(total[0], &update.values[tile.start], weight = sqrtf(update.hop_count), total.values.size());
                 if (!weight) continue;
                 if (!s.whiten_contributions) quantize_rows(total[0], tile.row_count, tile.column_count, s.contribution_bits);
                 else if (tile.kind == BLOCK && tile.row_count <= tile.column_count) total = quantize_components(total, s.contribution_bits);

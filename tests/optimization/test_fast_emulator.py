@@ -1,0 +1,56 @@
+"""The C++ copy of the emulated swarm, against the production code."""
+
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from benchmarks.convergence import multiplier
+from benchmarks.convergence.fast import runner
+from swarmpipe.config.presets import PRESETS
+from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+
+CPU_INFO_PATH = Path("/proc/cpuinfo")
+HAS_AMX = CPU_INFO_PATH.exists() and "amx_bf16" in CPU_INFO_PATH.read_text()
+STEP_COUNT, STEP_TOKENS, REPLICA_COUNT = 60, 4096, 2
+
+
+@pytest.fixture(scope="module")
+def data_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("corpora")
+    prepare_stdlib_corpus(directory / "stdlib")
+    return directory
+
+
+def measure_loss(module_name, *arguments):
+    command = [sys.executable, "-m", f"benchmarks.convergence.{module_name}", *arguments]
+    output = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=True).stdout
+    return json.loads(output)["loss"]
+
+
+@pytest.mark.skipif(not (HAS_AMX and shutil.which("g++")), reason="the emulator needs AMX and g++")
+def test_copy_reaches_the_loss_of_the_production_code(data_directory, tmp_path):
+    """The two draw different weights and batches. Seeds have a deviation of 0.025 in each."""
+    experts = {"expert_count": 6, "active_expert_count": 2}
+    shape = {"stage_count": 2, "feed_forward_width": 192, "tile_rows": 16, "microbatch_size": 2, **experts}
+    swarm = {"corpus": "stdlib", "replica_count": REPLICA_COUNT}
+    experiment = swarm | {
+        "name": "test",
+        "run": {key: PRESETS["20b"][key] for key in multiplier.TARGET_KEYS} | shape | {"model": "tiny"},
+        "duration_s": STEP_COUNT + 1,
+        "tokens_per_s": STEP_TOKENS,
+        "round_trip_s": multiplier.ROUND_TRIP_STEPS,
+        "averaging_delay_s": multiplier.SAVE_STEPS,
+    }
+    (tmp_path / "plan.jsonl").write_text(json.dumps({"experiment": experiment}))
+    changes = swarm | shape | {"total_steps": STEP_COUNT, "step_tokens": STEP_TOKENS, "flag_rate": 0, "crash_rate": 0}
+    expected = measure_loss("run", tmp_path / "plan.jsonl", data_directory)
+    assert measure_loss("fast.runner", data_directory, json.dumps(changes)) == pytest.approx(expected, abs=0.1)
+
+
+def test_run_that_would_repeat_tokens_is_refused(data_directory):
+    with pytest.raises(ValueError, match="would repeat"):
+        runner.run_experiment({"corpus": "stdlib", "total_steps": 100_000}, data_directory)

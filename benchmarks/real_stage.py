@@ -235,6 +235,14 @@ class Benchmark:
         hop_count, recomputed_count = len(self.seconds["backward"]), len(self.seconds["recompute"])
         paused_s, step_peak_bytes = sum(self.seconds["close"] + self.seconds["load"]), self.peak_bytes
         mean_s = {name: round(fmean(values), 3) for name, values in self.seconds.items() if values}
+        product_count = 6 * count_active_parameters(self.layout) * hop_count * config.microbatch_tokens
+        results = {
+            "model": arguments.model,
+            "unaudited_tokens_per_s": round(hop_count * config.microbatch_tokens / self.seconds["steps"][0], 1),
+            "product_gops": round(product_count * arguments.thread_count / core_s["products"] / 1e9),
+        }
+        if arguments.skip_audit:
+            return results | {"kernels": arguments.kernels, "mean_s": mean_s}
         audits = []
 
         def start_audit(signed_header, audited_hop_count):
@@ -256,10 +264,8 @@ class Benchmark:
         counts = {"steps": 1, "audit": audit_count, "snapshot": snapshot_count}
         elapsed_s = self.seconds["steps"][0] + audit_count * mean_s["audit"]
         elapsed_s += snapshot_count * self.seconds["snapshot"][0] / arguments.thread_count
-        product_count = 6 * count_active_parameters(self.layout) * hop_count * config.microbatch_tokens
         day_factor = 86400 / (arguments.step_count * arguments.step_s)
-        return {
-            "model": arguments.model,
+        return results | {
             "stage": arguments.stage,
             "kernels": arguments.kernels,
             "parameter_count": self.layout.parameter_count,
@@ -269,7 +275,6 @@ class Benchmark:
             "outer_step_core_s": round(self.measure_outer_step(self.trainer.updates[-1]), 1),
             "thread_count": arguments.thread_count,
             "tokens_per_s": round(hop_count * config.microbatch_tokens / elapsed_s, 1),
-            "product_gops": round(product_count * arguments.thread_count / core_s["products"] / 1e9),
             "kept_fraction": round(1 - recomputed_count / hop_count, 2),
             "paused_s_per_step": round(paused_s / arguments.step_count, 1),
             "peak_gb": {"steps": round(step_peak_bytes / 1e9, 2), "audit": round(self.peak_bytes / 1e9, 2)},
@@ -298,6 +303,7 @@ def main():
     parser.add_argument("--step-s", type=float, default=160)
     parser.add_argument("--open-hop-count", type=int, default=12, help="24 in stage 1 of 24, and 12 in stage 12")
     parser.add_argument("--memory-gb", type=float, default=11.94, help="the default is the share of 16 GiB")
+    parser.add_argument("--skip-audit", action="store_true", help="and the snapshot, which halves the duration")
     parser.add_argument("--thread-count", type=int, default=1)
     arguments = parser.parse_args()
     configure_process(arguments.thread_count)

@@ -275,3 +275,9 @@ def test_one_silent_node_delays_a_long_round_by_a_few_median_attempts(sketched_s
     setattr(stage.members[SUBJECT_ID], silent_method, lambda message: None)
     lengthen_rounds(monkeypatch)
     assert stage.prepare_record(timeout_s=2.5)
+
+
+@pytest.mark.parametrize(("contributor_count", "is_saved"), [(1, False), (3, False), (4, True)])
+def test_tile_that_omits_most_contributors_is_not_saved_although_its_replay_passes(stage, contributor_count, is_saved):
+    stage.members[SUBJECT_ID].select_contributors = lambda plan: sorted(plan.contributors)[:contributor_count]
+    assert (SUBJECT_ID in list_aggregator_ids(stage.save_steps()[0])) == is_saved

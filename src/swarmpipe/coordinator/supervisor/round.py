@@ -87,6 +87,13 @@ def _create_mask(tile_indices: Iterable[int]) -> int:
     return sum(1 << index for index in set(tile_indices))
 
 
+def _omit_sparse_tiles(statements: Mapping[int, AggregateStatement]) -> dict[int, AggregateStatement]:
+    """Keep the tiles with half the median's contributors. An aggregator could list only its own, forged input."""
+    counts = {index: len(unpack_ids(item.contributor_ids)) for index, item in statements.items()}
+    median_count = statistics.median_low(counts.values() or [0])
+    return {index: item for index, item in statements.items() if 2 * counts[index] >= median_count}
+
+
 class Round:
     phase: Aggregating | Storing | Prepared | Failed
 
@@ -320,6 +327,7 @@ class Round:
                 stage.send(node_id, TilesDue(self.round_id))
         if not phase.awaited_counts or stage.now >= phase.end_time:
             stage.aggregation_s = stage.now - self._start_time
+            self._reported = _omit_sparse_tiles(self._reported)
             self._failed_ids.update(phase.awaited_counts)
             self._missing_masks = dict.fromkeys(phase.awaited_counts, 0)  # No cut among workers delays a report.
             if len(self.admitted.keys() & self.replicas.keys()) >= MIN_HOLDER_COUNT:  # fewer could frame an aggregator

@@ -3,6 +3,7 @@
 import math
 
 from swarmpipe.config.run import RunConfig
+from swarmpipe.config.uplinks import MAX_HOP_SHARE
 
 CRITICAL_BATCH_COEFFICIENT = 12.0  # The critical batch is this many times the root of the trained tokens.
 FREE_ROUND_TRIP_STEPS = 0.75  # A mean round trip up to this share of step_interval_s does not lengthen the steps.
@@ -20,7 +21,8 @@ def get_hop_share(config: RunConfig, stage_index: int, round_s: float, other_s: 
     if not config.pipeline.has_long_passes:
         return 1.0
     min_share = MIN_TENSOR_SHARE * (1 + (0 < stage_index < config.model.stage_count - 1))
-    return max(min_share, 1 - max(round_s / SAVE_STEP_SHARE, other_s) / config.optimizer.step_interval_s)
+    free_share = 1 - max(round_s / SAVE_STEP_SHARE, other_s) / config.optimizer.step_interval_s
+    return max(min_share, min(MAX_HOP_SHARE, free_share))
 
 
 def get_critical_batch_tokens(config: RunConfig, token_count: float) -> float:

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -28,6 +29,7 @@ from swarmpipe.testbed.node.run_view_service import RunViewService
 from swarmpipe.testbed.plan import Plan
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
 from swarmpipe.worker.compute import ComputeThread
+from swarmpipe.worker.fetch_budget import FetchBudget
 from swarmpipe.worker.process import Worker
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.settings import WorkerSettings
@@ -161,6 +163,8 @@ def create_slow_worker_class(thread_class: type[ComputeThread], link: ShapedLink
             if isinstance(link, EmulatedLink):
                 link.set_stage(self.context.stage_index)
                 self.round_bytes = round(link.round_bytes)
+                # Sketches keep their real size, which would exhaust the budget of a tiny stage and stall its replays.
+                self._replica_budget = FetchBudget(sys.maxsize)
             await super().run()
 
         def create_heartbeat(self) -> Heartbeat:

@@ -76,6 +76,12 @@ def test_damaged_build_is_not_downloaded_at_every_check(server):
             builds.stage_release(RUNNING)
 
 
+def test_stopped_server_is_reported_with_the_cause(tmp_path):
+    with ReleaseServer(tmp_path) as server:
+        server.publish_release("2.0")
+    assert_refused(server, "cannot get the release from .*Connection refused")
+
+
 def test_replayed_release_is_refused(server):
     withdrawn_directory = server.sign_release("2.0")
     server.publish_release("1.9")

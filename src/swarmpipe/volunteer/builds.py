@@ -108,7 +108,8 @@ class BuildDirectory:
         except (RepositoryError, msgspec.ValidationError, tarfile.TarError) as error:
             raise UserError(f"refused the release at {self._url}: {error}") from error
         except (DownloadError, OSError) as error:
-            raise UserError(f"cannot get the release from {self._url}: {error}") from error
+            reason = str(error) or error.__cause__  # SlowRetrievalError, also for a refused connection, has no text.
+            raise UserError(f"cannot get the release from {self._url}: {reason}") from error
         if self._tested_version != build.version:
             self._test_build(build)
             self._tested_version = build.version

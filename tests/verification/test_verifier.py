@@ -32,7 +32,7 @@ from swarmpipe.protocol.work import (
 )
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
-from swarmpipe.testbed.cheaters.names import SKETCH_STRATEGIES, STRATEGIES
+from swarmpipe.testbed.cheaters.names import ALL_STRATEGIES
 from swarmpipe.testbed.cheaters.updates import negate_contribution, negate_tile
 from swarmpipe.verification.evidence import create_header, replay_evidence
 from swarmpipe.verification.evidence_keys import fetch_evidence_file
@@ -53,7 +53,7 @@ def swarm(tmp_path):
 
 
 def test_every_strategy_has_an_implementation():
-    assert set(COMPONENTS) == {*STRATEGIES, *SKETCH_STRATEGIES}
+    assert set(COMPONENTS) == set(ALL_STRATEGIES)
 
 
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])

@@ -21,7 +21,13 @@ from swarmpipe.model.layout import count_parameters
 from swarmpipe.model.pretrained import resolve_initial_weights
 from swarmpipe.protocol.contact import MAX_SUPERVISOR_HOST_COUNT, REFEREE_IDS
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.testbed.cheaters.names import ADJACENT_STRATEGIES, SKETCH_STRATEGIES, SKETCHED_SIZE_RATIO, STRATEGIES
+from swarmpipe.testbed.cheaters.names import (
+    ADJACENT_STRATEGIES,
+    ALL_STRATEGIES,
+    SKETCH_STRATEGIES,
+    SKETCHED_SIZE_RATIO,
+    STRATEGIES,
+)
 
 DEMO_PATH = Path(__file__).with_name("demo.toml")
 MAX_WORKER_COUNT = 100_000
@@ -155,7 +161,7 @@ class CheaterGroup(Table, frozen=True, kw_only=True):
     probability: Fraction = 1.0
 
     def __post_init__(self) -> None:
-        if self.strategy not in ("all", *(names := STRATEGIES + SKETCH_STRATEGIES)):
+        if self.strategy not in ("all", *(names := ALL_STRATEGIES)):
             raise ValueError(f"strategy={self.strategy!r} is unknown; expected one of {', '.join(names)}")
 
 

@@ -17,8 +17,10 @@ from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.cheaters.interception import Interceptor, Message
 from swarmpipe.testbed.cheaters.updates import RandomUpdate
+from swarmpipe.testbed.cheaters.withholding import PatternContribution
 from swarmpipe.transport.endpoint import Connection
 from swarmpipe.worker.averaging.averager import Averager
+from swarmpipe.worker.work_items import LocalUpdate
 
 FORGED_MOMENTUM_RMS = 1e9
 HANDOVER_STEP_COUNT = 5
@@ -54,6 +56,23 @@ class EmptyTiles(Dishonest, Averager):
         if not is_first and self.try_cheat(step=self.context.saved_step + 1):
             inputs.clear()  # The caller signs this list.
         return super().compute_sum(tile, inputs)
+
+
+class SoleInput(PatternContribution):
+    """Forges its contribution to its first tile only, and states that no other one arrived for that tile."""
+
+    def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
+        encoder = PatternContribution if self._is_first(tile) else Averager
+        return encoder.encode_contribution(self, tile, updates)
+
+    def compute_sum(self, tile: Tile, inputs: list[AggregateInput]) -> Floats:
+        own_inputs = [item for item in inputs if item.statement.signer_id == self.context.node_id]
+        if own_inputs and self._is_first(tile) and self.plan.is_active():
+            inputs[:] = own_inputs  # The caller signs this list.
+        return super().compute_sum(tile, inputs)
+
+    def _is_first(self, tile: Tile) -> bool:
+        return self.round is not None and self.round.machine.own_indices[:1] == [tile.index]
 
 
 class DeferredRandomUpdate(RandomUpdate):

@@ -83,6 +83,17 @@ STRATEGIES = (
 # These need rounds with sketches, so a scenario that names one sets emulated_size_ratio.
 SKETCH_STRATEGIES = ("false_sketch", "withheld_sketch", "forged_sum", "sketch_collusion")
 SKETCHED_SIZE_RATIO = 1e4
+# Each needs a particular swarm, so no seed draws them; journal/tile-attacks.md.
+TARGETED_STRATEGIES = (
+    "unpaid_bad_aggregate",
+    "standing_auditor_forgery",
+    "late_pass",
+    "late_partner_pass",
+    "false_hop_share",
+    "tolerated_shift",
+    "sole_input",
+)
+ALL_STRATEGIES = STRATEGIES + SKETCH_STRATEGIES + TARGETED_STRATEGIES
 
 # These split their count between a stage and the next one.
 ADJACENT_STRATEGIES = ("collude_adjacent", "zero_gradient_pay")

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 from msgspec.structs import replace
 
+from swarmpipe.compression.norms import measure_rms
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.outer import get_rms_bound
@@ -15,12 +16,13 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.testbed.cheaters.base import Dishonest
-from swarmpipe.verification.sum_proofs import MAX_SKETCH_RATIO
+from swarmpipe.verification.sum_proofs import MAX_SKETCH_RATIO, SUM_TOLERANCE
 from swarmpipe.worker.averaging.averager import Averager
 from swarmpipe.worker.averaging.prover import AggregatedTile
 
 FORGED_SUM_FACTOR = -100
 SAFE_BOUND_SHARE = 0.88  # A dense tile's sketch then exceeds its bound in one case of 100,000.
+TOLERANCE_SHARE = 0.8  # The rest covers the sum's rounding and the variance of a sketch.
 
 
 def read_sketch(signed: Signed) -> Floats:
@@ -114,3 +116,19 @@ class SketchCollusion(SketchCheater):
         is_partner = node_id == self.context.node_id or node_id in self.plan.get_partner_ids()
         is_sketched = self.round is not None and self.round.plan.is_sketched
         return is_partner and is_sketched and tile.kind == "block" and self.plan.is_active()
+
+
+def create_signs(tile: Tile) -> Floats:
+    """Return the same matrix of rank one in every step."""
+    generator, options = np.random.default_rng(tile.index), np.array([-1, 1], np.float32)
+    return np.outer(generator.choice(options, tile.row_count), generator.choice(options, tile.column_count))
+
+
+class ToleratedShift(Dishonest, Averager):
+    """Adds create_signs to its sums, within SUM_TOLERANCE. It needs no partner, and each of its proofs is valid."""
+
+    def compute_sum(self, tile: Tile, inputs: list[AggregateInput]) -> Floats:
+        total = super().compute_sum(tile, inputs)
+        if self.round and self.round.plan.is_sketched and inputs and self.try_cheat(step=self.round.plan.step):
+            total += np.float32(TOLERANCE_SHARE * SUM_TOLERANCE * measure_rms(total)) * create_signs(tile)
+        return total

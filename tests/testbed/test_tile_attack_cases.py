@@ -47,3 +47,13 @@ def test_pair_cannot_delay_most_saves_with_late_passes(tmp_path):
         case.wait_until(lambda: case.list_events("cheated"), lambda: "a late pass")
         case.wait_for_steps(step_count := 12)
         assert len({event["step"] for event in case.list_events("cheated")}) <= step_count / 2
+
+
+def test_tile_with_only_its_aggregators_input_is_not_saved(tmp_path):
+    with start_case(tmp_path, "sole_input", RARE_SAMPLES | SKETCHES, [3, 6]) as case:
+        records = []
+        case.oracle.listeners.append(lambda _, saved: records.extend(saved[1:] if saved else ()))
+        case.wait_for_steps(4)
+    forged_steps = {event["step"] for event in case.list_events("cheated")}
+    aggregator_ids = {tile.aggregator_id for record in records if record.step in forged_steps for tile in record.tiles}
+    assert aggregator_ids and aggregator_ids.isdisjoint(case.list_cheater_ids())

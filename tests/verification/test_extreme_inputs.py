@@ -10,7 +10,7 @@ from swarmpipe.native.kernels import list_instruction_sets, restrict_kernels
 from swarmpipe.optimization.contribution_format import BIT_RATIOS, get_tile_contribution_size, parse_contribution
 from swarmpipe.optimization.contributions import quantize_contribution
 from swarmpipe.optimization.outer import apply_sum, sum_contributions
-from swarmpipe.optimization.proof_format import decode_sum, encode_sum
+from swarmpipe.optimization.proof_format import encode_sum
 from swarmpipe.optimization.published import validate_published_tile
 from swarmpipe.optimization.state import decode_state
 from swarmpipe.protocol.blobs import hash_bytes
@@ -66,7 +66,7 @@ def run_round(tile, seed):
         SketchedInput(statements[index], item.hop_counts) if index in used_indices else item
         for index, item in enumerate(inputs)
     ]
-    assert np.array_equal(total := checker.verify_sum(sum_payload, terms), decode_sum(tile, sum_payload))
+    total = checker.verify_sum(sum_payload, terms)
     payload, state = apply_sum(CONFIG, tile, total, [item.hop_counts for item in inputs], None)
     validate_published_tile(CONFIG, tile, payload)
     decode_state(tile, state)

@@ -59,20 +59,20 @@ class EmptyTiles(Dishonest, Averager):
 
 
 class SoleInput(PatternContribution):
-    """Forges its contribution to its first tile only, and states that no other one arrived for that tile."""
+    """Forges its contribution to its own tiles, and states that no other one arrived for them."""
 
     def encode_contribution(self, tile: Tile, updates: Sequence[LocalUpdate]) -> bytes:
-        encoder = PatternContribution if self._is_first(tile) else Averager
+        encoder = PatternContribution if self._is_own(tile) else Averager
         return encoder.encode_contribution(self, tile, updates)
 
     def compute_sum(self, tile: Tile, inputs: list[AggregateInput]) -> Floats:
         own_inputs = [item for item in inputs if item.statement.signer_id == self.context.node_id]
-        if own_inputs and self._is_first(tile) and self.plan.is_active():
+        if own_inputs and self.plan.is_active():
             inputs[:] = own_inputs  # The caller signs this list.
         return super().compute_sum(tile, inputs)
 
-    def _is_first(self, tile: Tile) -> bool:
-        return self.round is not None and self.round.machine.own_indices[:1] == [tile.index]
+    def _is_own(self, tile: Tile) -> bool:
+        return self.round is not None and tile.index in self.round.machine.own_indices
 
 
 class DeferredRandomUpdate(RandomUpdate):

@@ -434,6 +434,24 @@ def test_forfeit_counts_only_after_the_subject_has_shown_the_referee_that_it_lac
     assert not small_harness.list_results()
 
 
+def test_checks_that_were_open_at_a_forfeit_do_not_lengthen_its_penalty(small_harness):
+    def forfeit_check(update):
+        small_harness.advance(70)
+        small_harness.report_all("withheld")
+        forfeit = small_harness.signers[SUBJECT_ID].sign(Forfeit(update.update_id))
+        small_harness.audits.handle(SUBJECT_ID, CheckForfeited(forfeit))
+        assert small_harness.list_outcomes() == ["forfeited"]
+        small_harness.save_step()
+
+    for update in [small_harness.submit() for _ in range(3)]:
+        forfeit_check(update)
+    small_harness.save_step(7)
+    assert small_harness.is_allowed("wire")
+    forfeit_check(small_harness.submit())
+    small_harness.save_step(18)
+    assert not small_harness.is_allowed("wire"), "a later check doubles the penalty"
+
+
 def test_only_the_subject_can_forfeit(small_harness):
     update = small_harness.submit()
     small_harness.report("withheld")

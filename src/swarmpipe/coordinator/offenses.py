@@ -116,15 +116,19 @@ class OffenseTracker:
                 else:
                     self.scores.append(OutcomeScore(activity, node_id, int(100 * score)))
 
-    def record_offense(self, kind: OffenseKind, node_id: int, reason: str = "") -> None:
-        """One kind counts once a step for each node. An excluded node has no duties left to lose."""
+    def record_offense(self, kind: OffenseKind, node_id: int, reason: str = "", step: int | None = None) -> None:
+        """step is that of the cause, by default the latest. A penalty covers all causes of its kind up to its start.
+
+        An excluded node has no duties left to lose.
+        """
         if self._state.get_rejection(node_id):
             return
         state, rule, account = self._state, OFFENSE_RULES[kind], self._state.nodes[node_id].account
         tables = state.penalties, self._unsaved_table
+        step = state.step if step is None else step
         histories: list[PenaltyHistory | None] = [table.nodes.get(node_id) for table in tables]
         for latest in filter(None, (history.latest.get(kind) for history in histories if history)):
-            if latest in self.unsaved or latest.until_step - rule.count_steps(latest.level) >= state.step:
+            if latest in self.unsaved or latest.until_step - rule.count_steps(latest.level) >= step:
                 return
         if rule.account_level is not None:
             histories += [table.get_account_history(account) for table in tables]

@@ -265,7 +265,7 @@ class CheckLog:
     def close_check(self, check: LoggedCheck, verdict: Verdict) -> None:
         stage, node_id = self.stage, check.node_id
         if check.forfeit and not verdict.witness:
-            stage.offenses.suspend_node("serving_evidence", node_id, "it forfeited a check")
+            stage.offenses.record_offense("serving_evidence", node_id, "it forfeited a check", check.opened.step)
             stage.emit("audit_forfeited", subject_id=node_id, check_id=check.task_id)
             member = stage.members.get(node_id)
             sequences = [check.opened.sequence, self.admitted_sequences.get(node_id, -1)]

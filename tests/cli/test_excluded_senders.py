@@ -31,7 +31,7 @@ from tests.transport.test_time_shares import connect_anonymously
 pytestmark = pytest.mark.swarm
 
 SUPERVISOR_NAMES = {"Register", "GetCredit"}
-VOLUNTEER_NAMES = {"JoinRequest", "DescribeRun", "GetNodeAccount", "FileAppeal"}
+VOLUNTEER_NAMES = {"JoinRequest", "DescribeRun", "GetNodeAccount", "FileAppeal", "ManageAccount"}
 # By receiver: what an ordinary worker may send, among others; what an excluded one may send; and an anonymous sender.
 EXPECTED_NAMES = {
     "coordinator": ("GetSources", SUPERVISOR_NAMES, VOLUNTEER_NAMES | {"RequestIncarnation"}),

@@ -19,8 +19,9 @@ MIN_STABLE_LINK_S = 2 * SILENCE_TIMEOUT_S  # All processes notice a referee's st
 
 
 def list_referees(description: RunDescription, state: RunState) -> list[Contact]:
+    """Return them by index, so that their stages do not depend on the order in which they started."""
     initial = [contact for contact in description.referees if contact.node_id not in state.removed_referee_ids]
-    return [*initial, *state.added_referees]
+    return sorted([*initial, *state.added_referees], key=lambda contact: contact.node_id)
 
 
 def find_referee_rejection(referees: Sequence[Contact], contact: Contact) -> str:

@@ -50,7 +50,11 @@ It runs each warp alone from barrier to barrier, fills new memory with NaN, dela
 | The padding of an expert gate's sum | No; a test was added |
 
 Longer shapes agreed once, outside the suite: depths of 31,488, attention over 2,048 tokens in four chunks, all three stages of `small`, and whole hops of `20b` and `20b-moe` at a width of 256.
-The emulator cannot show a wrong idea of `mma`, `ldmatrix` or `cp.async`. The test at a worker's start would.
+
+`benchmarks/gpu/translated_ptx.py` runs the same tests on the PTX itself, translated to C++, with a GPU's single NaN. All finite values agreed. It found one test that a real GPU would have failed:
+a trace takes a code from a NaN's payload, so an infinite row can unpack with other signs. Such a pass cannot be encoded on either machine, and the test now compares only where the values are finite.
+
+Neither can show a wrong idea of `mma`, `ldmatrix` or `cp.async`. The test at a worker's start would.
 
 ## Work and time of a `20b` middle stage
 
@@ -99,6 +103,9 @@ Moving traces to the host would cost 0.5 GB of transfers a hop, about half the t
 | Checksums inside the integer product | Single faults in about half of the time, and in stored weights | About 3% (projected) | Next, once a GPU can test it |
 
 A rare fault hits a sample before an audited update with a probability of 5 in 7 at an audit rate of 2%, and of 1 in 4 with the first sample of 0.6% (computed). On probation, where most updates are audited, it usually does not. This is a known issue.
+
+In 24 simulated swarms with random faults and cheaters, 30% of the workers used emulated cards, and nine of those turned faulty. No rule was violated.
+A review of the volunteer's life cycle found that a suspension kept the whole card, since the process outlasts its worker. A pause and a worker's end now free it.
 
 A replay on a GPU may only acquit, and the CPU repeats whatever would convict. Repeating it on the GPU would be faster, but an input on which the two differ would then frame a node.
 

@@ -203,10 +203,10 @@ def test_two_hops(device, arithmetic, stage, kind):
 @pytest.mark.parametrize("arithmetic", ARITHMETICS)
 @pytest.mark.parametrize("kind", NON_FINITE_INPUTS)
 def test_overflow_makes_the_same_values_non_finite(device, arithmetic, kind):
-    """Only the payload of a NaN may differ. A tensor with one cannot be encoded, so no hash contains it."""
+    """A NaN's payload may differ, and with it the sign of an infinity in a trace. Neither can be encoded."""
     pairs = list(compute_both(device, arithmetic, run_hops, GROUPED, 1, 64, 1, kind))
     for expected, actual in pairs:
-        np.testing.assert_array_equal(actual, expected)
+        np.testing.assert_array_equal(*(np.where(np.isfinite(item), item, np.nan) for item in (actual, expected)))
     assert not all(np.isfinite(expected).all() for expected, _ in pairs)
 
 

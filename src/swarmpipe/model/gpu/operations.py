@@ -34,7 +34,7 @@ PRODUCT_NAMES = {  # by whether the left and the right operand are transposed vi
 
 
 class DeviceOperations:
-    """Implements Operations with the bits of NativeOperations. Only the payload of a NaN can differ."""
+    """Implements Operations with the bits of NativeOperations. Only values that are not finite can differ."""
 
     def __init__(self, device: Device, arithmetic: Arithmetic) -> None:
         self.arithmetic = arithmetic

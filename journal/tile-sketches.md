@@ -18,8 +18,8 @@ MB that a replica of a middle stage uploads in one step (computed from the forma
 | Averaging | 180 | 225 | 256 | 268 |
 | The check in 0.5.0, without its backups | 705 | 461 | 290 | 226 |
 | Only with auditors that keep their tiles | 250 | 248 | 242 | 226 |
-| Only with sketches | 705 | 396 | 122 | 19 |
-| Both, and without the auditor's own input | 177 | 183 | 73 | 19 |
+| Only with sketches | 705 | 405 | 125 | 19 |
+| Both, and without the auditor's own input | 177 | 191 | 76 | 19 |
 
 ## The state: a tile keeps its auditor
 
@@ -55,10 +55,11 @@ Exact fingerprints and homomorphic hashes fail in the same way. Sampled rows do 
 
 Changes from the prototype:
 
-- **The sum has 8.5 bits instead of bfloat16's 16.** That moves the break-even from 9 replicas to 6. One scale for each row was the first choice, but one colluder's spike could then raise the rounding
+- **The sum has 9 bits instead of bfloat16's 16.** That moves the break-even from 9 replicas to 6. One scale for each row was the first choice, but one colluder's spike could then raise the rounding
   error above any tolerance, and force the opening of all inputs. With a scale for 64 values, the error is at most 3.1%, and 0.7% on real sums (99th percentile 1.0%).
   The tolerance was first 4%, to cover that worst case. But no check ever finds a forgery within it, and the optimizer amplifies a persistent one: with 3.2% of rank 1,
   a tile's total update had a cosine of 0.24 to 0.41 with the forger's pattern after 60 simulated steps. It is now 1.5%, and a rare worse sum opens all its inputs.
+  Synthetic sums with outlier columns exceeded that (1.7%), so 32 values now share a scale (1.2%). A shift of 1.2% still gives a cosine of 0.29, which is inherent in 8-bit sums.
 - **Each aggregator gets its own seed when it reports,** so no slow one delays the others' proofs. A seed hashed from the commitment would save a round trip, but a forger could grind it:
   a sparse forgery of 1.5 times the bound passes 18 of 10,000 seeds.
 - **A contributor signs the RMS of its input, and the sketch before clipping.** The auditor derives the median clip of a vocabulary tile from those, so nothing is announced with the seed.

@@ -12,13 +12,13 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.native.kernels import list_instruction_sets, restrict_kernels
 from swarmpipe.optimization.contributions import quantize_contribution
 from swarmpipe.optimization.outer import get_rms_bound, sum_contributions
-from swarmpipe.optimization.proof_format import count_verification_bytes, encode_sum, prefers_sketches
+from swarmpipe.optimization.proof_format import count_verification_bytes, decode_sum, encode_sum, prefers_sketches
 from swarmpipe.optimization.sketches import Projection
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.sum_proofs import SketchedInput, SumChecker
+from swarmpipe.verification.sum_proofs import SUM_TOLERANCE, SketchedInput, SumChecker
 
 BITS = {"contribution_bits": 2, "whiten_contributions": True}
 CONFIG = create_config({"model": "small", "stage_count": 2, "tile_rows": 32, "norm_gains": True, **BITS})
@@ -120,6 +120,15 @@ def test_sum_whose_rounding_exceeds_the_tolerance_is_proven_by_opening_every_inp
     case.verify_sum(case.sum_inputs(), ())
 
 
+@pytest.mark.parametrize(("column_count", "factor"), [(6, 100), (30, 30)])
+def test_sum_with_outlier_columns_is_rounded_within_the_tolerance(column_count, factor):
+    generator = np.random.default_rng(0)
+    total = generator.standard_normal((128, 5888), np.float32)
+    total[:, generator.choice(5888, column_count, replace=False)] *= factor
+    tile = create_layout(create_config({"model": "20b", "stage_count": 24}), 1).tiles[0]
+    assert measure_rms(decode_sum(tile, encode_sum(total)) - total) < 0.85 * SUM_TOLERANCE * measure_rms(total)
+
+
 @pytest.mark.parametrize("shape", [(1, 16), (1, 5888), (128, 1), (2, 2), (4, 3), (128, 5888)])
 def test_sketch_keeps_the_norm_of_a_sparse_tile(shape):
     values = np.zeros((128, 5888), np.float32)
@@ -143,5 +152,5 @@ def test_sketch_has_the_same_bits_with_every_instruction_set():
 def test_20b_uses_sketches_from_six_replicas_on_and_tiny_does_not():
     layout = create_layout(create_config({"model": "20b", "stage_count": 24}), 1)
     assert [prefers_sketches(layout, count) for count in (3, 5, 6, 167, 5000)] == [False, False, True, True, True]
-    assert [round(count_verification_bytes(layout, count) / 2e7) for count in (3, 6, 20, 167)] == [9, 9, 4, 1]
+    assert [round(count_verification_bytes(layout, count) / 2e7) for count in (3, 6, 20, 167)] == [9, 10, 4, 1]
     assert not prefers_sketches(create_layout(create_config({"model": "tiny", "stage_count": 4}), 1), 24)

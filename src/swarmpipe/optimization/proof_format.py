@@ -12,7 +12,7 @@ ROW_COUNT, COLUMN_COUNT = 128, 4  # The norm of a dense tile's sketch has a stan
 SKETCH_BYTES = 4 * ROW_COUNT * COLUMN_COUNT
 SIGNED_SKETCH_BYTES = SKETCH_BYTES + 300
 SUM_BITS = 8
-SUM_BLOCK_SIZE = 64  # values that share a scale, so that one contributor's spike adds little to the rounding error
+SUM_BLOCK_SIZE = 32  # values that share a scale. With 64, outlier columns round a sum beyond its tolerance.
 MIN_SAVED_BYTES = 1 << 20  # of one aggregator; an uplink carries this in the round trips that sketches add
 
 

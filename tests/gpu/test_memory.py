@@ -11,9 +11,8 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.model.gpu import card as card_module
 from swarmpipe.model.gpu import driver
 from swarmpipe.model.gpu.card import RESERVED_BYTES, Card
-from swarmpipe.model.layout import create_layout, get_trace_size
+from swarmpipe.model.layout import count_replay_traces, create_layout, get_trace_size
 from swarmpipe.model.stage import StageExecutor
-from swarmpipe.verification.memory import MAX_TRACE_COUNT
 from swarmpipe.worker.pipeline.scheduler import MAX_FORWARD_PASS_COUNT
 
 FREE_BYTES = {8: 7.4e9, 12: 11.6e9}  # of a card with that many GiB, after the driver and a desktop
@@ -103,7 +102,7 @@ def test_busiest_moment_of_a_20b_replica_fits_its_card(monkeypatch, gibibytes, s
     kept_count = card.trainer.release_traces.call_args.args[0] // get_trace_size(layout)
     del passes[min(kept_count, forward_count) : -1], stage_pass
     replay_executor, _replay_sums = load_stage(layout, replay_operations, ["forward"])
-    passes += [start_pass(replay_executor, count) for _ in range(MAX_TRACE_COUNT)]
+    passes += [start_pass(replay_executor, count) for _ in range(count_replay_traces(replay_executor.layout))]
     load_weights(replay_executor, ["backward"])
     run_backward(passes[-1], count)
     assert device.peak_bytes <= device.memory_bytes - RESERVED_BYTES

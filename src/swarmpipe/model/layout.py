@@ -13,6 +13,7 @@ from swarmpipe.runtime.arrays import Floats
 
 MatrixKind = Literal["block", "embedding", "head", "gain"]  # a gain is one row, stored minus 1
 
+MIN_REPLAY_TRACE_COUNT = 4
 PACKED_TRACE_BITS = 7  # of a value in native/traces.h, with its share of the centers and steps
 
 
@@ -155,6 +156,14 @@ def get_trace_size(layout: StageLayout) -> int:
         packed_bytes += 2 * model.active_width * (32 - PACKED_TRACE_BITS) // 8
     routing_bytes = 4 * model.expert_count + 12 * model.active_expert_count
     return _count_rows(layout) * ((packed_bytes if model.arithmetic == "int8" else 4 * column_count) + routing_bytes)
+
+
+def count_replay_traces(layout: StageLayout) -> int:
+    """Return the traces that a replay holds. Each group of that many passes loads its weights again.
+
+    They may take a byte a parameter, so a stage of experts, whose passes are short beside a load, has larger groups.
+    """
+    return max(MIN_REPLAY_TRACE_COUNT, layout.parameter_count // get_trace_size(layout))
 
 
 def get_logits_size(layout: StageLayout) -> int:

@@ -11,6 +11,7 @@ from swarmpipe.planning.roofline import Swarm, estimate_run
 from swarmpipe.runtime.formatting import format_duration, format_table
 
 # The tokens that each preset needs for the same loss, if both take steps of the same share of their critical batch.
+# It is a published figure for 6.5B parameters. Small models bracket it: 0.95 to 1.1 at the dense width, 2.6 at half.
 TOKEN_RATIOS = {"20b": 1.0, "20b-moe": 1.8}
 SHAPE_KEYS = ("width", "feed_forward_width", "expert_count", "active_expert_count", "blocks_per_stage")
 TOKEN_ITERATION_COUNT = 8
@@ -50,8 +51,8 @@ def render_comparison(config: RunConfig, swarms: Mapping[str, Swarm], token_coun
     columns = [_describe_presets(project_presets(config, swarm, token_counts[name])) for name, swarm in swarms.items()]
     rows = [("To the same loss", *swarms), *((label, *(column[label] for column in columns)) for label in columns[0])]
     note = (
-        f"This assumes that 20b-moe needs {TOKEN_RATIOS['20b-moe']:g} times the tokens, which is extrapolated from "
-        "much smaller models."
+        f"This assumes that 20b-moe needs {TOKEN_RATIOS['20b-moe']:g} times the tokens in equal steps, as a published "
+        "6.5B model did.\nModels of under 4M parameters needed 0.95 to 2.6 times, so a close result decides nothing."
     )
     return [format_table(rows, "<" + ">" * len(columns)) + "\n" + note]
 

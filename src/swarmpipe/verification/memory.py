@@ -5,16 +5,15 @@ from collections.abc import Iterable
 import numpy as np
 
 from swarmpipe.model.accumulator import get_sum_type
-from swarmpipe.model.layout import StageLayout, get_deferred_size, get_logits_size, get_trace_size
+from swarmpipe.model.layout import StageLayout, count_replay_traces, get_deferred_size, get_logits_size, get_trace_size
 
-MAX_TRACE_COUNT = 4  # in memory at one time; each group of that many passes loads its weights again
 REPLAY_BUDGET_BYTES = 256 << 20  # They share one thread, so more concurrent replays would finish no sooner.
 
 
 def estimate_replay_bytes(layout: StageLayout) -> int:
     """Return the memory of replay_passes in the run's arithmetic, besides the accumulator and one pass's buffer."""
     weight_bytes = layout.parameter_count * {"int8": 1, "bf16": 2}.get(layout.config.model.arithmetic, 4)
-    return weight_bytes + MAX_TRACE_COUNT * get_trace_size(layout) + get_logits_size(layout)
+    return weight_bytes + count_replay_traces(layout) * get_trace_size(layout) + get_logits_size(layout)
 
 
 def estimate_check_bytes(layout: StageLayout) -> int:

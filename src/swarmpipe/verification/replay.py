@@ -11,14 +11,13 @@ from swarmpipe.compression.noise_gradient import add_noise_gradient
 from swarmpipe.compression.segments import GradientScaler, decode_segment, get_positions, get_segment
 from swarmpipe.model.accumulator import Accumulator, PartialAccumulator
 from swarmpipe.model.integer_linear import Direction
-from swarmpipe.model.layout import StageLayout
+from swarmpipe.model.layout import StageLayout, count_replay_traces
 from swarmpipe.model.operations import Operations
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import StagePass
 from swarmpipe.model.weight_gradients import group_slices
 from swarmpipe.runtime.arrays import Floats, Payload, Tokens
 from swarmpipe.verification.materials import ReplayWeights
-from swarmpipe.verification.memory import MAX_TRACE_COUNT
 
 
 @dataclass(frozen=True)
@@ -70,8 +69,9 @@ def replay_passes(
                 jobs.append(job := _Job(inputs, None))
             job.forward_indices.append(index)
     replay = _Replay(layout, operations, PartialAccumulator(layout, ()) if accumulator is None else accumulator)
-    for start in range(0, len(jobs), MAX_TRACE_COUNT):
-        group, stage_passes = jobs[start : start + MAX_TRACE_COUNT], []
+    trace_count = count_replay_traces(layout)
+    for start in range(0, len(jobs), trace_count):
+        group, stage_passes = jobs[start : start + trace_count], []
         for job in group:
             stage_passes.append((yield from replay.run_forward(job)))
         for job, stage_pass in zip(group, stage_passes, strict=True):

@@ -17,6 +17,7 @@ from swarmpipe.model.layout import (
     Matrix,
     StageLayout,
     count_active_parameters,
+    count_replay_traces,
     get_attention_state_size,
     get_deferred_size,
     get_trace_size,
@@ -26,7 +27,6 @@ from swarmpipe.model.self_test import compute_hop_digests, create_test_values
 from swarmpipe.runtime.buffer_pool import POOL
 
 RESERVED_BYTES = 300e6  # for the fragments of the driver's pool
-REPLAY_TRACE_COUNT = 4  # MAX_TRACE_COUNT of verification/memory.py
 MAX_SAMPLE_ROWS, SAMPLE_HEAD_COUNT = 512, 8
 # Of the operations of the passes. A rare fault then hits a sample more often than an update that is audited at 2%.
 SAMPLE_SHARE = 0.05
@@ -148,7 +148,9 @@ class Card:
 
         Beside a trainer, it takes one of that trainer's open passes.
         """
-        byte_count = self._hop_bytes[_get_shape_key(layout)] + (REPLAY_TRACE_COUNT - 1) * get_trace_size(layout)
+        byte_count = self._hop_bytes[_get_shape_key(layout)] + (count_replay_traces(layout) - 1) * get_trace_size(
+            layout
+        )
         if layout.config.model.arithmetic == "int8":
             byte_count -= sum(item.stop - item.start for item in layout.matrices if item.kind == "block")
         if self.trainer and layout.config.pipeline.max_open_pass_count > 1:

@@ -13,12 +13,21 @@ Each cheater below is a strategy of the testbed, and `tests/testbed/test_tile_at
 | `standing_auditor_forgery` | An omission checked one tile, and preferred a held replay. The forger stalled the new auditor and refused true tiles to another one | Six seeds of 40 steps without routine samples: 51 forgeries, 22 withdrawals, no flag, 2 forfeits | Every redrawn tile is checked, up to 32 |
 | `late_partner_pass` | A late pass counted, kept the auditor, and was no failure. Its partner stalled the referee meanwhile | Emulated: every save took 285 to 310 s instead of 75, without a penalty | Each of the two delays one save, to 326 and 491 s, and is then suspended |
 | `false_hop_share` | The pace was the lower quartile of the fast uplinks, which is the minimum of three | One of five emulated replicas lengthened every save from 110 to 175 s | 110 to 120 s, with the median replica's hops |
-| `tolerated_shift` | The tolerance of 4% is a forgery that no check can find. Momentum averages the noise, and Muon normalizes a shift of rank one | After 60 steps, the cosine of a tile's total update with the chosen pattern was 0.24 to 0.41, and under 0.05 in other tiles | The tolerance is 1.5%. Real sums were rounded by 0.67% at the median, and 1.3% at most |
+| `tolerated_shift` | The tolerance of 4% is a forgery that no check can find. Momentum averages the noise, and Muon normalizes a shift of rank one | After 60 steps, the cosine of a tile's total update with the chosen pattern was 0.24 to 0.41, and under 0.05 in other tiles | The tolerance is 1.5%, and the largest cosine 0.29. Real sums were rounded by 0.67% at the median, and 1.3% at most |
 | `sole_input` | A sum is true for any subset of the inputs, so an aggregator listed only its own, forged one | Three seeds: saved in three steps with an honest auditor, and then a suspension | A tile needs half the median tile's contributors |
 | `late_pass` | An assignment's timeout reveals the allowance for its download, and only an expired attempt is a failure | Emulated: one auditor lengthened every save from 80 to between 135 and 175 s, and the step from 159 to 175 s | Open |
 
 One more fault showed because an attack did nothing: the emulated pair never audited each other. The share of redrawn tiles was rounded down, and an emulated
 aggregator has one or two tiles, so 0 of 112 were redrawn where 12 were due. Emulated pilots had therefore omitted the bytes of the states.
+
+The lower tolerance was a partly wrong guess. It reduces the shift much less than in proportion, and it was derived from tiles of 32 columns.
+Synthetic sums of 128 × 5,888 values with outlier columns are rounded by more, which would open every input of an honest tile (measured, in percent):
+
+| Values that share a scale | Gaussian | 6 columns × 100 | 30 columns × 30 | Spikes of two colluders among six |
+|---|---|---|---|---|
+| 64 | 0.60 | 1.71 | 1.63 | 1.50 |
+| 32 | 0.54 | 1.21 | 1.16 | 1.08 |
+| 16 | 0.49 | 0.84 | 0.82 | 0.77 |
 
 ## What a pair can save
 
@@ -55,6 +64,6 @@ Only the first of these was run; the others were rejected by reading the code.
 
 ## What remains
 
-- A forger can list half of the honest inputs, which doubles its share of a sum.
+- A forger can list half of the honest inputs, which doubles its share of a sum. With six replicas, a pair and one honest input suffice, until the omissions get it suspended.
 - A holder that withholds a moved tile's state is never blamed, only the aggregator that fetches it. The tile loses that step.
 - A contribution's clip bound grows with the root of its hops, now without a cap. A colluder with 25 times the median's hops has five times its bound. The effect on the loss was not measured.

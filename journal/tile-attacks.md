@@ -11,11 +11,11 @@ Each cheater below is a strategy of the testbed, and `tests/testbed/test_tile_at
 |---|---|---|---|
 | `unpaid_bad_aggregate` | A flag of a node that only aggregates repeats the round with the same inputs. The evidence of both proofs had one key, so the second was dropped | An honest aggregator could not serve its proof. Its tiles were omitted, and it was suspended | The key includes the proof |
 | `standing_auditor_forgery` | An omission checked one tile, and preferred a held replay. The forger stalled the new auditor and refused true tiles to another one | Six seeds of 40 steps without routine samples: 51 forgeries, 22 withdrawals, no flag, 2 forfeits | Every redrawn tile is checked, up to 32 |
-| `late_partner_pass` | A late pass counted, kept the auditor, and was no failure. Its partner stalled the referee meanwhile | Emulated: every save took 285 to 310 s instead of 75, without a penalty | Each of the two delays one save, to 326 and 491 s, and is then suspended |
+| `late_partner_pass` | A late pass counted, kept the auditor, and was no failure. Its partner stalled the referee meanwhile | Emulated: every save took 285 to 310 s instead of 75, without a penalty | Each of the two delays one save, to between 311 and 491 s in two runs, and is then suspended |
 | `false_hop_share` | The pace was the lower quartile of the fast uplinks, which is the minimum of three | One of five emulated replicas lengthened every save from 110 to 175 s | 110 to 120 s, with the median replica's hops |
 | `tolerated_shift` | The tolerance of 4% is a forgery that no check can find. Momentum averages the noise, and Muon normalizes a shift of rank one | After 60 steps, the cosine of a tile's total update with the chosen pattern was 0.24 to 0.41, and under 0.05 in other tiles | The tolerance is 1.5%, and the largest cosine 0.29. Real sums were rounded by 0.67% at the median, and 1.3% at most |
 | `sole_input` | A sum is true for any subset of the inputs, so an aggregator listed only its own, forged one | Three seeds: saved in three steps with an honest auditor, and then a suspension | A tile needs half the median tile's contributors |
-| `late_pass` | An assignment's timeout reveals the allowance for its download, and only an expired attempt is a failure | Emulated: one auditor lengthened every save from 80 to between 135 and 175 s, and the step from 159 to 175 s | Open |
+| `late_pass` | An assignment's timeout reveals the allowance for its download, and only an expired attempt is a failure | Emulated: one auditor lengthened every save from 80 to between 135 and 185 s, and the step from 159 to 175 and 188 s in two runs | Open. A penalty for slow passes would still allow twice the median, and could suspend honest auditors |
 
 One more fault showed because an attack did nothing: the emulated pair never audited each other. The share of redrawn tiles was rounded down, and an emulated
 aggregator has one or two tiles, so 0 of 112 were redrawn where 12 were due. Emulated pilots had therefore omitted the bytes of the states.
@@ -26,7 +26,7 @@ Synthetic sums of 128 × 5,888 values with outlier columns are rounded by more, 
 | Values that share a scale | Gaussian | 6 columns × 100 | 30 columns × 30 | Spikes of two colluders among six |
 |---|---|---|---|---|
 | 64 | 0.60 | 1.71 | 1.63 | 1.50 |
-| 32 | 0.54 | 1.21 | 1.16 | 1.08 |
+| 32, chosen | 0.54 | 1.21 | 1.16 | 1.08 |
 | 16 | 0.49 | 0.84 | 0.82 | 0.77 |
 
 ## What a pair can save

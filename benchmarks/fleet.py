@@ -3,7 +3,8 @@
     TMPDIR=/dev/shm python -m benchmarks.fleet scenarios/emulated_fleet.toml scenario.seed=1 scenario.seed=2
 
 Variants are those of round_trip.py. A machine's limit is the lower of the hops that its compute and its uplink allow
-after the duties of a step. Figures are of the second half of a run, in emulated seconds.
+after the duties of a step. Figures are of the second half of a run, in emulated seconds. The tensors of the tiny model
+compress better than `plan` assumes, so the limits and the second projection use their measured size.
 """
 
 import argparse
@@ -19,6 +20,7 @@ import numpy as np
 from benchmarks.round_trip import create_settings, summarize_events
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.model.layout import create_layout
+from swarmpipe.planning import roofline, traffic
 from swarmpipe.planning.requirements import get_activation_size
 from swarmpipe.planning.roofline import StageModel, estimate_run
 from swarmpipe.testbed.projection import describe_scenario
@@ -26,6 +28,15 @@ from swarmpipe.testbed.scenario import read_scenario
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.search import create_pool
+
+DEFAULT_SIZE_RATIO = traffic.ENTROPY_CODED_FRACTION
+
+
+def estimate_with_size(config, swarm, size_ratio):
+    """size_ratio also applies to every later StageModel of this process."""
+    traffic.ENTROPY_CODED_FRACTION = size_ratio
+    roofline._get_traffic.cache_clear()
+    return estimate_run(config, swarm)
 
 
 def list_machine_indices(world):
@@ -62,7 +73,9 @@ def run_variant(task):
         (start_s, *_), *measured = steps[len(steps) // 2 :]
         events = summarize_events(Path(directory), START_UNIX_TIME + start_s / scenario.time_scale, scenario.time_scale)
     config, swarm = describe_scenario(scenario)
-    estimate, duration_s = estimate_run(config, swarm), measured[-1][0] - start_s
+    default_estimate = estimate_with_size(config, swarm, DEFAULT_SIZE_RATIO)
+    size_ratio = np.percentile(hop_sizes, 75) / (2 * get_activation_size(scenario.create_run_config()))
+    estimate, duration_s = estimate_with_size(config, swarm, size_ratio), measured[-1][0] - start_s
     step_s, counts = duration_s / len(measured), swarm.replica_counts
     models = [StageModel(create_layout(config, i), n, swarm, estimate.kept_fraction) for i, n in enumerate(counts)]
     totals, stage_limits = defaultdict(lambda: np.zeros(2)), np.zeros(len(models))
@@ -74,13 +87,12 @@ def run_variant(task):
             stage_limits[stage_index] += limit
     hop_count = np.sum([stage_counts for _, stage_counts, _, _ in measured], 0).min()
     goodput = hop_count * config.microbatch_tokens / duration_s
-    nominal_size = 2 * get_activation_size(scenario.create_run_config())
     return {
         "variant": variant,
         "tokens_per_s": round(goodput),
         "share_of_limits": round(hop_count / stage_limits.mean(), 3),
-        "plan_over_measured": round(estimate.goodput_tokens_per_s / goodput, 3),
-        "hop_size_ratio": round(np.percentile(hop_sizes, 75) / nominal_size, 2),
+        "plan_over_measured": [round(item.goodput_tokens_per_s / goodput, 3) for item in (default_estimate, estimate)],
+        "hop_size_ratio": round(size_ratio, 2),
         "step_s": round(step_s),
         "planned_step_s": round(estimate.step_interval_s),
         "planned_round_trip_s": round(estimate.round_trip_s),

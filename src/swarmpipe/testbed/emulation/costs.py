@@ -52,7 +52,8 @@ def describe_emulated_machine(scenario: Scenario) -> tuple[RunConfig, float, flo
     emulation, run = scenario.emulation, scenario.create_run_config()
     assert emulation is not None
     emulated = emulation.create_config(run.model.stage_count)
-    settings = {key: run.get_values()[key] for key in (*EMULATED_KEYS, "queue_factor", "max_staleness")}
+    keys = (*EMULATED_KEYS, "queue_factor", "max_staleness", "audit_rate", "probation_audit_rate")
+    settings = {key: run.get_values()[key] for key in keys}
     if tokens := run.pipeline.critical_batch_tokens:
         settings["critical_batch_tokens"] = tokens * emulated.microbatch_tokens // run.microbatch_tokens
     config = emulated.replace_values(step_interval_s=run.optimizer.step_interval_s * emulation.time_scale, **settings)

@@ -9,7 +9,7 @@ from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, Op
 
 STATES, EVENTS = get_args(OpenState), get_args(Event)
 EXPECTED_TABLE = """
-.            peer_passed  referee_passed inconclusive failed   unjudged     screen_unserved unanswered forfeited
+.            peer_passed  referee_passed inconclusive failed   unjudged     peer_unserved   unanswered forfeited
 with_peer    passed       with_peer      with_peer    disputed with_referee unserved        held       with_peer
 with_referee passed       passed         with_referee disputed with_referee with_referee    held       with_referee
 unserved     unserved     passed         unserved     disputed unserved     unserved        held       unserved

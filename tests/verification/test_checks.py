@@ -356,6 +356,17 @@ def test_subject_gets_one_peer_whose_word_pauses_nobody(harness, outcome):
     assert harness.report_all("passed") == [REFEREE_ID] and harness.list_outcomes() == ["passed"]
 
 
+@pytest.mark.parametrize(("outcome", "is_paused"), [("unanswered", True), ("withheld", True), ("deferred", False)])
+def test_subject_that_serves_no_peer_for_a_timeout_is_paused_until_the_referee_passes_it(harness, outcome, is_paused):
+    harness.submit()
+    assignment = harness.pop_task()
+    harness.advance(assignment[1].timeout_s)
+    harness.report(outcome, assignment)
+    assert harness.audits.excluded_ids == ({SUBJECT_ID} if is_paused else set())
+    assert harness.report_all("passed") == [REFEREE_ID] and harness.list_outcomes() == ["passed"]
+    assert not harness.audits.excluded_ids
+
+
 def test_subject_cannot_keep_a_partners_pass_by_withholding_from_the_second_auditor(harness):
     harness.submit()
     harness.report("passed")

@@ -8,7 +8,7 @@ from typing import Literal
 OpenState = Literal[
     "with_peer",  # A replica of the same stage replays the statement.
     "with_referee",  # The peer gave no result.
-    "unserved",  # The subject did not serve its screener, so the referee repeats the screen.
+    "unserved",  # The subject did not serve its screener, or its auditor for a whole timeout. The referee tries.
     "disputed",  # A replay has failed. The referee decides, and the check stays here until the log has its flag.
     "held",  # The subject has not answered. The referee tries again whenever the evidence may be available.
 ]
@@ -20,7 +20,7 @@ Event = Literal[
     "inconclusive",  # A pass is sampled for a second replay, or local weights may explain the alarm of a screen.
     "failed",  # An alarm, an auditor's accusation, or the referee's conviction.
     "unjudged",  # No peer is eligible, a peer gave no result, or the referee was unavailable.
-    "screen_unserved",  # A forger could otherwise prevent every alarm for two timeouts.
+    "peer_unserved",  # A forger could otherwise continue for a second timeout.
     "unanswered",  # The subject did not serve the referee, or was absent for the duration of an attempt.
     "forfeited",  # The subject has signed a Forfeit.
 ]
@@ -34,7 +34,7 @@ TRANSITIONS: dict[OpenState, dict[Event, State]] = {
         "peer_passed": "passed",
         "failed": "disputed",
         "unjudged": "with_referee",
-        "screen_unserved": "unserved",
+        "peer_unserved": "unserved",
         "unanswered": "held",
     },
     # A slow peer's pass still counts, since the subject had no second draw.

@@ -151,10 +151,11 @@ class CheckTable:
                 check.due_s = self._stage.now + check.timeout_s + REPORT_DELAY_S
         else:
             event = "unjudged"
+            is_overdue = check.kind == "check" and self._stage.now >= check.start_s + check.timeout_s
             if sender_id == REFEREE_ID and check.source_id == check.node_id and verdict.outcome in UNSERVED_OUTCOMES:
                 event = "unanswered"
-            elif check.kind == "screen" and verdict.outcome in ("unanswered", "withheld"):
-                event = "screen_unserved"
+            elif (check.kind == "screen" or is_overdue) and verdict.outcome in ("unanswered", "withheld"):
+                event = "peer_unserved"
             self._apply_verdict(check, sender_id, verdict, event)
 
     def tick(self) -> None:

@@ -214,6 +214,7 @@ class SimulatedConnection:
             self.local.process.call_soon(self.local.remove_connection, self)
 
     def _receive_reply(self, future: asyncio.Future[bytes], body: bytes, refusal: str | None) -> None:
+        self.local.received_byte_count += len(body)
         if future.done():
             return
         if refusal is None:
@@ -278,6 +279,7 @@ class SimulatedEndpoint:
         self.registrations: dict[str, tuple[Any, Any, Collection[Role], Any]] = {}
         self.access = AccessControl()
         self.sent_bytes: Counter[str] = Counter()
+        self.received_byte_count = 0  # of replies, which is how downloads arrive
         self.is_closed = self.is_silent = False
         self._on_rejection: Callable[[Peer, str], None] | None = None
         self._connections: dict[int, list[SimulatedConnection]] = {}  # by node id; the preferred one is last

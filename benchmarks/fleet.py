@@ -7,27 +7,22 @@ after the duties of a step. Figures are of the second half of a run, in emulated
 compress better than `plan` assumes, so the limits and the second projection use their measured size.
 """
 
-import argparse
-import json
 import resource
+import sys
 import tempfile
-import time
 from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy as np
 
-from benchmarks.round_trip import create_settings, summarize_events
-from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from benchmarks.round_trip import create_settings, run_variants, summarize_events
 from swarmpipe.model.layout import create_layout
 from swarmpipe.planning import roofline, traffic
 from swarmpipe.planning.requirements import get_activation_size
 from swarmpipe.planning.roofline import StageModel, estimate_run
 from swarmpipe.testbed.projection import describe_scenario
-from swarmpipe.testbed.scenario import read_scenario
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.run import Simulation
-from swarmpipe.testbed.simulation.search import create_pool
 
 DEFAULT_SIZE_RATIO = traffic.ENTROPY_CODED_FRACTION
 
@@ -61,9 +56,8 @@ def run_variant(task):
             hop_sizes[:] = [item.pipeline.state.statistics.hop_upload_bytes for item in replicas if item]
             stages = {replica.context.node_id: replica.context.stage_index for replica in replicas if replica}
             steps.append((simulation.world.scheduler.now * scenario.time_scale, stage_counts, counts, stages))
-            if arguments.verbose:
-                sizes = [count for _, count in sorted(Counter(stages.values()).items())]
-                print(f"{steps[-1][0]:.0f} s: hops {stage_counts}, replicas {sizes}, cpu_s {time.process_time():.0f}")
+            sizes = [count for _, count in sorted(Counter(stages.values()).items())]
+            print(f"{steps[-1][0]:.0f} s: hops {stage_counts}, replicas {sizes}", file=sys.stderr)
 
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as directory:
@@ -102,23 +96,5 @@ def run_variant(task):
     }
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenario", type=Path)
-    parser.add_argument("variants", nargs="+")
-    parser.add_argument("--common", default="", help="a variant that the others modify")
-    parser.add_argument("--calm", action="store_true", help="without churn and cheaters")
-    parser.add_argument("--duration-s", type=float, help="default: that of the scenario")
-    parser.add_argument("--processes", type=int, default=3)
-    parser.add_argument("--verbose", action="store_true", help="print each step")
-    arguments = parser.parse_args()
-    arguments.duration_s = arguments.duration_s or read_scenario(arguments.scenario).duration_s
-    with tempfile.TemporaryDirectory() as directory, create_pool(arguments.processes) as pool:
-        prepare_stdlib_corpus(dataset := Path(directory) / "dataset")
-        tasks = [(arguments, variant, str(dataset)) for variant in arguments.variants]
-        for result in pool.imap_unordered(run_variant, tasks):
-            print(json.dumps(result), flush=True)
-
-
 if __name__ == "__main__":
-    main()
+    run_variants(__doc__, run_variant, None)

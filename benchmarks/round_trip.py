@@ -21,7 +21,7 @@ import numpy as np
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.history import iterate_records
-from swarmpipe.testbed.scenario import Scenario
+from swarmpipe.testbed.scenario import Scenario, read_scenario
 from swarmpipe.testbed.simulation.environment import START_UNIX_TIME
 from swarmpipe.testbed.simulation.run import Simulation
 from swarmpipe.testbed.simulation.search import create_pool
@@ -98,15 +98,17 @@ def run_variant(task):
     }
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def run_variants(description, run_variant, default_duration_s):
+    """A default_duration_s of None is that of the scenario."""
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("variants", nargs="+")
     parser.add_argument("--common", default="", help="a variant that the others modify")
     parser.add_argument("--calm", action="store_true", help="without churn and cheaters")
-    parser.add_argument("--duration-s", type=float, default=120)
+    parser.add_argument("--duration-s", type=float, default=default_duration_s)
     parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()
+    arguments.duration_s = arguments.duration_s or read_scenario(arguments.scenario).duration_s
     with tempfile.TemporaryDirectory() as directory, create_pool(arguments.processes) as pool:
         prepare_stdlib_corpus(dataset := Path(directory) / "dataset")
         for result in pool.imap_unordered(
@@ -116,4 +118,4 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    run_variants(__doc__, run_variant, 120)

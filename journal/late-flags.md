@@ -42,12 +42,22 @@ After a frozen leader's failover, four runs with one forger left at most 0.4% of
 
 ## At the client's size
 
-The goal is that 15 flags an hour lengthen the mean step by under 5%. That is 0.7 flags a step, of which about 0.3 repeat the rounds (projected, like this whole section).
+The goal is that 15 flags an hour lengthen the mean step by under 5%. That is 0.7 flags a step, of which about 0.3 repeat the rounds (projected, like the next two paragraphs).
 A flag drops the 8% of all updates that crossed its node. Among 167 replicas, one of those always has an expiring hop, so every repetition waited up to 64 s for repeated passes and then 90 s for whole new contributions.
 Flags before a cutoff added a wait too. A step grows by half of what its save does, which makes about 17%, to save about 5% of one step's hops.
 
 A stage now waits, and takes new contributions, only for more than a tenth of a step's hops, or in the last step before a pause or a finish. Otherwise a repetition only subtracts: it publishes and verifies
 its tiles again, in about 25 s, which makes 2 to 4%. The price is about 3% of all hops at that rate of flags, which are unpaid for all workers alike. A small stage loses more than a tenth to most flags, and still waits.
+
+**The simulation does not confirm that.** 4 stages of 40 replicas had the costs of `20b`, hops of 25 s, `tile_rows = 16` and a new forger every 240 s, so that a flag drops a similar share of the updates. One seed, 9 to 12 steps:
+
+| | Mean step, s | Saves, s | Tokens/s |
+|---|---|---|---|
+| No forgers | 192 | 86 to 120 | 10,101 |
+| Always waiting | 237 (+23%) | 92 to 236 | 8,580 |
+| Waiting only for over a tenth | 224 (+17%) | 92 to 189 | 8,668 |
+
+The goal of 5% is missed there. The mean save grew by 37 s, which explains half of the rest. The forgers were also 7% of the workers, and nobody replaced them.
 
 | Other option | Why not |
 |---|---|

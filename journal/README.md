@@ -34,6 +34,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [deep-pipelines](deep-pipelines.md): the oscillating loss of 24 stages
 - [long-runs](long-runs.md): the token multiplier, the preconditioner, the budget of bytes, and rates for 1,000 steps or more
 - [token-ladder](token-ladder.md): what each part of the swarm costs against synchronous Muon, and the output preconditioner
+- [run-length-multiplier](run-length-multiplier.md): why the multiplier rises up to 16,000 steps, what a flag costs, and the critical batch
 - [learning-rates](learning-rates.md): one rule for the rates, from width, tiles and run length
 - [short-step-tuning](short-step-tuning.md): retuning for short steps and discarded state
 - [delay-and-compression](delay-and-compression.md): attempts to close the gap to synchronous Muon, and a long run against 0.2.0
@@ -66,6 +67,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [disk-wear](disk-wear.md): keeping local updates off the disk within 12 GB of memory, and an offset for each update
 - [mixed-fleets](mixed-fleets.md): routing and placement for machines of unequal speed and uplink
 - [real-20b-swarm](real-20b-swarm.md): three stages at the full width, on separate machines
+- [expert-sizes](expert-sizes.md): the tokens that experts need in 24 stages, and the shape of `20b-moe`
 - [initial-weights](initial-weights.md): starting from a pretrained model
 - [exact-gpu](exact-gpu.md): a GPU with the bits of a CPU, its emulator, and the tests of a faulty card
 

@@ -19,8 +19,8 @@ The runs below quantize the sum of a replica's updates to one offset. Production
 | Tokens a step | Steps | Tokens a parameter | Swarm | Reference at half and at all of these steps | Multiplier | Without flags |
 |---|---|---|---|---|---|---|
 | 10,240 | 1,000 | 18 | 2.031, 2.031 | 2.084, 1.948 | **1.52** | 2.015, 1.40 |
-| 10,240 | 4,000 | 73 | 1.831 | 1.849, not run | **MULT_4000** | NOFLAG_4000 |
-| 2,560 | 4,000 | 18 | 2.042, 2.034 | REF_2000, 1.943 | **MULT_SMALL** | 2.011, NOFLAG_SMALL |
+| 10,240 | 4,000 | 73 | 1.831 | 1.849, not run | **1.7** | not run |
+| 2,560 | 4,000 | 18 | 2.042, 2.034 | 2.060, 1.943 | **1.8** | 2.011, 1.5 |
 | 2,560 | 16,000 | 73 | 1.853 | 1.849, not run | **2.06** | 1.834, about 1.8 |
 
 The references of the last two rows have 0.6 times the rule's rate, and do not normalize each hop's gradient. Those changes gained 0.012 and 0.015 in single runs. The second would raise the first two multipliers by about 8%.

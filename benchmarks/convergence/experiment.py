@@ -19,7 +19,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     name: str
     run: dict[str, Any] = {}  # keys of the run configuration
-    corpus: Literal["stdlib", "text", "go"] = "stdlib"
+    corpus: Literal["stdlib", "text", "c", "go", "java"] = "stdlib"
     trainer: Literal["swarm", "adamw", "muon"] = "swarm"
     process_count: int = 1  # changes the wall-clock time only
     duration_s: float = 120.0

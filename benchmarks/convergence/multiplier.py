@@ -127,7 +127,7 @@ def print_summary(results: list[dict[str, Any]]) -> None:
 def parse_arguments(command_line: list[str] | None = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path, help="the output of benchmarks.convergence.corpora")
-    parser.add_argument("--corpus", choices=["text", "go", "stdlib"], default="text")
+    parser.add_argument("--corpus", choices=["text", "c", "go", "java", "stdlib"], default="text")
     parser.add_argument("--stage-count", type=int, default=8)
     parser.add_argument("--width", type=int, choices=[64, 128, 256, 512], default=64)
     parser.add_argument("--step-count", type=int, default=1000)
@@ -143,6 +143,12 @@ def parse_arguments(command_line: list[str] | None = None) -> argparse.Namespace
 def main() -> None:
     arguments = parse_arguments()
     experiments = [create_swarm_experiment(arguments, seed) for seed in arguments.seeds]
+    dataset = experiments[0].load_dataset(arguments.data_directory)
+    config = experiments[0].create_config(dataset)
+    if arguments.step_count * arguments.step_tokens > (
+        count := dataset.count_batches(config) * config.microbatch_tokens
+    ):
+        sys.exit(f"the swarm would repeat tokens, since corpus={arguments.corpus} has only {count:,}")
     for ratio in REFERENCE_LENGTH_RATIOS:
         experiments += [create_reference_experiment(arguments, seed, ratio) for seed in arguments.seeds]
     with ProcessPoolExecutor(max(1, len(os.sched_getaffinity(0)) // arguments.process_count)) as executor:

@@ -1,0 +1,54 @@
+# The gain of experts at several sizes
+
+**Problem.** No run of [a mixture of experts](experts.md) had the swarm's delay, codecs and flags, and `plan` needs its **token ratio**: its tokens over those of a dense model of the same total size, for the same loss.
+
+**Method.** Emulated with [the C++ copy](run-length-multiplier.md#the-emulator), which is checked against production only to about 0.03 nats. It balances the loads over 128 tokens, and computes inactive experts too, so it compares operations and not time.
+Runs have 24 stages of 8 replicas, 1,000 steps, 16-row tiles, and the formats, delays and faults of `20b`. The corpus is Java source, on which nothing was tuned, and no token repeats.
+Both models have the same width, and a feed-forward width of three times that. The mixture uses 4 of 16 experts. Operations include attention and the head. No GPU was available for larger sizes.
+
+## The same width
+
+| Width | Parameters | Tokens | Dense, 600 steps | Dense | Experts | Token ratio | Operations a token | Fewer operations for the loss |
+|---|---|---|---|---|---|---|---|---|
+| 32 | 0.39M | 7.7M | 2.426 | 2.262, 2.271 | 2.245, 2.247 | 0.94 (0.93, 0.95) | 66% | 1.6 times |
+| 64 | 1.4M | 15M | 1.742 | 1.651 | 1.643 | 0.95 | 59% | 1.8 times |
+
+The ratio extends the dense model's slope between its two lengths. A difference of 0.01 nats between seeds moves it by 0.03 to 0.06. The larger models have fewer tokens for each parameter: 20, 11 and 7.
+
+I expected a ratio near 1.3, as in earlier synchronous runs. It seems to depend on the depth or on the text: it is 1.10 in 8 stages on C source, and about 1.4 in [real swarms of two stages](experts.md#real-swarms) on English.
+A deep and narrow model may not use all of its feed-forward weights in so few tokens, so these ratios are probably too favourable.
+
+## Routers and their settings
+
+No router collapsed. On held-out text, every expert of every stage took between 0.3 and 2.2 times the mean load. I did not measure how often two replicas route a token differently. The losses above include that drift,
+since each replica has its own local weights, and the backward pass routes again with newer ones.
+
+| 8 stages, width 64, C source, one seed | Loss | Loads over the mean |
+|---|---|---|
+| Dense | 2.031 | |
+| `balance_weight` 0.01 | 2.051 | 0.55 to 1.67 |
+| `balance_weight` 0.05 | 2.061 | 0.88 to 1.18 |
+| 0.05, with 0.3 times the router's rate | 2.068 | 0.89 to 1.18 |
+| 0.05, with 1.6 times the experts' rate | 2.075 | 0.87 to 1.16 |
+| 0.05, at half the width with 5 of 32 experts, like the preset | 2.375 | 0.77 to 1.23 |
+
+The last row is a ratio of about 2.6, for a third of the operations a token. Its 32 channels are a bottleneck that 3,072 will not be, but I measured only this size, and so have no trend of that penalty.
+
+## The preset
+
+Projected by `plan` at f4c63769: days to the loss of `20b`, which takes 225, with 4,008 workers of 800 GFLOP/s. Every shape has 19 to 20B parameters, and experts of 1,024.
+
+| Width | Blocks a stage | Experts | Ratio 0.95 | 1.4 | 1.8 | 2.6 |
+|---|---|---|---|---|---|---|
+| 5,888 | 2 | 4 of 19 | 125 | 169 | 206 | 278 |
+| 4,096 | 2 | 4 of 30 | 98 | 131 | 159 | 212 |
+| **3,072** | 2 | 6 of 42 | 88 | 118 | **144** | 191 |
+| 3,072 | 3 | 4 of 27 | 95 | 128 | 155 | 207 |
+| 2,048 | 2 | 8 of 66 | 77 | 103 | 125 | 165 |
+
+- **The preset and its ratio of 1.8 stay.** That figure is published for half the width at 6.5B (arXiv 2506.12119). The ratios here bracket it, and cannot replace it. It is extrapolated.
+- The full width is the only shape with measured ratios, and they give 125 to 169 days. Width 4,096 wins if it needs 11% fewer tokens than 3,072, which is possible and untested. Nothing supports 2,048.
+- **No measured shape reaches half of 0.5.0's 233 days.** The preset would need a ratio of 1.37.
+- At 2,400 GFLOP/s the uplink limits the mixture. It then takes 94 days, and the dense model 80.
+
+**Next.** Compare a dense model of width 256 with mixtures of widths 128 and 192, on English, at 20 tokens a parameter. The penalty of a narrow model decides the preset.

@@ -157,3 +157,8 @@ Both guarantees hold: an honest worker can always answer, and a forger that feig
 A worker whose budget cannot hold a replay, or whose saved step is not on disk, stores the tiles as before.
 
 The recomputation first queued behind the audits of others, and in small models each slice waited for a turn. It has its own job kind, and runs for 0.1 s at a time.
+
+`benchmarks/real_stage.py` then wrote 316 MB in a step of three hops, and 69 MB for snapshots (measured once). Without those hops' inputs that is 271 MB, against a projected 262 MB of offsets and published tiles.
+
+After 1,000 steps of a model of width 128 in 2 stages of 10, the held-out loss was 2.999 with the summed offset and 3.002 with one for each update (emulated, one seed).
+A trial with offsets of half a bit ended at 2.977. That would save 55 GB a day and half of the checks' bytes, but it needs more seeds and is not in the source.

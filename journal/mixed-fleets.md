@@ -19,11 +19,21 @@ its machines' own limits, with steps of 1,010 s. Its GPUs behind 300 Mbps ran at
 | **Shares and degrees by capacity** | 0.937 there, and 0.95 with 4 stages. The slowest machines run at only 0.52 to 0.78, because a hop through them is late |
 | Placement by replica counts | The weakest stage has 0.46 to 0.8 of the mean capacity in random draws of that fleet |
 | **The leader's moves, by capacity** | 0.97, computed from exact capacities |
-| The same hop share for all uplinks | A wide uplink needs under a tenth for its round, so a fixed 53% would waste a third of it |
+| The same hop share for all uplinks | A wide uplink needs under a tenth for its round, so a fixed 53% would waste much of it |
+| No maximum share | A GPU behind 100 Mbps gave hops 82%, and 10 to 46% of its contribution arrived in time. The share is now at most two thirds |
 | No minimum share | An uplink of 20 Mbps would carry no hops, although smaller contributions let it keep the pace |
 | Rounds before hops in the uplink | A round occupies 40 Mbps for a minute, and every microbatch through that replica would wait in each stage |
 
 The share is one of the pacer's recent peak rate. A pacer drains a queue at a small part of its rate, and a hop that was charged at that rate blocked the next ones.
+
+## The result
+
+The goal of 85% is **missed**. At 0ca043f7, seed 1 reached 61% in the second half of 4,800 emulated seconds, and 71% in an earlier span of five steps.
+
+- In the slowest stage, a sixth of the hops were in contributions that arrived late. The probable cause is that fetches of optimizer states take a third of an uplink whose hops take the other two.
+- The leader moved one slow replica into that stage in almost every step. Each move reassigns tiles, whose states are then fetched.
+- A GPU behind 300 Mbps equals over twenty ordinary desktops, so stages of twenty stay unequal. One had 18% more than the mean.
+- Machines with 10 Mbps ran at a fifth of their limits.
 
 ## What limits fast desktops
 

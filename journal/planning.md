@@ -186,3 +186,23 @@ A capped worker's hours came from the traffic of the uncapped swarm, but the few
 | Tokens that do not repeat in a microbatch | 0.99 | 1.01 |
 
 A trained GPT-2 at 5.5 and 4.5 bits needs 0.85 on English and 0.61 on code, so `plan` keeps 0.88. The test of a real run now trains on random tokens, and expects the nominal size within 10%.
+
+## The third check
+
+`plan` now counts sketched proofs, thin contributions, each machine's share of its uplink, salvaged hops and the leader's moves. No constant was fitted to these runs.
+They were simulated by `benchmarks/fleet.py` near 0ca043f7, one seed each, and the figures are of each run's second half. Cells are projected / simulated.
+
+| Stages x replicas | GFLOP/s | Tokens/s | Error | With the run's tensor size | Step, s |
+|---|---|---|---|---|---|
+| 12 x 8: `emulated_deep.toml --calm` | 800 and 1,200 | 1,297 / 1,254 | +3% | +3% | 205 / 263 |
+| 6 x 16: the same with `tile_rows = 8` | 800 and 2,400 | 3,968 / 4,248 | -7% | -2% | 195 / 217 |
+| 22, 36 and 28: `emulated_wide.toml` | 2,400 | 11,419 / 14,096 | **-19%** | -9% | 177 / 169 |
+| 4 x 20: `emulated_fleet.toml` | 800 to 24,000 | 7,200 / 7,539 | -5% | | 177 / 246 |
+| 12 x 8, with churn and a cheater | 800 and 1,200 | 1,190 / 954 | **+25%** | +25% | 210 / 336 |
+
+The tiny model's tensors are 0.77 to 0.82 of their nominal size, against the 0.88 that `plan` assumes, which matters where upload limits.
+Steps are too short in every run with few replicas or with moves: `plan` has the mean save, and a step waits for the slowest of all stages. The cause of the last row's error was not isolated.
+The fleet's small error is partly luck, since `plan` attributes to imbalance what that run lost to late contributions.
+
+Three faults of the emulation had hidden these figures. A replica compared its tiny round with the emulated uplink, so its hops took too large a share. Narrow tiles' optimizer states weighed three to five times too much.
+Sketches, which keep their real size, exhausted the fetch budget of a tiny stage, and tile replays then waited for up to 400 s.

@@ -64,11 +64,14 @@ def test_scheduled_scores_reach_the_dashboard_and_tensorboard(tmp_path, dataset)
         assert deployment.wait_for_exit("evaluate") == 0
         status = deployment.get_status()
         points = status["benchmarks"][name]
-        assert points[-1][0] == status["step"] and points[-1][1] < points[0][1]
+        assert points[-1][0] == status["step"] and points[-1][1] < 7  # Step 0 has about 8 bits a byte.
 
         def list_steps():
             events = EventAccumulator(str(deployment.lab / "referee/tensorboard"), {"tensors": 0}).Reload()
             return [event.step for event in events.Tensors(f"benchmarks/{name}")]
 
         deployment.wait_until(lambda: list_steps() == [step for step, _ in points])
+        for step, score in (points[0], points[-1]):
+            result = json.loads(run_command("evaluate", deployment.lab, *options[1:], f"--step={step}", "--json"))
+            assert [item["value"] for item in result["metrics"] if item["name"] == name] == [pytest.approx(score)]
         deployment.check_logs()

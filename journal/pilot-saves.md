@@ -51,7 +51,20 @@ Measured with `benchmarks/pilot.py demo:0-31`, and then `--duration-s 130 pilot:
 | 24 of 3, with uplinks of 20 to 100 Mbps | 24, 26, 25 | **14, 17, 16** | 562, 659, 722 | 644, 640, 584 | 145 to 173; 254 to 281 |
 | 4 of 20, with uplinks of 10 to 40 Mbps | 11, 8, 9 | 14, 13, 14 | 3,095; 3,108; 3,968 | 4,978; 4,924; 4,736 | 207 to 272; 166 to 171 |
 
-**That commit missed the goal,** with 50% of the steps and 76% of the goodput. Its median save of 208 s does not explain steps of 433 s. The last two faults of the emulation are the likely cause, but I did not isolate it.
+**That commit missed the goal,** with 50% of the steps and 76% of the goodput. Its median save of 208 s does not explain steps of 433 s. I did not isolate the cause in those runs.
+
+Simulated in 24 stages, one seed each, 8 to 15 steps after the first two:
+
+| Replicas | Commit | Mean step, s | Saves, s | Tokens/s |
+|---|---|---|---|---|
+| 6 | 0.4.0 | 205 | 73 to 113 | 1,749 |
+| 6 | 673c460c, in which no tile got a new auditor | 249 | 159 to 261 | 1,743 |
+| 6 | 9b98d4ba, with new auditors and the emulation's fixes | **325** | 148 to 192 in steps 3 to 7, then 337, 380 and 395 | 1,582 |
+| 3 | 0.4.0 | 177 | 57 to 68 | 727 |
+| 3 | 9b98d4ba | 206 | 112 to 155 | 885 |
+
+The goal is therefore still missed with 6 replicas. That run had 41 replays without a report, and its slow saves coincide with the steps in which whole states go to new auditors. The run with 3 replicas ended before its first such step.
+Those states cross the aggregator's uplink, which is the busiest. The next thing to try is that the previous auditor serves them.
 
 ## Wrong guesses
 

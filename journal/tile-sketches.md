@@ -70,3 +70,48 @@ A 4-bit whitened sum would save 70 MB more at 6 replicas. It was not built: its 
 
 A sketch of a 128 x 5,888 tile takes 6 ms, after 9 ms to decode the input, on one busy core (measured). That is 16 core-seconds a step, about what the replay from inputs took.
 
+## Attacks on the first version
+
+Someone who had not designed it reproduced each of these in simulation. The tolerance and the choice of checked tiles are described above.
+
+| Attack or fault | Change |
+|---|---|
+| A repeated round had the same inputs and state under a new seed, so an honest aggregator lost its new proof | The evidence is keyed by the proof too |
+| A standing auditor reported after its attempt had expired, while its partner stalled the referee. Every save took four times as long | An expired attempt is final |
+| An aggregator listed only its own forged input | A tile with under half the median's contributors is omitted |
+| An auditor reports just before its attempt expires, which doubles a save at 6 replicas | None; it is a known issue |
+
+## A round of 167 replicas
+
+`benchmarks/averaging/one_machine.sh 167 --memoized --departure-times-s`, on one machine with 32 cores (measured). Each replica is a process that sends the real bytes of the 960 tiles.
+Repeated computations sleep for their measured time. The round ends when every replica has all tiles and every tile has passed; it has no storage proofs, referee or sampled checks.
+
+| Commit | Links | Verification over averaging bytes | Time over those bytes at the uplink's rate |
+|---|---|---|---|
+| e9fc81df, second round | 40 Mbps | 5.8% | 1.89 |
+| 9b98d4ba, `--time-scale 2.5` | 16 Mbps | 7.7% | 1.38 |
+| The same, another seed | 16 Mbps | No result | Over 1.4: it was stopped after 225 s with its start-up |
+
+The bytes meet the target of 10%. The time misses that of 1.25, but every run saturated the machine, which has a fifth of a core for each replica. So it is not known for real machines.
+
+In the second row, two thirds of the aggregators reported within 137 s, and the rest after 147 s. The suspected cause is in `Contributor`: the requests for sketches of early aggregators
+share a queue with its remaining encodings, so a late contributor falls further behind. A queue of their own was not measured.
+
+## The loss after 1,000 steps
+
+All figures are emulated, with 20 replicas a stage, the bits of `20b`, a tolerance of 4% and 64 values for each scale. One replica of 20 colludes, aggregates one tile in 20, and is never flagged.
+Each figure is the difference in nats from exact sums with the same seed.
+
+| Variant | Production code, 2 stages (`benchmarks.convergence.sketches`) | C++ emulator, 4 stages (`benchmarks/alternatives/sketch_colluders.patch`) |
+|---|---|---|
+| Quantized sums | +0.002, -0.029 | +0.013 ± 0.008 (standard error, 10 seeds) |
+| Also colluders that oppose their tiles' sums at the sketches' bound | -0.024, +0.190 | +0.020 ± 0.007 (10 seeds) |
+| Only forged contributions to every tile, as 0.5.0 allows too | Not run | +0.103, +0.115 |
+| Both attacks | +0.408 | +0.137 |
+
+The guess that equal seeds would give equal trajectories was wrong: any change of bits moves the loss by about 0.025, so these runs cannot resolve the targets of 0.01 and 0.02.
+Quantizing a sum adds under a thousandth of the variance that the contributions' codec adds, so its true cost should be far below 0.01. The colluders are at or above their target.
+Their damage is probably in tiles whose honest sum is smaller than one clip bound, such as those of rare tokens, where they reverse it. A fixed pattern may do more harm than opposition, and was not run.
+Tighter clip bounds would limit both attacks; tighter sketches would not, since a forged contribution needs none.
+
+None of 84,346 real inputs was opened in the two runs with quantized sums, of which 46,228 belonged to tiles of the vocabulary.

@@ -12,8 +12,11 @@ Both models have the same width, and a feed-forward width of three times that. T
 |---|---|---|---|---|---|---|---|---|
 | 32 | 0.39M | 7.7M | 2.426 | 2.262, 2.271 | 2.245, 2.247 | 0.94 (0.93, 0.95) | 66% | 1.6 times |
 | 64 | 1.4M | 15M | 1.742 | 1.651 | 1.643 | 0.95 | 59% | 1.8 times |
+| 96 | 3.1M | 23M | not run | 1.434 | 1.441 | 1.04 | 55% | 1.7 times |
 
-The ratio extends the dense model's slope between its two lengths. A difference of 0.01 nats between seeds moves it by 0.03 to 0.06. The larger models have fewer tokens for each parameter: 20, 11 and 7.
+The ratio extends the dense model's slope between its two lengths, and width 96 borrows that of width 64. A difference of 0.01 nats between seeds moves it by 0.03 to 0.06. The larger models have fewer tokens for each parameter: 20, 11 and 7.
+
+**The gain in operations is flat at about 1.7, within the noise,** because the ratio rises as the share of the operations falls. That is also my extrapolation for the same width.
 
 I expected a ratio near 1.3, as in earlier synchronous runs. It seems to depend on the depth or on the text: it is 1.10 in 8 stages on C source, and about 1.4 in [real swarms of two stages](experts.md#real-swarms) on English.
 A deep and narrow model may not use all of its feed-forward weights in so few tokens, so these ratios are probably too favourable.
@@ -32,7 +35,7 @@ since each replica has its own local weights, and the backward pass routes again
 | 0.05, with 1.6 times the experts' rate | 2.075 | 0.87 to 1.16 |
 | 0.05, at half the width with 5 of 32 experts, like the preset | 2.375 | 0.77 to 1.23 |
 
-The last row is a ratio of about 2.6, for a third of the operations a token. Its 32 channels are a bottleneck that 3,072 will not be, but I measured only this size, and so have no trend of that penalty.
+The last row is a ratio of about 2.6, for a third of the operations a token. Its 32 channels are a bottleneck that 3,072 will not be, and [one short run](experts.md#real-swarms) of width 64 against 128 suggests about 1.9. The penalty may thus fall with size, but two points from different set-ups are no trend.
 
 ## The preset
 

@@ -5,7 +5,7 @@
 
 **Method.** Every figure is emulated with `benchmarks/convergence/fast`, whose `results.jsonl` has each run and its settings. The model has 8 stages, width 64 and 0.56M parameters,
 with the formats, delays and faults of `20b`. The corpus is Linux's C source, of 318M tokens, so no run repeats one. Steps of 10,240 tokens have 8 replicas, and those of 2,560 have 4.
-Cells are held-out nats of one seed, unless they list more. Pairs of seeds differed by 0.000 to 0.008, but the rows of 16,000 steps suggest a deviation of 0.015 there.
+Cells are held-out nats of one seed, unless they list more. Pairs of seeds differed by 0.000 to 0.015, and the runs of 16,000 steps suggest a deviation of 0.015.
 
 ## The emulator
 
@@ -19,16 +19,16 @@ The runs below quantize the sum of a replica's updates to one offset. Production
 | Tokens a step | Steps | Tokens a parameter | Swarm | Reference at half and at all of these steps | Multiplier | Without flags |
 |---|---|---|---|---|---|---|
 | 10,240 | 1,000 | 18 | 2.031, 2.031 | 2.084, 1.948 | **1.52** | 2.015, 1.40 |
-| 10,240 | 4,000 | 73 | 1.831 | 1.849, not run | **1.7** | not run |
-| 2,560 | 4,000 | 18 | 2.042, 2.034 | 2.060, 1.943 | **1.8** | 2.011, 1.5 |
-| 2,560 | 16,000 | 73 | 1.853 | 1.849, not run | **2.06** | 1.834, about 1.8 |
+| 10,240 | 4,000 | 73 | 1.831 | 1.849; 1.810 at 2,800 | **1.71** | 1.813, 1.47 |
+| 2,560 | 4,000 | 18 | 2.042, 2.034 | 2.059, 1.943 | **1.77** | 2.011, 1.50 |
+| 2,560 | 16,000 | 73 | 1.853 | 1.849, not run | **2.06** | 1.834, about 1.75 |
 
-The references of the last two rows have 0.6 times the rule's rate, and do not normalize each hop's gradient. Those changes gained 0.012 and 0.015 in single runs. The second would raise the first two multipliers by about 8%.
+The references of the last two rows have 0.6 times the rule's rate, and do not normalize each hop's gradient. The rate gained 0.012 in one run. The other change gained 0.015 in one and 0.001 in another, so it may raise the first two multipliers by up to 8%.
 
 1. **The earlier 2.15 repeated tokens.** The Go corpus has 32.8M, and that swarm took 41M. Its references took at most 32.8M. I did not measure what the repetition cost. The copy refuses such a run.
-2. **A fixed model's curve flattens.** Doubling the reference's tokens gains 0.137 nats at 9 tokens a parameter, and 0.099 at 18. So a constant gap of 0.08 nats is a multiplier of 1.5 and then 1.75.
-   That accounts for the rise from the first row to the second, and from the third to the fourth. The real run has 20 tokens a parameter, so this part does not carry over.
-3. **At equal tokens, four times the steps cost a fifth more.** The reference gains nothing from the smaller steps here, and the swarm loses a little. Flags are the largest part that I could name.
+2. **A fixed model's curve flattens.** Doubling the reference's tokens gains 0.137 nats at the first row's loss, and 0.080 at the second's. The gap in nats shrinks more slowly than that.
+   Flags cost 0.016 nats in both rows, which is 9% of the tokens and then 16%, and is most of the rise between them. The real run has 20 tokens a parameter, so I do not expect this part there.
+3. **At equal tokens, four times the steps cost 16 to 20% more.** The reference gains nothing from the smaller steps here, and the swarm loses a little. Flags are the largest part that I could name.
    These steps are a twelfth of the critical batch or less, and a token's row gets 2.5 samples in each. `20b` has about one critical batch and 150 samples, so I expect the first row to be nearer to it. No run shows that.
 
 ## Ablations
@@ -52,8 +52,8 @@ The default is a flag in 2.8% of a stage's steps, as with 4,000 workers. Here it
 
 | After a flag | 1,000 steps of 10,240 | 4,000 steps of 2,560 |
 |---|---|---|
-| All state is discarded | 2.060, a multiplier of 1.77 | 2.128 |
-| Four cohorts have one momentum each, and one is discarded | 2.046, 1.65 | 2.107 |
+| All state is discarded | 2.060, 2.060, 2.071: a multiplier of 1.80 | 2.128 |
+| Four cohorts have one momentum each, and one is discarded | 2.046, 2.060, 2.057: 1.72 | 2.107 |
 | A warmup of 6 steps; of 8 | 2.078 | 2.113 |
 | The preconditioners restart from the identity, with the weight of 10 steps | | 2.155 |
 | Adam's denominators have a floor of 0.3 times the tile's mean square: head; embedding; both | 2.068; 2.062; 2.072 with a decay of 0.98 | 2.091 with both |
@@ -65,8 +65,8 @@ The default is a flag in 2.8% of a stage's steps, as with 4,000 workers. Here it
 | *Forbidden:* everything stays | | 2.020 |
 
 - **With small steps, the second moments matter more than the momentum.** They are not linear in the contributions, so no partial sum can remove one node from them.
-- **Cohorts recover a fifth to a third of the cost:** 7% of the tokens at 10,000 workers, and by proportion 2% at 4,000. They make a state 2.7 times as large, and an audit would need a verified sum for each cohort.
-  The aggregator and the auditor of a tile see all cohorts, so their flags would still discard it. I did not build them on two single runs. They are the first thing to try for 10,000 workers.
+- **Cohorts recover a fifth of the cost:** 0.015, 0.000 and 0.014 nats in three seeds. That is 5% of the tokens at 10,000 workers, and by proportion 1.5% at 4,000. They make a state 2.7 times as large, and an audit would need a verified sum for each cohort.
+  The aggregator and the auditor of a tile see all cohorts, so their flags would still discard it. I did not build them for that gain.
 - The floor and the longer warmup each helped at one step size and hurt at the other.
 - **A cheaper proxy failed.** In 4 stages and 1,500 steps, losses ranged from 2.45 to 2.93, according to when the model learned to copy from its context.
 
@@ -95,4 +95,4 @@ The extrapolation still spans four orders of magnitude.
 ## Next
 
 1. Grow the model, the steps and their size together: widths 64, 128 and 256 at 20 tokens a parameter. Only that series can show the trend toward `20b`. The largest run takes about 12 core-hours.
-2. Repeat the cohorts with three seeds, and keep the second moments for each cohort too. They are small.
+2. Keep the second moments for each cohort too. They are small, and that might double the gain of cohorts.

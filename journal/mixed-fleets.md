@@ -29,11 +29,14 @@ The share is one of the pacer's recent peak rate. A pacer drains a queue at a sm
 ## The result
 
 The goal of 85% is **missed**. At 0ca043f7, seed 1 reached 61% in the second half of 4,800 emulated seconds, and 71% in an earlier span of five steps.
+Seed 2 reached 83% at 57cf3277, with steps of 193 s. The run of seed 1 lost the rest as follows.
 
 - In the slowest stage, a sixth of the hops were in contributions that arrived late. The probable cause is that fetches of optimizer states take a third of an uplink whose hops take the other two.
 - The leader moved one slow replica into that stage in almost every step. Each move reassigns tiles, whose states are then fetched.
 - A GPU behind 300 Mbps equals over twenty ordinary desktops, so stages of twenty stay unequal. One had 18% more than the mean.
 - Machines with 10 Mbps ran at a fifth of their limits.
+
+A trial on 57cf3277 sent every contribution with the priority of a reduced one. Seed 1 then reached 81%, but seed 2 had 8,400 tokens/s instead of 9,700 until a fault of the simulator ended it. That is inconclusive, so it was not adopted.
 
 ## What limits fast desktops
 

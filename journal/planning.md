@@ -198,11 +198,12 @@ They were simulated by `benchmarks/fleet.py` near 0ca043f7, one seed each, and t
 | 6 x 16: the same with `tile_rows = 8` | 800 and 2,400 | 3,968 / 4,248 | -7% | -2% | 195 / 217 |
 | 22, 36 and 28: `emulated_wide.toml` | 2,400 | 11,419 / 14,096 | **-19%** | -9% | 177 / 169 |
 | 4 x 20: `emulated_fleet.toml` | 800 to 24,000 | 7,200 / 7,539 | -5% | | 177 / 246 |
+| The same with seed 2 | 800 to 24,000 | 7,200 / 9,681 | **-26%** | -23% | 177 / 193 |
 | 12 x 8, with churn and a cheater | 800 and 1,200 | 1,190 / 954 | **+25%** | +25% | 210 / 336 |
 
 The tiny model's tensors are 0.77 to 0.82 of their nominal size, against the 0.88 that `plan` assumes, which matters where upload limits.
 Steps are too short in every run with few replicas or with moves: `plan` has the mean save, and a step waits for the slowest of all stages. The cause of the last row's error was not isolated.
-The fleet's small error is partly luck, since `plan` attributes to imbalance what that run lost to late contributions.
+`plan` deducts 28% from the fleet for imbalance, which is too much once the leader has moved replicas. The first seed agrees only because it lost work to late contributions.
 
 Three faults of the emulation had hidden these figures. A replica compared its tiny round with the emulated uplink, so its hops took too large a share. Narrow tiles' optimizer states weighed three to five times too much.
 Sketches, which keep their real size, exhausted the fetch budget of a tiny stage, and tile replays then waited for up to 400 s.

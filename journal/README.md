@@ -57,6 +57,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 ## The model and its kernels
 
 - [model-shape](model-shape.md): width against depth for the 20B model
+- [experts](experts.md): a mixture of experts, its routing and its real swarms
+- [expert-kernels](expert-kernels.md): the roofline and the products of `20b-moe`
 - [stage-compute](stage-compute.md): from autograd to native kernels
 - [exact-replay](exact-replay.md): the same bits on every CPU
 - [integer-products](integer-products.md): int8 matrix products

@@ -64,7 +64,8 @@ Simulated in 24 stages, one seed each, 8 to 15 steps after the first two:
 | 3 | 9b98d4ba | 206 | 112 to 155 | 885 |
 
 The goal is therefore still missed with 6 replicas. That run had 41 replays without a report, and its slow saves coincide with the steps in which whole states go to new auditors. The run with 3 replicas ended before its first such step.
-Those states cross the aggregator's uplink, which is the busiest. The next thing to try is that the previous auditor serves them.
+At 9b98d4ba, an emulation allowed a replay 2.8 times too little time for its sum and states, so honest attempts expired. In 4 stages, correcting that took such a step's save from 353 to 216 s.
+Those states still cross the aggregator's uplink, which is the busiest. The next thing to try is that the previous auditor serves them.
 
 ## Wrong guesses
 

@@ -186,6 +186,8 @@ class Router:
             successor.is_unused = now - successor.ack_time > REPORT_LIFETIME_STEPS * interval_s
             if successor.is_unused:
                 successor.service_s = 0.0
+            if now - successor.report_time > REPORT_LIFETIME_STEPS * interval_s:
+                successor.wait_s = 0.0  # Only a microbatch would bring a newer report.
             successor.holding_ratio.value = 1 + retention * (successor.holding_ratio.value - 1)
             successor.delay.value *= retention
 

@@ -51,3 +51,15 @@ A kind supplies only its assignment and the meaning of a result. Held credit pay
 - Neither the seeded search nor these runs include a restore. After a restore that loses steps, only `admin compensate` pays the credit that was held before it.
 - The checks that wait for an absent node's return are in its supervisor's memory. A failover drops them, and until then they are never pruned.
 - Screens, tiles and contributions are unpaid duties.
+
+## A subject that serves its auditor nothing
+
+In fault seed 25, a forger answered no check. It kept working during its auditor's timeout and then the referee's, and so entered eleven steps, against the checker's limit of eight (simulated).
+
+| Option | Outcome |
+|---|---|
+| Pause the subject whenever a peer reports that it was not served, as for screens | The seed passed, but one false report then pauses an honest node at once, which two tests forbid |
+| **Pause it only if that report comes after the check's whole timeout** | The seed passes. A subject that refuses just before the timeout, or serves slowly, still gets the referee's too |
+
+The change exposed an older fault of the routers. A replica whose last acknowledgement named a long queue got no further microbatch, so that report was never replaced.
+A reported wait now expires after ten steps, like a reported service time.

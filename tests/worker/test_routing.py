@@ -30,6 +30,17 @@ def test_silent_successor_gets_no_traffic_before_its_call_times_out():
     assert router.choose_successor(1.0, {1}) is None
 
 
+def test_successor_that_once_reported_a_long_wait_is_tried_again():
+    router = create_router(2)
+    router.record_ack(router.successors[0], ForwardAck(True, 13, 0.1, wait_s=5.0), 0.0, 0.1)
+    chosen_ids = []
+    for now in range(1, 30):
+        router.record_ack(router.successors[1], ForwardAck(True, 2, 0.1), now - 0.1, now)
+        router.recover_successors(now, step_interval_s=2.0)
+        chosen_ids.append(router.choose_successor(now, ()).contact.node_id)
+    assert (chosen_ids[0], chosen_ids[-1]) == (1, 0)
+
+
 def test_repeated_failures_lengthen_the_avoidance():
     router = create_router(1)
     successor = router.successors[0]

@@ -36,7 +36,8 @@ def check_flag(run):
 
 
 def read_files(directory):
-    return {path.name: path.read_bytes() for path in directory.iterdir()}
+    """The model card is omitted, since it has the scores that are logged after a step."""
+    return {path.name: path.read_bytes() for path in directory.iterdir() if path.name != "README.md"}
 
 
 def read_url(url, context=None):

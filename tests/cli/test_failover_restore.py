@@ -8,7 +8,7 @@ import pytest
 
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.replica import apply_entry, iterate_entries
+from swarmpipe.runlog.replica import advance_state, iterate_entries
 from swarmpipe.testbed.launch.preparation import find_free_ports
 from swarmpipe.testbed.s3_server import BUCKET, PORT_COUNT, S3Server
 from tests.cli.commands import capture_command, get_error, run_command
@@ -74,7 +74,7 @@ def test_restore_under_load_keeps_the_credit_and_the_old_lab_saves_nothing(tmp_p
         assert "The old lab is fenced" in output and "rejoin by themselves" in output
         restored = read_state(run.lab)
         old_log = read_log((bucket and f"{bucket}/run") or old_lab)[: restored.entry_count - 1]
-        expected = list(itertools.accumulate([None, *old_log], lambda state, item: apply_entry(state, *item)))[-1]
+        expected = list(itertools.accumulate([None, *old_log], lambda state, item: advance_state(state, *item)))[-1]
         assert describe_credit(restored) == describe_credit(expected) and restored.backups.lost_step == -1
 
         run.start_command("old-referee", "referee", old_lab / "referee")

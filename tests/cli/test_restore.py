@@ -11,7 +11,7 @@ from swarmpipe.operations import restore
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
-from swarmpipe.runlog.replica import apply_entry, create_rollback, iterate_entries
+from swarmpipe.runlog.replica import advance_state, create_rollback, iterate_entries
 from swarmpipe.runlog.stored_log import FencedError, check_generation
 from swarmpipe.store.directory import ObjectDirectory
 from swarmpipe.transport.certificates import Credentials, list_fingerprints, read_rank
@@ -72,7 +72,7 @@ def test_restore_after_any_entry_keeps_balances_and_open_checks(create_lab, opti
     lab.record_checks(close_check(100, 1))
     expected, seen_counts = None, set()
     for count, (entry, records) in enumerate(list(iterate_entries(lab.archive)), 1):
-        expected = apply_entry(expected, entry, records)
+        expected = advance_state(expected, entry, records)
         lab.write_stores(count)
         image = shutil.copytree(lab.coordinators[0], lab.root / f"image-{count}")
         run_command(*lab.get_restore_command(*options, source=image, name=f"new-{count}"))

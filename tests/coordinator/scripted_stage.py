@@ -24,6 +24,7 @@ from swarmpipe.protocol.work import AggregateStatement, Grant, ProofStatement, U
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import StagePrepared
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.verification.round_rules import EMPTY_DIGEST
@@ -142,7 +143,7 @@ class ScriptedStage:
         ]
         nodes.append(entries.NodeRecord(UPSTREAM_ID, bytes(32), "upstream", b"", "", 0))
         for entry in (entries.NodesAdmitted(nodes), entries.RolesAssigned(0, [0, 0]), entries.RunStarted()):
-            self.state.apply_entry(entry)
+            apply_entry(self.state, entry)
         self.events, self.refusals, self.statuses = [], [], {}
         self.record, self.logs_repetitions = None, True
         self._outbox, self._documents = deque(), {}
@@ -166,7 +167,7 @@ class ScriptedStage:
         return {(event["offender_id"], event["kind"]) for event in self.list_events("offense_recorded")}
 
     def apply_entry(self, entry, records=()):
-        self.state.apply_entry(entry, records)
+        apply_entry(self.state, entry, records)
         self.supervisor.handle_entry(entry, records)
 
     def prepare_record(self, timeout_s=60.0):

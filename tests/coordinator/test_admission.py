@@ -6,6 +6,7 @@ from swarmpipe.protocol.audit_messages import AuditAssignment
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.work import Grant, UpdateHeader
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.test_supervisor import CONFIG, Stage
 from tests.verification.audit_harness import create_submission
 
@@ -40,7 +41,7 @@ def test_copies_of_an_update_are_refused_and_cause_no_check(stage, is_saved):
 def test_valid_hop_is_admitted_again_only_after_its_update_is_lost(stage):
     assert submit_update(stage, 2, {1: [100, 103], 2: [100]}) is None
     assert submit_update(stage, 3, {2: [100]}) == "duplicate_batch"
-    stage.state.apply_entry(entries.NodesFlagged([entries.Flag(103, "", b"")]))
+    apply_entry(stage.state, entries.NodesFlagged([entries.Flag(103, "", b"")]))
     assert submit_update(stage, 4, {1: [100, 103]}) == "flagged_dependency"
     assert submit_update(stage, 5, {2: [100]}) is None
     assert submit_update(stage, 6, {2: [100]}) == "duplicate_batch"

@@ -7,6 +7,7 @@ from swarmpipe.coordinator.leader.commit_rule import can_commit, find_blocker
 from swarmpipe.protocol.referee_messages import CandidateStatus
 from swarmpipe.protocol.session_messages import StepStored
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.scripted_stage import UPSTREAM_ID, WEIGHTS, ScriptedStage
 
 
@@ -49,7 +50,7 @@ def test_commit_needs_every_stage_and_no_flagged_dependency(stage):
     stage.prepare_record()
     assert can_commit(stage.state, dict.fromkeys((0, 1), stage.prepared))
     assert not can_commit(stage.state, {1: stage.prepared})
-    stage.state.apply_entry(entries.NodesFlagged([entries.Flag(UPSTREAM_ID, "", b"")]))
+    apply_entry(stage.state, entries.NodesFlagged([entries.Flag(UPSTREAM_ID, "", b"")]))
     assert not can_commit(stage.state, dict.fromkeys((0, 1), stage.prepared))
 
 

@@ -10,6 +10,7 @@ from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.session_messages import Register, RegisterReply, Welcome
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import RecordAudits
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.test_lifecycle import create_prepared, create_state
 from tests.runlog.test_state import create_record
 from tests.transport.network import Network, wait_until
@@ -24,7 +25,7 @@ def test_leader_logs_only_what_the_current_supervisor_has_sent(entry_type, order
 
 async def check_proposal(entry_type, order):
     state, endpoint, lab = create_state(), mock.Mock(), mock.MagicMock()
-    state.apply_entry(entries.RolesAssigned(0, [1, 1]))
+    apply_entry(state, entries.RolesAssigned(0, [1, 1]))
     lab.credentials.peer.node_id = FIRST_COORDINATOR_ID
     service = LeaderService(lab, state, mock.Mock(), mock.Mock(), endpoint, {}, mock.Mock(), float)
     handlers = {call.args[0]: call.args[1] for call in endpoint.register.call_args_list}
@@ -33,7 +34,7 @@ async def check_proposal(entry_type, order):
         messages = [create_prepared(state, create_record(state, index, [0])) for index in range(2)]
 
     def depose_supervisor():
-        state.apply_entry(entry := entries.RolesAssigned(0, [1, 2]))
+        apply_entry(state, entry := entries.RolesAssigned(0, [1, 2]))
         service.handle_entry(entry, [])
 
     if order == "deposed before the arrival":

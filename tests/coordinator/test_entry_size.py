@@ -9,6 +9,7 @@ from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.storage.log import check_entry_size
 from tests.coordinator.test_lifecycle import create_state
 
@@ -26,7 +27,7 @@ def append_entry(entry):
 
     async def run_leader():
         state, lab = create_state(), mock.MagicMock()
-        state.apply_entry(entries.RolesAssigned(0, [0, 0]))
+        apply_entry(state, entries.RolesAssigned(0, [0, 0]))
         lab.credentials.peer.node_id = FIRST_COORDINATOR_ID
         service = LeaderService(lab, state, mock.Mock(append=append), mock.Mock(), mock.Mock(), {}, mock.Mock(), float)
         return await service._append(lambda leader: (entry, []))

@@ -10,6 +10,7 @@ from swarmpipe.replication.retention import list_milestones
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
 from swarmpipe.runlog.messages import StagePrepared, StageStatus
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from tests.runlog.test_state import CONFIG, create_record, save_step
 
@@ -19,9 +20,9 @@ ROOTS = [b"first", b"second"]
 def create_state(**settings):
     config = CONFIG.replace_values(**settings)
     state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 1000, b""))
-    state.apply_entry(entries.RunStarted())
+    apply_entry(state, entries.RunStarted())
     save_step(state)
-    state.apply_entry(entries.BatchesLeased(state.batches.select_batches(4), b""))
+    apply_entry(state, entries.BatchesLeased(state.batches.select_batches(4), b""))
     return state
 
 
@@ -49,15 +50,15 @@ def propose_entry(leader, records=(), now=0.0):
 
 
 def save_rollback(state, step):
-    state.apply_entry(entries.RollbackRequested(step, ROOTS))
+    apply_entry(state, entries.RollbackRequested(step, ROOTS))
     records = create_rollback_records(state)
-    state.apply_entry(propose_entry(Leader(state, {}, 0.0), records), records)
+    apply_entry(state, propose_entry(Leader(state, {}, 0.0), records), records)
 
 
 def measure_losses(state, losses):
     for loss in losses:
         save_step(state)
-        state.apply_entry(entries.HeldoutMeasured(state.step, loss, find_divergence(state, state.step, loss)))
+        apply_entry(state, entries.HeldoutMeasured(state.step, loss, find_divergence(state, state.step, loss)))
 
 
 def test_step_is_saved_only_if_some_stage_has_work():
@@ -73,27 +74,27 @@ def test_rollback_closes_leases_and_refuses_earlier_work():
     save_rollback(state, 0)
     assert (state.step, state.rollbacks) == (2, {2: 0})
     assert state.batches.select_batches(3) == [2, 3, 4]
-    state.apply_entry(entries.BatchesLeased([2, 3], b""))
+    apply_entry(state, entries.BatchesLeased([2, 3], b""))
     assert "stale" in state.find_record_fault(create_record(state, 0, [2], version=1))
     assert state.find_record_fault(create_record(state, 0, [2], version=2)) == ""
 
 
 def test_only_the_requested_weights_are_saved_until_the_rollback_is_cancelled():
     state = create_state()
-    state.apply_entry(entries.RollbackRequested(0, ROOTS))
+    apply_entry(state, entries.RollbackRequested(0, ROOTS))
     record = create_rollback_records(state)[0]
     assert state.find_record_fault(record) == ""
     assert "weights of step 0" in state.find_record_fault(create_record(state, 0, [0]))
     assert "weights of step 0" in state.find_record_fault(msgspec.structs.replace(record, weights_root=b"other"))
     assert "2 hosts" in state.find_record_fault(msgspec.structs.replace(record, holders=record.holders[:2]))
-    state.apply_entry(entries.RollbackCancelled())
+    apply_entry(state, entries.RollbackCancelled())
     assert "cancelled" in state.find_record_fault(record)
 
 
 @pytest.mark.parametrize(("rate", "expected_rate"), [(0.9, CONFIG.optimizer.learning_rate), (1e-3, 1e-3)])
 def test_rollback_reverts_only_a_raised_learning_rate(rate, expected_rate):
     state = create_state(warmup_steps=0)
-    state.apply_entry(entries.LearningRateChanged(rate))
+    apply_entry(state, entries.LearningRateChanged(rate))
     measure_losses(state, [3.0] * 3)
     save_rollback(state, 1)
     assert state.next_learning_rate == expected_rate
@@ -111,7 +112,7 @@ def test_implausible_learning_rate_needs_a_confirmation(factor, is_plausible):
     state, entry = create_state(), entries.LearningRateChanged(factor * CONFIG.optimizer.learning_rate)
     assert ("--yes" not in find_operator_rejection(state, entry, False)) == is_plausible
     assert find_operator_rejection(state, entry, True) == ""
-    state.apply_entry(entry)
+    apply_entry(state, entry)
     rejection = find_operator_rejection(state, entries.LearningRateChanged(CONFIG.optimizer.learning_rate), False)
     assert (rejection == "") == (0.5 <= factor <= 10), "the initial rate is no exception"
 
@@ -148,7 +149,7 @@ def test_divergence_from_the_warmup_after_a_rollback_pauses_and_names_the_warmup
 def test_resume_accepts_a_diverged_loss_and_a_rollback_ends_the_pause():
     state = create_state()
     measure_losses(state, [2.0, 9.0, 9.0, 9.0])
-    state.apply_entry(entries.PauseChanged(False))
+    apply_entry(state, entries.PauseChanged(False))
     measure_losses(state, [9.0, 9.0, 9.0, 30.0, 30.0, 30.0])
     assert "from 9.000" in state.stop_reason
     save_rollback(state, 1)
@@ -161,14 +162,14 @@ def test_run_ends_at_total_steps_once_every_stage_is_settled_and_the_last_step_i
     save_step(state)
     assert "training ended" in state.find_record_fault(create_record(state, 0))
     leader = Leader(state, statuses := {}, 0.0)
-    state.apply_entry(propose_entry(leader))
+    apply_entry(state, propose_entry(leader))
     assert state.phase == "settling"
     for index in range(CONFIG.model.stage_count):
         assert propose_entry(leader) is None
         statuses[index] = StageStatus(index, [], "", 0.0, 0.0, is_settled=True)
     assert propose_entry(leader) is None and "held-out loss" in state.stop_reason
-    state.apply_entry(entries.HeldoutMeasured(3, 3.0))
-    state.apply_entry(propose_entry(leader))
+    apply_entry(state, entries.HeldoutMeasured(3, 3.0))
+    apply_entry(state, propose_entry(leader))
     assert state.phase == "finished" and propose_entry(leader) is None
     assert "training ended" in find_operator_rejection(state, entries.RollbackRequested(1), True)
 
@@ -176,16 +177,16 @@ def test_run_ends_at_total_steps_once_every_stage_is_settled_and_the_last_step_i
 def test_run_that_is_paused_at_total_steps_can_be_extended():
     state = create_state(total_steps=3)
     measure_losses(state, [3.0] * 3)
-    state.apply_entry(entries.PauseChanged(True))
+    apply_entry(state, entries.PauseChanged(True))
     assert propose_entry(Leader(state, {}, 0.0)) is None and state.find_record_fault(create_record(state, 0))
-    state.apply_entry(entries.SettingsChanged({"total_steps": 10}))
-    state.apply_entry(entries.PauseChanged(False))
+    apply_entry(state, entries.SettingsChanged({"total_steps": 10}))
+    apply_entry(state, entries.PauseChanged(False))
     assert state.find_record_fault(create_record(state, 0)) == ""
 
 
 def test_finish_forgoes_a_last_step_that_is_empty_or_overdue():
     state = create_state()
-    state.apply_entry(entries.FinishRequested())
+    apply_entry(state, entries.FinishRequested())
     assert propose_entry(Leader(state, {}, 0.0)) is None
     assert propose_entry(Leader(state, {}, 0.0), now=MIN_LAST_STEP_TIMEOUT_S + 1) == entries.TrainingEnded()
     statuses = {index: StageStatus(index, [], "", 0.0, 0.0, empty_step=1) for index in range(2)}
@@ -194,7 +195,7 @@ def test_finish_forgoes_a_last_step_that_is_empty_or_overdue():
 
 def test_skipped_step_numbers_of_an_upgraded_log_do_not_advance_the_schedule():
     state = create_state(total_steps=10, warmup_steps=0)
-    state.apply_entry(entries.StepsSkipped(next_step := 224))
+    apply_entry(state, entries.StepsSkipped(next_step := 224))
     save_rollback(state, 0)
     assert (state.step, state.stop_reason, state.next_learning_rate) == (next_step, "", CONFIG.optimizer.learning_rate)
 
@@ -210,14 +211,14 @@ def test_milestones_are_few_and_include_an_old_step():
 
 def test_new_sequence_length_applies_from_a_saved_step_and_no_work_crosses_it():
     state = create_state()
-    state.apply_entry(entries.SettingsChanged({"sequence_length": 256, "total_steps": 100}))
+    apply_entry(state, entries.SettingsChanged({"sequence_length": 256, "total_steps": 100}))
     assert (state.config.model.sequence_length, state.config.optimizer.total_steps) == (128, 100)
     save_step(state, [0], [0])
     assert [state.get_config(version).model.sequence_length for version in (0, 1)] == [128, 256]
     assert state.token_count == CONFIG.microbatch_tokens
     assert (state.batches.select_batches(1), state.batches.skipped_count) == ([4], 3)
     assert (state.data_phases[-1].first_batch_id, state.data_phases[-1].sequence_length) == (4, 256)
-    state.apply_entry(entries.BatchesLeased([4], b""))
+    apply_entry(state, entries.BatchesLeased([4], b""))
     assert "stale" in state.find_record_fault(create_record(state, 0, [4], version=0))
 
 
@@ -247,12 +248,12 @@ def test_settings_are_checked_against_the_run(values, expected):
 def test_finish_ignores_a_status_from_before_the_latest_check_of_its_stage():
     state = create_state(total_steps=3)
     measure_losses(state, [3.0] * 3)
-    state.apply_entry(entries.TrainingEnded())
+    apply_entry(state, entries.TrainingEnded())
     statuses = {index: StageStatus(index, [], "", 0.0, 0.0, is_settled=True) for index in range(len(state.stages))}
     leader = Leader(state, statuses, 0.0)
     assert isinstance(propose_entry(leader), entries.RunFinished)
-    state.apply_entry(
-        entry := entries.AuditsRecorded(0, entries.AuditOutcomes([entries.CheckOpened(b"", 100, 3, -1, b"")]))
+    apply_entry(
+        state, entry := entries.AuditsRecorded(0, entries.AuditOutcomes([entries.CheckOpened(b"", 100, 3, -1, b"")]))
     )
     leader.handle_entry(entry, 0.0)
     assert propose_entry(leader) is None

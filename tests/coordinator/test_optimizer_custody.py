@@ -12,6 +12,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, StatesHeld
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.scripted_stage import LAYOUT, UPSTREAM_ID, ScriptedStage
 from tests.coordinator.test_tile_replays import pass_referee_replays
 
@@ -317,11 +318,11 @@ def test_drains_end_if_a_stage_needs_their_replicas(stage, draining_count, other
     stage.state.training_s, node_ids = 1e9, list(range(100, 100 + draining_count))
     for node_id in node_ids:
         stage.state.nodes[node_id] = msgspec.structs.replace(stage.state.nodes[100], node_id=node_id)
-    stage.state.apply_entry(entries.NodesDraining(node_ids, stage.state.step + MAX_DRAIN_STEPS))
+    apply_entry(stage.state, entries.NodesDraining(node_ids, stage.state.step + MAX_DRAIN_STEPS))
     conditions = ["idle"] * draining_count + ["working"] * (5 - draining_count)
     statuses = {0: create_status(0, ["working"] * other_count), 1: create_status(1, conditions)}
     rebalancer = rebalancing.Rebalancer(stage.state, statuses, 0.0)
-    stage.state.apply_entry(entry := rebalancer.propose_entry(delay_s))
+    apply_entry(stage.state, entry := rebalancer.propose_entry(delay_s))
     assert stage.state.drain_end_steps == {} if draining_count == 5 else [*entry.stage_indices.values()] == [0]
     rebalancer.handle_entry(entry, delay_s)
     cancellation = entries.NodesDraining([], stage.state.step + MAX_DRAIN_STEPS)

@@ -4,6 +4,7 @@ import pytest
 
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_routine_checks import RARE_SAMPLES, end_training
@@ -25,9 +26,9 @@ def test_unsaved_hop_from_before_the_flag_stays_refused_and_later_ones_are_admit
     harness = Harness()
     receipt = harness.sign_receipt()
     harness.submit(receipts=[receipt], upstream_id=103)
-    harness.stage.state.apply_entry(entries.NodesFlagged([entries.Flag(103, "forward", b"")]))
+    apply_entry(harness.stage.state, entries.NodesFlagged([entries.Flag(103, "forward", b"")]))
     harness.admission.refuse_flagged_updates()
-    harness.stage.state.apply_entry(entries.FlagOverturned(103))
+    apply_entry(harness.stage.state, entries.FlagOverturned(103))
     harness.submit(receipts=[receipt], upstream_id=103)
     harness.submit(node_id=103)
     assert harness.list_admitted() == []
@@ -40,9 +41,9 @@ def test_attestation_from_before_a_flag_never_reaches_the_referee_again():
     harness.submit()
     auditor_id, _ = harness.report("failed")
     assert [signed.signer_id for signed in harness.pop_task()[1].attestations] == [auditor_id]
-    harness.stage.state.apply_entry(entries.NodesFlagged([entries.Flag(auditor_id, "audit", b"")]))
+    apply_entry(harness.stage.state, entries.NodesFlagged([entries.Flag(auditor_id, "audit", b"")]))
     harness.audits.follow_log()
-    harness.stage.state.apply_entry(entries.FlagOverturned(auditor_id))
+    apply_entry(harness.stage.state, entries.FlagOverturned(auditor_id))
     harness.audits.on_referee_started()
     harness.advance(0)
     verifier_id, assignment = harness.pop_task()
@@ -66,17 +67,17 @@ def test_update_whose_pass_failed_stays_void_after_an_overturn(has_failover, mon
     _, assignment = harness.pop_task()
     assert assignment.update_sequence == sequence
     earned_credit = harness.get_credit().pending
-    harness.stage.state.apply_entry(entries.NodesFlagged([entries.Flag(SUBJECT_ID, "forward", b"", 0, sequence)]))
-    harness.stage.state.apply_entry(entries.FlagOverturned(SUBJECT_ID))
+    apply_entry(harness.stage.state, entries.NodesFlagged([entries.Flag(SUBJECT_ID, "forward", b"", 0, sequence)]))
+    apply_entry(harness.stage.state, entries.FlagOverturned(SUBJECT_ID))
     (transfer,) = harness.stage.state.ledger.entry_transfers
     assert transfer.target == "pending" and transfer.sequences and sequence not in transfer.sequences
     assert 0 < harness.get_credit().pending < earned_credit
 
 
 def overturn_new_flag(harness):
-    harness.stage.state.apply_entry(entries.NodesFlagged([entries.Flag(SUBJECT_ID, "forward", b"")]))
+    apply_entry(harness.stage.state, entries.NodesFlagged([entries.Flag(SUBJECT_ID, "forward", b"")]))
     harness.audits.follow_log()
-    harness.stage.state.apply_entry(entries.FlagOverturned(SUBJECT_ID))
+    apply_entry(harness.stage.state, entries.FlagOverturned(SUBJECT_ID))
 
 
 @pytest.mark.parametrize("precedes_flag", [True, False])

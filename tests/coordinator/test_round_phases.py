@@ -18,6 +18,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.round_schedule import MAX_AGGREGATOR_COUNT, count_seeds, list_child_indices
 from swarmpipe.protocol.work import AggregateStatement, UpdateHeader
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from tests.coordinator.scripted_stage import WEIGHTS, ScriptedStage
 
@@ -221,7 +222,7 @@ def test_round_of_417_replicas_of_20b_costs_the_lab_under_a_megabyte():
         now=0.0,
         members={node_id: create_member(node_id) for node_id in range(10_000, 10_417)},
     )
-    state.apply_entry(entries.NodesAdmitted([entries.NodeRecord(i, b"", str(i), b"", "", 1) for i in stage.members]))
+    apply_entry(state, entries.NodesAdmitted([entries.NodeRecord(i, b"", str(i), b"", "", 1) for i in stage.members]))
     replicas = list(stage.members.values())
     for tile in stage.layout.tiles:
         holder, root = replicas[tile.index % MAX_AGGREGATOR_COUNT], generator.randbytes(32)

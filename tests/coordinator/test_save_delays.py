@@ -2,6 +2,7 @@
 
 from swarmpipe.coordinator.leader.save_delays import SaveDelays
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.scripted_stage import ScriptedStage
 
 
@@ -15,6 +16,6 @@ def test_step_waits_only_for_the_verdicts_from_before_it_was_ready():
     assert delays.delays_step(create_step(b"first"), (), now=0.0)
     delays.add_request(101, entry_count=0, now=1.0)
     assert delays.delays_step(create_step(b"first"), (), now=1.0)
-    state.apply_entry(entries.NodesConvicted([entries.Flag(100, "forward", b"")]))
+    apply_entry(state, entries.NodesConvicted([entries.Flag(100, "forward", b"")]))
     assert not delays.delays_step(create_step(b"first"), (), now=1.0)
     assert delays.delays_step(create_step(b"repeated"), (), now=1.0)

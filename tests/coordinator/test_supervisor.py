@@ -22,6 +22,7 @@ from swarmpipe.protocol.work import Grant, Ticket, UpdateHeader
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import BatchLease, ReplicaStatus, StagePrepared, StageStatus, StageTraffic
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from tests.coordinator.test_lifecycle import create_prepared
@@ -41,7 +42,7 @@ class Stage:
         self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in NODE_IDS}
         nodes = [entries.NodeRecord(n, signer.public_key, str(n), b"", "", 0) for n, signer in self.signers.items()]
         for entry in (entries.NodesAdmitted(nodes), entries.RolesAssigned(0, [0, 0]), entries.RunStarted()):
-            self.state.apply_entry(entry)
+            apply_entry(self.state, entry)
         self.sent = []
         self.statuses = {1: StageStatus(1, [ReplicaStatus(SUCCESSOR, "host", 0, 1.0, "working")], "", 0.0, 0.0)}
         self.context = StageContext(
@@ -89,7 +90,7 @@ class Stage:
         record = self.prove_step()
         records = [record, msgspec.structs.replace(record, stage_index=1)]
         entry = entries.StepSaved(0, [], 0.0, 1.0, 1.0, 0.01)
-        self.state.apply_entry(entry, records)
+        apply_entry(self.state, entry, records)
         self.supervisor.handle_entry(entry, records)
         self.state.batches.open_lease(0, [0])
         header = UpdateHeader(0, 1, 0, [0], pack_ids([100]), b"", b"", CONFIG.model.arithmetic)

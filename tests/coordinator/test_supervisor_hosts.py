@@ -10,6 +10,7 @@ from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Contact, get_supervisor_host_id
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import AnnouncePresence
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
@@ -126,11 +127,11 @@ def test_stall_within_the_heartbeat_timeout_moves_no_role(tmp_path):
 
 def test_added_hosts_take_stages_one_at_a_time_until_the_load_is_even():
     state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1, b""))
-    state.apply_entry(propose_roles(state, 0, [0], may_rebalance=False))
-    state.apply_entry(entries.RunStarted())
+    apply_entry(state, propose_roles(state, 0, [0], may_rebalance=False))
+    apply_entry(state, entries.RunStarted())
     while entry := propose_roles(state, 0, [0], may_rebalance=True, hosts=HOSTS):
         assert sum(old != new for old, new in zip(state.supervisor_indices, entry.supervisor_indices, strict=True)) == 1
-        state.apply_entry(entry)
+        apply_entry(state, entry)
         assert state.entry_count < 30
     stage_counts = Counter(state.supervisor_indices)
     assert stage_counts[0] == 1 and all(2 <= stage_counts[index] <= 3 for index in HOST_INDICES)

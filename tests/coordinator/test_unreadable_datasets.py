@@ -16,6 +16,7 @@ from swarmpipe.data.mixture import Mixture, get_dataset_index
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.messages import BatchLease
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 
@@ -98,7 +99,7 @@ def train_steps(table, phases, step_count, failed_indices=(), used_count=MIN_POO
         next_batch_id = table.next_batch_id
         omitted_indices = selector.select_omitted_indices(MIN_POOL_SIZE, failed_indices)
         batch_ids, deferred_count = selector.select_batches(MIN_POOL_SIZE, failed_indices, omitted_indices)
-        state.apply_entry(entries.BatchesLeased(batch_ids, b"", {}, deferred_count, omitted_indices))
+        apply_entry(state, entries.BatchesLeased(batch_ids, b"", {}, deferred_count, omitted_indices))
         assert table.next_batch_id == next_batch_id or deferred_count == len(table.reissue_ids)
         steps.append([key for key in batch_ids[:used_count] if get_dataset_index(phases, key) not in failed_indices])
         table.mark_saved(0, steps[-1])

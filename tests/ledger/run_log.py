@@ -8,7 +8,7 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.replica import apply_entry, iterate_entries
+from swarmpipe.runlog.replica import advance_state, iterate_entries
 from swarmpipe.storage.archive import Archive
 from swarmpipe.testbed.checker.check import check_ledger
 from swarmpipe.testbed.checker.credit import CreditRules
@@ -84,7 +84,7 @@ class RunLog:
 
     def append_entry(self, entry, records=()):
         self.archive.append_entries(self.archive.count_entries(), [encode(entry)])
-        self.state = apply_entry(self.state, entry, records)
+        self.state = advance_state(self.state, entry, records)
 
     def flag_node(self, node_id, reason="forward mismatch"):
         self.append_entry(entries.NodesFlagged([entries.Flag(node_id, reason, bytes(32))], time.time()))

@@ -23,12 +23,16 @@ def test_answer_needs_a_quorum(message):
 
 
 def test_invite_that_was_revoked_elsewhere_is_refused(monkeypatch):
-    apply_entry, (creation, _) = test_operator_reads.apply_entry, MISSED_ENTRIES
+    advance_state, (creation, _) = test_operator_reads.advance_state, MISSED_ENTRIES
     revocation = entries.InviteRevoked(creation.invite.invite_id)
 
     def create_state_with_invite(state, entry, records):
-        return apply_entry(state, entry, records) if state else apply_entry(apply_entry(None, entry, []), creation, [])
+        return (
+            advance_state(state, entry, records)
+            if state
+            else advance_state(advance_state(None, entry, []), creation, [])
+        )
 
-    monkeypatch.setattr(test_operator_reads, "apply_entry", create_state_with_invite)
+    monkeypatch.setattr(test_operator_reads, "advance_state", create_state_with_invite)
     monkeypatch.setattr(test_operator_reads, "MISSED_ENTRIES", [revocation])
     assert "revoked" in ask_lagging_leader(DescribeRun(TOKEN, 0)).rejection

@@ -14,18 +14,19 @@ from swarmpipe.dashboard.status import GetStatus
 from swarmpipe.dashboard.text import render_status
 from swarmpipe.operations import service, status_service
 from swarmpipe.runlog.entries import PauseChanged
-from swarmpipe.runlog.replica import apply_entry
+from swarmpipe.runlog.reducers.entry import apply_entry
+from swarmpipe.runlog.replica import advance_state
 from tests.dashboard.synthetic_run import SyntheticRun
 from tests.promises.test_operator_reads import CREATED, ask_lagging_leader, create_coordinator
 
 
 @contextlib.asynccontextmanager
 async def start_service(unread_entries, etcd_endpoints=()):
-    state = apply_entry(None, CREATED, [])
+    state = advance_state(None, CREATED, [])
 
     async def catch_up():
         while unread_entries:
-            state.apply_entry(unread_entries.pop())
+            apply_entry(state, unread_entries.pop())
 
     coordinator = create_coordinator(state, catch_up, {})
     coordinator.settings = SimpleNamespace(etcd_endpoints=etcd_endpoints, etcd_tls=None)

@@ -14,7 +14,7 @@ from swarmpipe.operations import service
 from swarmpipe.operations.messages import DescribeRun, GetRoster
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.replica import apply_entry
+from swarmpipe.runlog.replica import advance_state
 from swarmpipe.runtime.errors import UnavailableError
 
 TOKEN = b"token"
@@ -48,7 +48,7 @@ def create_coordinator(state, catch_up, handlers):
 
 def ask_lagging_leader(message, log_behaviour="readable"):
     """Return the reply of a coordinator that believes it leads, and has not applied MISSED_ENTRIES."""
-    state, handlers = apply_entry(None, CREATED, []), {}
+    state, handlers = advance_state(None, CREATED, []), {}
 
     async def catch_up():
         if log_behaviour == "failing":
@@ -56,7 +56,7 @@ def ask_lagging_leader(message, log_behaviour="readable"):
         if log_behaviour == "silent":
             await asyncio.Event().wait()
         for entry in MISSED_ENTRIES:
-            apply_entry(state, entry, [])
+            advance_state(state, entry, [])
 
     coordinator = create_coordinator(state, catch_up, handlers)
 

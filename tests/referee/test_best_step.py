@@ -6,6 +6,7 @@ import re
 from swarmpipe.replication.retention import list_return_steps
 from swarmpipe.runlog.divergence import find_best_loss, find_divergence
 from swarmpipe.runlog.entries import HeldoutMeasured
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.dashboard.synthetic_run import SyntheticRun
 
 BEST_STEP = 101
@@ -15,7 +16,7 @@ def iterate_overfitting_states(directory):
     """Yield the state after each of 1,500 losses, which rise slowly after BEST_STEP."""
     state = SyntheticRun(directory, stage_count=2, replica_count=8).log.state
     for step in range(BEST_STEP - 10, BEST_STEP + 1500):
-        state.apply_entry(HeldoutMeasured(step, 1 + abs(step - BEST_STEP) / 10**4))
+        apply_entry(state, HeldoutMeasured(step, 1 + abs(step - BEST_STEP) / 10**4))
         if step >= BEST_STEP:
             yield state
 

@@ -8,6 +8,7 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.referee.heldout import HeldoutMeter, compute_idle_s, compute_standard_error, create_evaluation
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.verification.materials import MissingWeightsError
 
@@ -23,7 +24,7 @@ def test_size_of_the_evaluation_follows_the_model_and_then_the_run_key(model, ex
     state = create_state(model)
     evaluation = create_evaluation(state, 0)
     assert (evaluation.sequence_count, evaluation.precision) == expected
-    state.apply_entry(entries.SettingsChanged({"heldout_token_count": 40 * state.config.model.sequence_length - 1}))
+    apply_entry(state, entries.SettingsChanged({"heldout_token_count": 40 * state.config.model.sequence_length - 1}))
     assert create_evaluation(state, 0).sequence_count == 40
 
 

@@ -6,6 +6,7 @@ from swarmpipe.coordinator.leader.election import propose_roles
 from swarmpipe.protocol.encoding import encode, pack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.decoding import decode_entry
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 
@@ -26,16 +27,16 @@ def create_record(state, stage_index, batch_ids=(), version=0, holders=HOLDERS, 
 def save_step(state, first_batch_ids=(), second_batch_ids=()):
     records = [create_record(state, 0, first_batch_ids), create_record(state, 1, second_batch_ids)]
     assert [state.find_record_fault(record) for record in records] == ["", ""]
-    state.apply_entry(entries.StepSaved(state.step + 1, [], 0.0, 1.0, 1.0, 0.1), records)
+    apply_entry(state, entries.StepSaved(state.step + 1, [], 0.0, 1.0, 1.0, 0.1), records)
 
 
 @pytest.fixture
 def state():
     state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, CONFIG, 1000, b""))
     nodes = [entries.NodeRecord(item.node_id, b"", item.host_id, b"", item.host_id, 0) for item in HOLDERS]
-    state.apply_entry(entries.NodesAdmitted(nodes))
+    apply_entry(state, entries.NodesAdmitted(nodes))
     save_step(state)
-    state.apply_entry(entries.BatchesLeased(state.batches.select_batches(4), b""))
+    apply_entry(state, entries.BatchesLeased(state.batches.select_batches(4), b""))
     return state
 
 
@@ -65,7 +66,7 @@ def test_only_unsaved_batches_are_reissued_and_only_after_they_are_stale(state):
 
 
 def test_flag_invalidates_dependent_work_and_its_holder(state):
-    state.apply_entry(entries.NodesFlagged([entries.Flag(102, "forward", b"")]))
+    apply_entry(state, entries.NodesFlagged([entries.Flag(102, "forward", b"")]))
     assert "flagged" in state.find_record_fault(create_record(state, 0, [0], dependency_ids=(100, 102)))
     assert "2 hosts" in state.find_record_fault(create_record(state, 0, [0]))
 
@@ -82,15 +83,15 @@ def test_newer_log_format_is_refused():
 
 
 def test_first_live_coordinator_replaces_a_dead_leader_and_keeps_live_supervisors(state):
-    state.apply_entry(entries.RolesAssigned(0, [0, 2]))
-    state.apply_entry(entries.RunStarted())
+    apply_entry(state, entries.RolesAssigned(0, [0, 2]))
+    apply_entry(state, entries.RunStarted())
     assert propose_roles(state, 1, [0, 1, 2], may_rebalance=False) is None
     assert propose_roles(state, 2, [1, 2], may_rebalance=False) is None
     assert propose_roles(state, 1, [1, 2], may_rebalance=False) == entries.RolesAssigned(1, [1, 2])
 
 
 def test_coordinator_that_starts_late_gets_its_share_before_the_run_starts(state):
-    state.apply_entry(entries.RolesAssigned(0, [0, 0]))
+    apply_entry(state, entries.RolesAssigned(0, [0, 0]))
     assert propose_roles(state, 0, [0, 1], may_rebalance=False) == entries.RolesAssigned(0, [1, 0])
-    state.apply_entry(entries.RunStarted())
+    apply_entry(state, entries.RunStarted())
     assert propose_roles(state, 0, [0, 1], may_rebalance=False) is None

@@ -3,6 +3,7 @@ from types import SimpleNamespace
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.testbed.node.run_view import INVITE_ACCOUNT, GetRunView
 from swarmpipe.testbed.node.run_view_service import RunViewService
@@ -17,5 +18,5 @@ def test_an_operators_invite_does_not_count_as_the_testbeds():
     asyncio.run(RunViewService(coordinator).register_handler(coordinator))
     for account, expected in (("volunteer", False), (INVITE_ACCOUNT, True)):
         invite = entries.InviteRecord(account.encode(), account, max_node_count=1, is_trusted=False)
-        state.apply_entry(entries.InviteCreated(invite))
+        apply_entry(state, entries.InviteCreated(invite))
         assert handlers[GetRunView](None, GetRunView(with_details=False)).has_invite == expected

@@ -30,6 +30,7 @@ from swarmpipe.protocol.session_messages import SubmitUpdate
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import Grant, HopRecord, Receipt, UpdateHeader
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 
 SUBJECT_ID = 100
@@ -65,9 +66,9 @@ class Harness:
         for node_id, signer in self.signers.items():
             host_id, account = str(100 if node_id == 101 else node_id), str(100 if node_id == 102 else node_id)
             node = entries.NodeRecord(node_id, signer.public_key, account, b"", host_id, 1)
-            state.apply_entry(entries.NodesAdmitted([node]))
+            apply_entry(state, entries.NodesAdmitted([node]))
             self.stage.members[node_id] = Member(Contact(node_id, "", 0), host_id, account, 1, 0.0, 0, True)
-        state.apply_entry(entries.RolesAssigned(0, [0, 1, 2]))
+        apply_entry(state, entries.RolesAssigned(0, [0, 1, 2]))
         self._sequences = itertools.count()
         self.start_scheduler()
         self.set_step(0)
@@ -149,7 +150,7 @@ class Harness:
         """Log the checks that have opened, and nothing else. No check is assigned before that."""
         events = self.audits.get_outcomes().checks
         if openings := [event for event in events if isinstance(event, entries.CheckOpened)]:
-            self.stage.state.apply_entry(entries.AuditsRecorded(1, entries.AuditOutcomes(openings)))
+            apply_entry(self.stage.state, entries.AuditsRecorded(1, entries.AuditOutcomes(openings)))
             self.audits.follow_log()
 
     def pop_task(self):
@@ -193,7 +194,7 @@ class Harness:
         return [update for admission in admissions.values() for update in admission.admitted]
 
     def record_outcomes(self):
-        self.stage.state.apply_entry(entry := entries.AuditsRecorded(1, self.audits.get_outcomes()))
+        apply_entry(self.stage.state, entry := entries.AuditsRecorded(1, self.audits.get_outcomes()))
         self.audits.on_outcomes_recorded(entry.audits)
 
     def save_step(self, count=1):
@@ -214,7 +215,7 @@ class Harness:
             empty = entries.StageRecord(0, state.step + 1, b"", b"", b"", holders, [], b"", [], entries.AuditOutcomes())
             record = replace(empty, stage_index=1, work=work, audits=self.audits.get_outcomes())
             records = [empty, record, replace(empty, stage_index=2)]
-            state.apply_entry(entries.StepSaved(record.step, [], 0.0, 1.0, 1.0, 0.0), records)
+            apply_entry(state, entries.StepSaved(record.step, [], 0.0, 1.0, 1.0, 0.0), records)
             self.audits.on_step_saved(record)
 
     def get_credit(self, node_id=SUBJECT_ID):

@@ -23,6 +23,7 @@ from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, UpdateHeader
 from swarmpipe.runlog.entries import Flag, NodesFlagged, NodesMoved, RunFinished, TrainingEnded
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runtime.errors import ProtocolError
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
@@ -102,7 +103,7 @@ def test_convicted_node_stays_a_suspect_until_its_flag_is_logged(harness):
     harness.report_all("failed")
     harness.advance(1)
     assert harness.audits.excluded_ids == {SUBJECT_ID}
-    harness.stage.state.apply_entry(NodesFlagged([Flag(SUBJECT_ID, "", b"")]))
+    apply_entry(harness.stage.state, NodesFlagged([Flag(SUBJECT_ID, "", b"")]))
     harness.audits.follow_log()
     assert not harness.audits.excluded_ids and not harness.audits.get_outcomes().checks
 
@@ -299,7 +300,7 @@ def test_auditor_keeps_a_check_whose_download_progresses_for_a_bounded_time(harn
 def test_check_of_a_moved_node_is_kept_until_the_log_has_it():
     harness = Harness(audit_rate=1.0)
     harness.submit()
-    harness.stage.state.apply_entry(NodesMoved({SUBJECT_ID: 2}))
+    apply_entry(harness.stage.state, NodesMoved({SUBJECT_ID: 2}))
     harness.audits.follow_log()
     harness.record_outcomes()
     assert harness.get_credit().open_audit_count == 1 and not harness.audits.has_checks(SUBJECT_ID)
@@ -408,7 +409,7 @@ def test_unanswered_check_holds_the_escrow_through_failovers_and_the_finish_unti
     if cause != "absence":
         harness.remove_member()
     for entry in (TrainingEnded(), RunFinished()):
-        harness.stage.state.apply_entry(entry)
+        apply_entry(harness.stage.state, entry)
         harness.start_scheduler()
         harness.advance(1e7)
         assert harness.audits.is_settled() and SUBJECT_ID in harness.audits.excluded_ids
@@ -512,7 +513,7 @@ def test_finish_waits_for_the_referee_but_not_for_an_absent_node(small_harness, 
     for node_id in (101, SUBJECT_ID):
         harness.submit(node_id)
     harness.save_step()
-    state.apply_entry(TrainingEnded())
+    apply_entry(state, TrainingEnded())
     harness.remove_member(101)
     for _ in range(20):
         harness.report_all(outcome) if outcome else harness.sent.clear()
@@ -523,7 +524,7 @@ def test_finish_waits_for_the_referee_but_not_for_an_absent_node(small_harness, 
     assert not harness.audits.is_settled()
     harness.record_outcomes()
     assert harness.audits.is_settled()
-    state.apply_entry(RunFinished())
+    apply_entry(state, RunFinished())
     credits = map(harness.get_credit, (SUBJECT_ID, 101))
     assert [(credit.final, credit.held, credit.void) for credit in credits] == [(1, 0, 0), (0, 1, 0)]
 
@@ -533,7 +534,7 @@ def test_node_that_stalls_every_verifier_delays_the_finish_by_a_bounded_time(har
     for _ in range(20):
         harness.submit()
     harness.save_step()
-    harness.stage.state.apply_entry(TrainingEnded())
+    apply_entry(harness.stage.state, TrainingEnded())
     reports = []
     for second in range(max_duration_s):
         while harness.count_tasks():

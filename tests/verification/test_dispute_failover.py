@@ -9,6 +9,7 @@ from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.protocol.audit_messages import AccusationRepeated, Attestation
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog.entries import Flag, FlagOverturned, NodesFlagged
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_tile_check, open_update_check, start_tile_replay
 
@@ -39,9 +40,9 @@ def test_logged_attestation_does_not_outlast_a_flag_of_its_signer(harness, is_ov
     harness.submit()
     auditor_id, _ = harness.report("failed")
     harness.record_outcomes()
-    harness.stage.state.apply_entry(NodesFlagged([Flag(auditor_id, "audit", b"")]))
+    apply_entry(harness.stage.state, NodesFlagged([Flag(auditor_id, "audit", b"")]))
     if is_overturned:
-        harness.stage.state.apply_entry(FlagOverturned(auditor_id))
+        apply_entry(harness.stage.state, FlagOverturned(auditor_id))
     harness.start_scheduler()
     assert harness.pop_task()[1].attestations == []
 
@@ -97,7 +98,7 @@ def test_accuser_cannot_invent_a_task_or_repeat_an_old_one(harness, fault):
         harness.save_step(3)
     else:
         for entry in (NodesFlagged([Flag(103, "tile", b"")]), FlagOverturned(103)):
-            harness.stage.state.apply_entry(entry)
+            apply_entry(harness.stage.state, entry)
     harness.sent.clear()
     harness.audits.handle(auditor_id, accusation)
     assert not harness.sent

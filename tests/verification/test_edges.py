@@ -8,6 +8,7 @@ from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.work import Receipt
 from swarmpipe.runlog.entries import NodesMoved
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 RARE_SAMPLES = {"audit_rate": 1e-9, "probation_audit_rate": 0.0, "max_staleness": 2}
@@ -51,7 +52,7 @@ def test_receipt_of_a_node_that_never_submits_is_checked_once_it_is_stale(weight
 def test_pass_that_is_never_submitted_cannot_conceal_the_receipt_that_it_consumed(disclosure):
     harness = Harness(**RARE_SAMPLES)
     receipt = replace(harness.sign_receipt().read(Receipt), is_backward=False, path=pack_ids([103, SUBJECT_ID]))
-    harness.stage.state.apply_entry(NodesMoved({103: 0}))
+    apply_entry(harness.stage.state, NodesMoved({103: 0}))
     path = pack_ids([104 if disclosure == "other path" else 103])
     source = harness.signers[103].sign(replace(receipt, path=path, stage_index=0, output_root=b"forged"))
     if disclosure == "invalid signature":
@@ -155,7 +156,7 @@ def test_source_that_names_another_stage_is_checked_by_the_supervisor_of_its_sig
     harness = Harness(audit_rate=1.0, max_staleness=2)
     if is_before_arrival:
         for stage_index in (2, 1):
-            harness.stage.state.apply_entry(NodesMoved({103: stage_index}))
+            apply_entry(harness.stage.state, NodesMoved({103: stage_index}))
             harness.audits.follow_log()
         harness.register_member(103)
     receipt = replace(harness.sign_receipt().read(Receipt), path=pack_ids([104, SUBJECT_ID, 105, 103]))

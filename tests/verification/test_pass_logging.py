@@ -5,6 +5,7 @@ import pytest
 from swarmpipe.coordinator.supervisor.outcome_recorder import MAX_PASS_DELAY_STEPS, OutcomeRecorder
 from swarmpipe.runlog.entries import PauseChanged
 from swarmpipe.runlog.messages import RecordAudits
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 
 
@@ -15,7 +16,7 @@ def test_pass_waits_for_the_next_step_only_if_that_is_on_time_and_its_subject_is
     harness.submit()
     harness.report_all("passed")
     if condition == "paused":
-        harness.stage.state.apply_entry(PauseChanged(True))
+        apply_entry(harness.stage.state, PauseChanged(True))
     elif condition == "subject has left":
         del harness.stage.members[SUBJECT_ID]
     harness.advance(1.5 + MAX_PASS_DELAY_STEPS * harness.stage.state.step_interval_s * (condition == "stalled"))

@@ -11,6 +11,7 @@ from swarmpipe.protocol.audit_messages import (
 )
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog.entries import NodesMoved, TrainingEnded
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_receipt_check, open_tile_check, open_update_check, start_tile_replay
 
@@ -35,14 +36,14 @@ def test_check_is_assigned_only_once_the_log_has_it(harness, open_check):
 def test_check_whose_failure_a_crash_has_lost_is_repeated_and_holds_the_settlement(harness, open_check):
     open_check(harness)
     _, task = harness.report("failed")
-    harness.stage.state.apply_entry(TrainingEnded())
+    apply_entry(harness.stage.state, TrainingEnded())
     harness.start_scheduler()
     assert harness.pop_task()[1].task == task and not harness.audits.is_settled()
     assert harness.get_retention().checked_ids == [task.get_evidence_id()]
 
 
 def end_training(harness):
-    harness.stage.state.apply_entry(TrainingEnded())
+    apply_entry(harness.stage.state, TrainingEnded())
     harness.audits.on_training_ended()
 
 
@@ -60,7 +61,7 @@ def test_latest_update_is_kept_and_checked_when_training_ends():
 
 def move_subject(harness):
     del harness.stage.members[SUBJECT_ID]
-    harness.stage.state.apply_entry(NodesMoved({SUBJECT_ID: 2}))
+    apply_entry(harness.stage.state, NodesMoved({SUBJECT_ID: 2}))
     harness.audits.follow_log()
 
 
@@ -101,7 +102,7 @@ def test_sampled_contribution_of_a_node_that_has_moved_during_the_round_is_check
 
 def test_failed_tile_of_an_aggregator_that_has_moved_during_the_round_is_checked():
     start_tile_replay(harness := Harness(audit_rate=1.0))
-    harness.stage.state.apply_entry(NodesMoved({103: 2}))
+    apply_entry(harness.stage.state, NodesMoved({103: 2}))
     harness.audits.follow_log()
     harness.report("failed")
     harness.record_outcomes()

@@ -6,6 +6,7 @@ from swarmpipe.audit.sampling import ALARM_RATE
 from swarmpipe.protocol.audit_messages import MAX_OPEN_TASKS, ReceiptTask, ScreenTask, UpdateTask
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog.entries import TrainingEnded
+from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_dispute_failover import fail_over
 
@@ -38,7 +39,7 @@ def test_restart_forgets_no_dispute_and_the_settlement_waits_for_it(harness):
     harness.report("failed")
     task = harness.pop_task()[1].task
     harness.record_outcomes()
-    harness.stage.state.apply_entry(TrainingEnded())
+    apply_entry(harness.stage.state, TrainingEnded())
     harness.start_scheduler()
     assert harness.audits.excluded_ids == {SUBJECT_ID} and harness.pop_task()[1].task == task
     harness.advance(10_000)

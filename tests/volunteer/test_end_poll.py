@@ -10,6 +10,7 @@ from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.volunteer import runner, suitability
@@ -23,11 +24,11 @@ INVITE_ID = hash_bytes(TOKEN)
 @pytest.mark.parametrize("end_entry", [None, entries.TrainingEnded(), entries.InviteRevoked(INVITE_ID)])
 def test_suspension_of_the_account_is_not_the_end_of_the_run(tmp_path, monkeypatch, end_entry):
     state = RunState.create(CREATED)
-    state.apply_entry(entries.InviteCreated(entries.InviteRecord(INVITE_ID, "ada", 4)))
-    state.apply_entry(entries.NodesAdmitted([entries.NodeRecord(100, bytes(32), "ada", INVITE_ID, "", 0)]))
-    state.apply_entry(entries.NodesFlagged([entries.Flag(100, "forward", b"")]))
+    apply_entry(state, entries.InviteCreated(entries.InviteRecord(INVITE_ID, "ada", 4)))
+    apply_entry(state, entries.NodesAdmitted([entries.NodeRecord(100, bytes(32), "ada", INVITE_ID, "", 0)]))
+    apply_entry(state, entries.NodesFlagged([entries.Flag(100, "forward", b"")]))
     if end_entry:
-        state.apply_entry(end_entry)
+        apply_entry(state, end_entry)
     service = OperatorService(create_coordinator(state, mock.AsyncMock(), {}))
 
     async def call_service(host, port, fingerprint, message, *_):

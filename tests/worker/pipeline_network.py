@@ -27,6 +27,7 @@ from swarmpipe.protocol.work import Admission, HopRecord, Lease, WiringPermit, e
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.testbed.simulation.settings import MINIMAL_MODEL
@@ -202,7 +203,7 @@ class Network:
             entries.NodeRecord(node_id, node.signer.public_key, str(node_id), b"", "", node.layout.stage_index)
             for node_id, node in self.nodes.items()
         ]
-        state.apply_entry(entries.NodesAdmitted(records))
+        apply_entry(state, entries.NodesAdmitted(records))
         state.last_saved = entries.StepSaved(0, [], 0.0, 1.0, 1.0, 0.01)
         state.batches.open_lease(0, self._batch_ids.copy())
         self.contexts = [self._create_context(state, stage) for stage in self.stages]

@@ -29,6 +29,7 @@ from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import PeriodClosed, RunCreated, RunRestored
 from swarmpipe.runlog.lab_directories import AUTHORITY_DIRECTORY_NAME, LabDirectory
+from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.replica import update_archive
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import (
@@ -115,7 +116,7 @@ class _Restore:
                 await old.put_on_quorum(f"{SUCCESSOR_PREFIX}{generation:015}", encode(successor))
                 if old is self._source and entry.is_complete:  # It hides an entry that the fence left unacknowledged.
                     await old.put_on_quorum(entry_key, data)
-        state.apply_entry(entry)
+        apply_entry(state, entry)
         self._report_outcome(state, run_file, predecessor)
 
     def _find_predecessor(self, state: RunState) -> CertificateAuthority | None:

@@ -12,7 +12,7 @@ import msgspec
 from swarmpipe.ledger.transfers import Totals
 from swarmpipe.runlog.entries import PeriodEnd
 from swarmpipe.runlog.ledger_index import Save
-from swarmpipe.runlog.replica import Replay, apply_entry, iterate_entries, load_state
+from swarmpipe.runlog.replica import Replay, advance_state, iterate_entries, load_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
@@ -197,7 +197,7 @@ def iterate_states(archive: Archive) -> Iterator[RunState]:
     """Yield the state after each entry of the log. Every item is the same, mutated object."""
     state = None
     for entry, records in iterate_entries(archive):
-        state = apply_entry(state, entry, records)
+        state = advance_state(state, entry, records)
         yield state
 
 

@@ -16,6 +16,7 @@ from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, RunFinished, StageRecord, StepSaved
 from swarmpipe.runlog.ledger_index import Frame, LedgerIndex, create_frame
+from swarmpipe.runlog.reducers.entry import apply_entry, begin_entry, complete_entry, release_credit
 from swarmpipe.runlog.snapshot import SnapshotCodec
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import LOG_PREFIX, RECORD_PREFIX, EntryKey, fetch_entries, fetch_records
@@ -82,18 +83,18 @@ def read_summaries(archive: Archive, stage_index: int, steps: range) -> list[Ste
     return summaries
 
 
-def apply_entry(state: RunState | None, entry: Entry, records: Sequence[StageRecord]) -> RunState:
+def advance_state(state: RunState | None, entry: Entry, records: Sequence[StageRecord]) -> RunState:
     if state is None:
         assert isinstance(entry, RunCreated), "the log starts with RunCreated"
         return RunState.create(entry)
-    state.apply_entry(entry, records)
+    apply_entry(state, entry, records)
     return state
 
 
 def _replay_frames(archive: Archive, entry_count: int) -> list[Frame]:
     state, frames = None, list[Frame]()
     for entry, records in itertools.islice(iterate_entries(archive), entry_count):
-        state = apply_entry(state, entry, records)
+        state = advance_state(state, entry, records)
         frames += filter(None, [create_frame(state, entry)])
     return frames
 
@@ -125,15 +126,15 @@ class Replay:
 
     def begin_entry(self, entry: Entry, records: Sequence[StageRecord]) -> RunState:
         if self.state is None:
-            self.state = apply_entry(None, entry, records)
+            self.state = advance_state(None, entry, records)
         else:
-            self.state.begin_entry(entry, records)
+            begin_entry(self.state, entry, records)
         self._update_count += sum(len(work.updates) for record in records for work in record.work)
         return self.state
 
     def complete_entry(self, entry: Entry) -> None:
         assert self.state is not None
-        self.state.complete_entry(entry)
+        complete_entry(self.state, entry)
         if self._settled_totals:
             self.index.recent_frames.append(Frame(self.state.entry_count - 1, self.state.step, self._settled_totals))
             self._settled_totals = {}
@@ -148,7 +149,7 @@ class Replay:
         for start in range(0, len(node_ids), SETTLEMENT_NODE_COUNT):
             await asyncio.sleep(YIELD_S)
             ledger.clear_entry()
-            self.state.release_credit(node_ids[start : start + SETTLEMENT_NODE_COUNT], is_finished=True)
+            release_credit(self.state, node_ids[start : start + SETTLEMENT_NODE_COUNT], is_finished=True)
             self._settled_totals.update({key: ledger.balances[key].totals for key in ledger.previous_totals})
 
     def save_snapshot(self) -> None:

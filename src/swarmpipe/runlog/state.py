@@ -1,4 +1,4 @@
-"""The state of a run: a deterministic function of its log."""
+"""The state of a run: a deterministic function of its log, which the reducers compute, and the queries on it."""
 
 import math
 from collections.abc import Sequence
@@ -6,7 +6,6 @@ from typing import Any
 
 import msgspec
 
-from swarmpipe.config.changes import PASS_KEYS, apply_changes
 from swarmpipe.config.lab import LabSettings
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.run import RunConfig
@@ -20,7 +19,7 @@ from swarmpipe.protocol.session_messages import RunPhase, StepSummary
 from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.accounts import Accounts
-from swarmpipe.runlog.appeals import OVERTURN_ANSWER, Appeal
+from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runlog.backups import Backups
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.credit import Ledger
@@ -28,7 +27,7 @@ from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, Ref
 from swarmpipe.runlog.optimizer_lineage import OptimizerLineage
 from swarmpipe.runlog.penalties import PenaltyTable
 from swarmpipe.runlog.period_ends import PeriodEnds
-from swarmpipe.runlog.progress import LossPoint, Progress, StepPoint, append_point
+from swarmpipe.runlog.progress import Progress
 from swarmpipe.runlog.signups import Signup, SignupQueue
 from swarmpipe.runlog.tables import Table
 
@@ -116,7 +115,7 @@ class RunState(msgspec.Struct):
 
     def __post_init__(self) -> None:
         if not self.data_phases:
-            self._add_data_phase(0, [DatasetRecord("", self.dataset_digest, 1.0)])
+            self.add_data_phase(0, [DatasetRecord("", self.dataset_digest, 1.0)])
 
     @classmethod
     def create(cls, entry: entries.RunCreated) -> "RunState":
@@ -128,7 +127,7 @@ class RunState(msgspec.Struct):
         )
         state.backups.add_lab(entry.grant_public_key, starts_history=True)
         if entry.datasets:
-            state._add_data_phase(0, entry.datasets)
+            state.add_data_phase(0, entry.datasets)
         return state
 
     @property
@@ -373,294 +372,8 @@ class RunState(msgspec.Struct):
                 planned_ids.update(update.batch_ids)
         return ""
 
-    def apply_entry(self, entry: entries.Entry, records: Sequence[StageRecord] = ()) -> None:
-        """Apply the entry at index entry_count. records are those that a StepSaved names."""
-        self.begin_entry(entry, records)
-        self.complete_entry(entry)
-
-    def begin_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
-        """Apply all of an entry that decisions depend on. complete_entry must follow before the next entry."""
-        self.ledger.clear_entry()
-        if isinstance(entry, entries.CreditEntry):
-            self.ledger.apply_entry(entry, self.step, self.entry_count)
-        was_paused = self.is_paused or self.divergence
-        match entry:
-            case entries.RolesAssigned():
-                self.leader_index, self.supervisor_indices = entry.leader_index, entry.supervisor_indices
-                self.supervisor_hosts = entry.supervisor_hosts
-            case entries.RunStarted():
-                self.is_started = True
-            case entries.NodesAdmitted():
-                for node in entry.nodes:
-                    self.nodes[node.node_id], self.node_ids[node.public_key] = node, node.node_id
-                    self.accounts.open_account(node.account).node_ids.append(node.node_id)
-                    self.admission_steps[node.node_id] = self.step
-            case entries.NodeRemoved():
-                self.removed_node_ids.add(entry.node_id)
-            case entries.NodesDraining():
-                continued = {n: step for n, step in self.drain_end_steps.items() if n in entry.node_ids}
-                self.drain_end_steps = continued | {n: continued.get(n, entry.until_step) for n in entry.node_ids}
-            case entries.NodesMoved():
-                for node_id, stage_index in entry.stage_indices.items():
-                    self.drain_end_steps.pop(node_id, None)
-                    self.nodes[node_id] = msgspec.structs.replace(self.nodes[node_id], stage_index=stage_index)
-            case entries.BatchesLeased():
-                if entry.omitted_indices != (phase := self.data_phases[-1]).omitted_indices:
-                    self._add_data_phase(self.batches.next_batch_id, phase.datasets, entry.omitted_indices)
-                self.batches.open_lease(self.step, entry.batch_ids)
-            case entries.StepSaved():
-                self._apply_step(entry, records)
-                self.drain_end_steps = {n: step for n, step in self.drain_end_steps.items() if step >= entry.step}
-                self.is_step_repeated = False
-                self._apply_flags(entry.late_flags, entry.unix_time, is_late=True)
-            case entries.NodesFlagged():
-                unix_time = entry.unix_time or (self.last_saved.unix_time if self.last_saved else 0.0)
-                self._apply_flags(entry.flags, unix_time, is_late=False)
-            case entries.RoundsRepeated():
-                self.is_step_repeated = True
-            case entries.NodesConvicted():
-                self.convictions.update({flag.node_id: flag for flag in entry.flags})
-            case entries.FlagOverturned():
-                self._set_flag(entry.node_id, None)
-                self._answer_appeal(entry.node_id, OVERTURN_ANSWER)
-                self.ledger.apply_overturn(self.step, self.entry_count + 1, entry.node_id)
-            case entries.InviteCreated():
-                self._add_invites([entry.invite])
-            case entries.InvitesImported():
-                self._add_invites(entry.invites)
-            case entries.AppealFiled():
-                self.appeals[entry.appeal.node_id] = entry.appeal
-                self.open_appeal_ids.add(entry.appeal.node_id)
-            case entries.AppealAnswered():
-                self._answer_appeal(entry.node_id, entry.answer)
-            case entries.InviteChanged():
-                self.nodes[entry.node_id] = msgspec.structs.replace(
-                    self.nodes[entry.node_id], invite_id=entry.invite_id
-                )
-            case entries.InviteRevoked():
-                self.revoked_invite_ids.add(entry.invite_id)
-                invite = self.invites.get(entry.invite_id)
-                if invite and (signup := self.signups.get(invite.account)) and signup.invite_id == entry.invite_id:
-                    self.revoked_signups.add(invite.account)
-            case entries.SignupRecorded():
-                self.signups[entry.signup.account], self.signup_queue = entry.signup, entry.queue
-                self._add_invites([entry.invite] if entry.invite else [])
-                if entry.public_name:
-                    self.accounts.set_public_name(entry.signup.account, entry.public_name)
-            case entries.PublicNameChanged():
-                self.accounts.set_public_name(self.accounts.resolve_name(entry.account), entry.name)
-            case entries.LabSettingsChanged():
-                self.lab_settings, signup_settings = entry.settings, entry.settings.signup
-                daily_limit = signup_settings.daily_limit if signup_settings else 0
-                self.signup_queue = self.signup_queue.admit_signups(entry.unix_time, daily_limit)
-            case entries.BenchmarksMeasured():
-                self.progress.add_scores(entry.step, entry.scores)
-            case entries.PauseChanged():
-                self.is_paused = entry.is_paused
-                self.progress.was_paused |= not entry.is_paused
-                if self.divergence and not entry.is_paused:
-                    self.divergence, self.baseline_step = "", self.step
-            case entries.LearningRateChanged():
-                self._set_base_rate(entry.learning_rate)
-            case entries.SettingsChanged():
-                self._apply_settings(entry)
-            case entries.KeyIssued():
-                self.max_key_generation = max(self.max_key_generation, entry.generation)
-            case entries.KeysRetired() if entry.generation > self.key_generations.get(entry.node_id, 0):
-                self.key_generations[entry.node_id], self.kept_keys[entry.node_id] = entry.generation, entry.kept_key
-                self.max_key_generation = max(self.max_key_generation, entry.generation)
-            case entries.RefereeAdded():
-                self.added_referees.append(entry.contact)
-            case entries.RefereeRemoved():
-                self.added_referees = [item for item in self.added_referees if item.node_id != entry.node_id]
-                self.removed_referee_ids.add(entry.node_id)
-            case entries.ObjectsReleased():
-                for stage, segments in zip(self.stages, entry.segments, strict=True):
-                    stage.segments = segments
-            case entries.HeldoutMeasured():
-                self.progress.record_sample(entry)
-                self.progress.add_loss(LossPoint(entry.step, entry.loss), self.baseline_step)
-                self.progress.dataset_losses = entry.datasets
-                self.divergence = self.divergence or entry.pause_reason
-            case entries.RollbackRequested():
-                self._cancel_rollback()
-                self.rollback, rate = entry, self.base_learning_rate
-                self._set_base_rate(min(rate, self.get_base_rate(self.get_trained_step(entry.step))))
-                self.revertible_rate = rate
-            case entries.RollbackCancelled():
-                self._cancel_rollback()
-            case entries.StepsSkipped():
-                self._skip_steps(entry.next_step - self.next_step)
-            case entries.BackupStarted() | entries.BackupFinished():
-                self.backups.apply_entry(entry, self.step)
-            case entries.RunRestored():
-                self.removed_referee_ids = set()
-                if not entry.is_complete:
-                    self.ledger.apply_loss(self.entry_count)
-                self.backups.apply_entry(entry, self.step)
-                self.leader_index, self.supervisor_indices, self.supervisor_hosts, self.added_referees = -1, [], [], []
-                self.revoked_invite_ids.update(self.invites if entry.revokes_invites else ())
-            case entries.FinishRequested() if self.phase == "training":
-                self.phase, self.last_step = "finishing", self.next_step
-            case entries.TrainingEnded():
-                self.phase, self.rollback = "settling", None
-                self.batches.close_leases(self.step + 1, self.config.model.stage_count)
-            case entries.AuditsRecorded():
-                self._apply_penalties(entry.audits)
-                self.ledger.apply_outcomes(self.step, entry.stage_index, entry.audits)
-                self.ledger.apply_unsaved_hops(entry.unsaved_hop_counts)
-            case entries.RunFinished():
-                self.phase = "finished"
-        is_step_forbidden = self.has_training_ended or self.has_last_step or self.step < 0
-        if is_step_forbidden or not (self.is_paused or self.divergence) or isinstance(entry, entries.StepSaved):
-            self.pause_entry_count = 0
-        elif not was_paused:
-            self.pause_entry_count = self.entry_count + 1
-        self.period_ends.apply_entry(entry, self.entry_count, self.step, self.has_last_step)
-        self.entry_count += 1
-
-    def complete_entry(self, entry: entries.Entry) -> None:
-        """Release the credit that has left escrow, and update the sums. For a step, this is half of the work."""
-        ledger, is_finished = self.ledger, self.phase == "finished"
-        is_due = is_finished or isinstance(entry, entries.StepSaved)
-        self.release_credit(ledger.list_due_ids(self.config, self.step, is_finished) if is_due else [], is_finished)
-        if is_finished and ledger.entry_transfers and not isinstance(entry, entries.RunFinished):
-            self.period_ends.add_late_entry(self.entry_count - 1, getattr(entry, "unix_time", 0.0))
-
-    def release_credit(self, node_ids: Sequence[int], is_finished: bool) -> None:
-        """End an entry, or one part of RunFinished."""
-        self.ledger.release_credit(self.config, self.step, is_finished, node_ids)
-        changes = [
-            (node.account, previous, current)
-            for node_id, previous, current in self.ledger.list_changes()
-            if (node := self.nodes.get(node_id))
-        ]
-        if changes:
-            self.accounts.add_changes(changes)
-
-    def _add_invites(self, invites: Sequence[InviteRecord]) -> None:
-        for invite in invites:
-            self.invites[invite.invite_id] = invite
-            self.revoked_signups.discard(invite.account)
-            account = self.accounts.open_account(invite.account)
-            account.max_node_count = max(account.max_node_count, invite.max_node_count)
-
-    def _apply_flags(self, flags: Sequence[Flag], unix_time: float, is_late: bool) -> None:
-        for flag in flags:
-            self.convictions.pop(flag.node_id, None)
-            self._set_flag(flag.node_id, flag)
-            self.ledger.apply_flag(self.step, unix_time, flag, is_late)
-            for stage in self.stages:
-                stage.optimizer.apply_flag(flag.node_id)
-
-    def _set_flag(self, node_id: int, flag: Flag | None) -> None:
-        """Add or remove a flag. It suspends the account's other nodes too, except the trusted ones."""
-        node = self.nodes[node_id]
-        account = self.accounts.open_account(node.account)
-        if flag:
-            self.flags[node_id] = flag
-            account.flag_steps[node_id] = self.recent_flag_steps[node_id] = self.step
-        else:
-            del self.flags[node_id], account.flag_steps[node_id]
-            self.recent_flag_steps.pop(node_id, None)
-        self.penalties.suspend_account(node.account, self.get_suspension_end(node.account))
-
-    def _answer_appeal(self, node_id: int, answer: str) -> None:
-        """Close the node's appeal, or replace its earlier answer."""
-        if appeal := self.appeals.get(node_id):
-            self.appeals[node_id] = msgspec.structs.replace(appeal, answer=answer)
-            self.open_appeal_ids.discard(node_id)
-
-    def _apply_settings(self, entry: entries.SettingsChanged) -> None:
-        values = dict(entry.values)
-        if "learning_rate" in values:
-            self.file_learning_rate = values.pop("learning_rate")
-            self._set_base_rate(self.file_learning_rate)
-        self.pending_values.update({key: values.pop(key) for key in PASS_KEYS if key in values})
-        self.config = apply_changes(self.config, values)
-        if entry.datasets:
-            self._add_data_phase(self.batches.next_batch_id, entry.datasets)
-            self.mix_step = max(0, self.step)
-
-    def _apply_pending_values(self) -> None:
-        previous, self.config = self.config, apply_changes(self.config, self.pending_values)
-        self.earlier_configs.append((self.step, previous))
-        self.pending_values, self.min_version = {}, self.step
-        self.batches.close_leases(self.step, previous.model.stage_count)
-        if any(
-            previous.get_values()[key] != self.config.get_values()[key]
-            for key in ("sequence_length", "microbatch_size")
-        ):
-            self.batches.skip_unsaved()
-            self._add_data_phase(self.batches.next_batch_id, self.data_phases[-1].datasets)
-
-    def _add_data_phase(
+    def add_data_phase(
         self, first_batch_id: int, datasets: list[DatasetRecord], omitted_indices: Sequence[int] = ()
     ) -> None:
         shape = self.config.model.sequence_length, self.config.pipeline.microbatch_size
         self.data_phases.append(DataPhase(first_batch_id, *shape, datasets, list(omitted_indices)))
-
-    def _skip_steps(self, step_count: int) -> None:
-        """Each escrow, penalty, suspension and recent flag keeps the steps that it had left."""
-        self.restored_step = self.next_step + step_count
-        self.skipped_step_count += step_count
-        self.penalties.extend_penalties(self.step, step_count)
-        for node_id in self.ledger.holding_ids:
-            self.ledger.balances[node_id].last_work_step += step_count
-        self.recent_flag_steps = {node_id: step + step_count for node_id, step in self.recent_flag_steps.items()}
-        for name in {self.nodes[node_id].account for node_id in self.flags}:
-            if self.get_suspension_end(name) > self.step:
-                account = self.accounts.open_account(name)
-                account.flag_steps = {node_id: step + step_count for node_id, step in account.flag_steps.items()}
-                self.penalties.suspend_account(name, self.get_suspension_end(name))
-
-    def _cancel_rollback(self) -> None:
-        if self.rollback and self.revertible_rate is not None:
-            self._set_base_rate(self.revertible_rate)
-        self.rollback = None
-
-    def _set_base_rate(self, learning_rate: float) -> None:
-        self.revertible_rate = None
-        if learning_rate != self.base_learning_rate:
-            self.rate_changes.append((self.step, self.base_learning_rate))
-            self.base_learning_rate = learning_rate
-
-    def _apply_penalties(self, audits: entries.AuditOutcomes) -> None:
-        for penalty in audits.penalties:
-            self.penalties.add_penalty(penalty, self.nodes[penalty.node_id].account)
-
-    def _apply_step(self, entry: entries.StepSaved, records: Sequence[StageRecord]) -> None:
-        config = self.config
-        if self.rollback:
-            self.rollbacks[entry.step], self.progress.was_paused = self.rollback.step, True
-            self.baseline_step, self.divergence = entry.step, ""
-            self.rollback, self.min_version = None, entry.step
-        for stage, record in zip(self.stages, records, strict=True):
-            if entry.step > self.step + 1:  # a history has consecutive steps
-                stage.history.clear()
-            stage.history.append(
-                StepSummary(entry.step, self.next_learning_rate, record.update_root, record.weights_root)
-            )
-            del stage.history[: -2 * config.membership.snapshot_steps - config.pipeline.max_staleness]
-            stage.holders, stage.worker_count, stage.scores = record.holders, len(record.work), record.scores
-            stage.optimizer.apply_record(record)
-            self._apply_penalties(record.audits)
-            for work in record.work:
-                batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]
-                self.batches.mark_saved(record.stage_index, batch_ids)
-                stage.token_count += len(batch_ids) * config.microbatch_tokens * work.delivered_share
-        if self.last_saved:
-            elapsed_s = entry.unix_time - self.last_saved.unix_time
-            self.training_s += min(max(0.0, elapsed_s), MAX_COUNTED_INTERVALS * entry.step_interval_s)
-        self.last_saved = entry
-        figures = self.token_count, entry.worker_count, entry.round_trip_s, entry.training_loss
-        append_point(self.progress.steps, StepPoint(entry.step, entry.unix_time, *figures, self.progress.was_paused))
-        self.progress.was_paused = False
-        self.batches.close_leases(
-            max(self.min_version, entry.step - config.pipeline.max_staleness), config.model.stage_count
-        )
-        min_flag_step = entry.step - self.flag_lifetime_steps
-        self.recent_flag_steps = {n: step for n, step in self.recent_flag_steps.items() if step >= min_flag_step}
-        self.ledger.apply_step(entry.step, records)
-        if self.pending_values:
-            self._apply_pending_values()

@@ -11,7 +11,8 @@ from swarmpipe.reports.hops import UpdateStates
 from swarmpipe.runlog.credit import is_delivered
 from swarmpipe.runlog.entries import StageRecord, StepSaved, list_flags
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
-from swarmpipe.runlog.replica import apply_entry, iterate_entries
+from swarmpipe.runlog.reducers.entry import apply_entry
+from swarmpipe.runlog.replica import advance_state, iterate_entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
@@ -50,12 +51,12 @@ def open_longest_archive(directory: Path) -> contextlib.AbstractContextManager[A
 def read_saved_work(directory: Path, cheating: dict[int, Cheating]) -> SavedWork:
     with open_longest_archive(directory) as archive:
         entries = iterate_entries(archive)
-        saved = SavedWork(state := apply_entry(None, *next(entries)))
+        saved = SavedWork(state := advance_state(None, *next(entries)))
         recent_records: list[StageRecord] = []
         hop_counts: dict[tuple[int, int], int] = {}  # by node id and sequence
         tracker = ForgeryTracker(forgery for item in cheating.values() for forgery in item.forgeries)
         for entry, records in entries:
-            state.apply_entry(entry, records)
+            apply_entry(state, entry, records)
             saved.update_states.apply_transfers(state.ledger.entry_transfers)
             for work in (work for record in records for work in record.work if is_delivered(work)):
                 hop_counts.update({(work.node_id, item.sequence): len(item.batch_ids) for item in work.updates})

@@ -11,7 +11,7 @@ from swarmpipe.replication.stored_steps import StepFile
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import StageRecord
-from swarmpipe.runlog.replica import apply_entry
+from swarmpipe.runlog.replica import advance_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
 from swarmpipe.store.blobs import get_part_key
@@ -54,7 +54,7 @@ class Oracle:
         if isinstance(entry, entries.StepSaved):
             self.save_times.append(world.scheduler.now)
             records = self._read_records(entry)
-        self.state = apply_entry(self.state, entry, records)
+        self.state = advance_state(self.state, entry, records)
         for record in records:
             self._check_holders(record)
             self._check_store(record.stage_index)

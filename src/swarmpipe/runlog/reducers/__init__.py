@@ -1,0 +1,1 @@
+"""The functions that apply a log's entries to a RunState, by subject."""

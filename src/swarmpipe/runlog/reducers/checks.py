@@ -1,0 +1,73 @@
+"""Applies the results of checks: penalties, convictions, flags and appeals."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.appeals import OVERTURN_ANSWER
+from swarmpipe.runlog.entries import Flag, StageRecord
+from swarmpipe.runlog.state import RunState
+
+
+def reduce_checks(state: RunState, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
+    match entry:
+        case entries.StepSaved():
+            for record in records:
+                _apply_penalties(state, record.audits)
+            state.is_step_repeated = False
+            _apply_flags(state, entry.late_flags, entry.unix_time, is_late=True)
+        case entries.AuditsRecorded():
+            _apply_penalties(state, entry.audits)
+            state.ledger.apply_outcomes(state.step, entry.stage_index, entry.audits)
+            state.ledger.apply_unsaved_hops(entry.unsaved_hop_counts)
+        case entries.NodesFlagged():
+            unix_time = entry.unix_time or (state.last_saved.unix_time if state.last_saved else 0.0)
+            _apply_flags(state, entry.flags, unix_time, is_late=False)
+        case entries.RoundsRepeated():
+            state.is_step_repeated = True
+        case entries.NodesConvicted():
+            state.convictions.update({flag.node_id: flag for flag in entry.flags})
+        case entries.FlagOverturned():
+            _set_flag(state, entry.node_id, None)
+            _answer_appeal(state, entry.node_id, OVERTURN_ANSWER)
+            state.ledger.apply_overturn(state.step, state.entry_count + 1, entry.node_id)
+        case entries.AppealFiled():
+            state.appeals[entry.appeal.node_id] = entry.appeal
+            state.open_appeal_ids.add(entry.appeal.node_id)
+        case entries.AppealAnswered():
+            _answer_appeal(state, entry.node_id, entry.answer)
+
+
+def _apply_penalties(state: RunState, audits: entries.AuditOutcomes) -> None:
+    for penalty in audits.penalties:
+        state.penalties.add_penalty(penalty, state.nodes[penalty.node_id].account)
+
+
+def _apply_flags(state: RunState, flags: Sequence[Flag], unix_time: float, is_late: bool) -> None:
+    for flag in flags:
+        state.convictions.pop(flag.node_id, None)
+        _set_flag(state, flag.node_id, flag)
+        state.ledger.apply_flag(state.step, unix_time, flag, is_late)
+        for stage in state.stages:
+            stage.optimizer.apply_flag(flag.node_id)
+
+
+def _set_flag(state: RunState, node_id: int, flag: Flag | None) -> None:
+    """Add or remove a flag. It suspends the account's other nodes too, except the trusted ones."""
+    node = state.nodes[node_id]
+    account = state.accounts.open_account(node.account)
+    if flag:
+        state.flags[node_id] = flag
+        account.flag_steps[node_id] = state.recent_flag_steps[node_id] = state.step
+    else:
+        del state.flags[node_id], account.flag_steps[node_id]
+        state.recent_flag_steps.pop(node_id, None)
+    state.penalties.suspend_account(node.account, state.get_suspension_end(node.account))
+
+
+def _answer_appeal(state: RunState, node_id: int, answer: str) -> None:
+    """Close the node's appeal, or replace its earlier answer."""
+    if appeal := state.appeals.get(node_id):
+        state.appeals[node_id] = msgspec.structs.replace(appeal, answer=answer)
+        state.open_appeal_ids.discard(node_id)

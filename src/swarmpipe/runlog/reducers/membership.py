@@ -1,0 +1,89 @@
+"""Applies the entries that decide who belongs to a run: workers, invites, signups and the lab's own nodes."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.entries import InviteRecord
+from swarmpipe.runlog.state import RunState
+
+
+def reduce_workers(state: RunState, entry: entries.Entry) -> None:
+    match entry:
+        case entries.NodesAdmitted():
+            for node in entry.nodes:
+                state.nodes[node.node_id], state.node_ids[node.public_key] = node, node.node_id
+                state.accounts.open_account(node.account).node_ids.append(node.node_id)
+                state.admission_steps[node.node_id] = state.step
+        case entries.NodeRemoved():
+            state.removed_node_ids.add(entry.node_id)
+        case entries.NodesDraining():
+            continued = {n: step for n, step in state.drain_end_steps.items() if n in entry.node_ids}
+            state.drain_end_steps = continued | {n: continued.get(n, entry.until_step) for n in entry.node_ids}
+        case entries.NodesMoved():
+            for node_id, stage_index in entry.stage_indices.items():
+                state.drain_end_steps.pop(node_id, None)
+                state.nodes[node_id] = msgspec.structs.replace(state.nodes[node_id], stage_index=stage_index)
+        case entries.StepSaved():
+            state.drain_end_steps = {n: step for n, step in state.drain_end_steps.items() if step >= entry.step}
+
+
+def reduce_accounts(state: RunState, entry: entries.Entry) -> None:
+    match entry:
+        case entries.InviteCreated():
+            _add_invites(state, [entry.invite])
+        case entries.InvitesImported():
+            _add_invites(state, entry.invites)
+        case entries.InviteChanged():
+            state.nodes[entry.node_id] = msgspec.structs.replace(state.nodes[entry.node_id], invite_id=entry.invite_id)
+        case entries.InviteRevoked():
+            state.revoked_invite_ids.add(entry.invite_id)
+            invite = state.invites.get(entry.invite_id)
+            if invite and (signup := state.signups.get(invite.account)) and signup.invite_id == entry.invite_id:
+                state.revoked_signups.add(invite.account)
+        case entries.SignupRecorded():
+            state.signups[entry.signup.account], state.signup_queue = entry.signup, entry.queue
+            _add_invites(state, [entry.invite] if entry.invite else [])
+            if entry.public_name:
+                state.accounts.set_public_name(entry.signup.account, entry.public_name)
+        case entries.PublicNameChanged():
+            state.accounts.set_public_name(state.accounts.resolve_name(entry.account), entry.name)
+        case entries.LabSettingsChanged():
+            state.lab_settings, signup_settings = entry.settings, entry.settings.signup
+            daily_limit = signup_settings.daily_limit if signup_settings else 0
+            state.signup_queue = state.signup_queue.admit_signups(entry.unix_time, daily_limit)
+
+
+def reduce_lab(state: RunState, entry: entries.Entry) -> None:
+    match entry:
+        case entries.RolesAssigned():
+            state.leader_index, state.supervisor_indices = entry.leader_index, entry.supervisor_indices
+            state.supervisor_hosts = entry.supervisor_hosts
+        case entries.KeyIssued():
+            state.max_key_generation = max(state.max_key_generation, entry.generation)
+        case entries.KeysRetired() if entry.generation > state.key_generations.get(entry.node_id, 0):
+            state.key_generations[entry.node_id], state.kept_keys[entry.node_id] = entry.generation, entry.kept_key
+            state.max_key_generation = max(state.max_key_generation, entry.generation)
+        case entries.RefereeAdded():
+            state.added_referees.append(entry.contact)
+        case entries.RefereeRemoved():
+            state.added_referees = [item for item in state.added_referees if item.node_id != entry.node_id]
+            state.removed_referee_ids.add(entry.node_id)
+        case entries.BackupStarted() | entries.BackupFinished():
+            state.backups.apply_entry(entry, state.step)
+        case entries.RunRestored():
+            state.removed_referee_ids = set()
+            if not entry.is_complete:
+                state.ledger.apply_loss(state.entry_count)
+            state.backups.apply_entry(entry, state.step)
+            state.leader_index, state.supervisor_indices, state.supervisor_hosts, state.added_referees = -1, [], [], []
+            state.revoked_invite_ids.update(state.invites if entry.revokes_invites else ())
+
+
+def _add_invites(state: RunState, invites: Sequence[InviteRecord]) -> None:
+    for invite in invites:
+        state.invites[invite.invite_id] = invite
+        state.revoked_signups.discard(invite.account)
+        account = state.accounts.open_account(invite.account)
+        account.max_node_count = max(account.max_node_count, invite.max_node_count)

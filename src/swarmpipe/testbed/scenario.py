@@ -159,6 +159,7 @@ class CheaterGroup(Table, frozen=True, kw_only=True):
     stage: Index | None = None
     start_s: NonNegative = 0.0
     probability: Fraction = 1.0
+    return_after_s: NonNegative | None = None  # from a dismissal to the start of a process under a new key
 
     def __post_init__(self) -> None:
         if self.strategy not in ("all", *(names := ALL_STRATEGIES)):

@@ -65,7 +65,7 @@ class GroundTruth:
         """The history lacks a worker whose machine is missing, or that was killed before its first event."""
         for node in entry.nodes if isinstance(entry, NodesAdmitted) else ():
             if node.node_id not in self.names:
-                self.add_worker(node.node_id, node.account)
+                self.add_worker(node.node_id, node.account.partition(".")[0])
 
     def is_recorded(self, name: str) -> bool:
         """Return whether the directory has the files of the node's machine."""

@@ -81,6 +81,9 @@ class Machine:
         self._wiped_names: set[str] = set()
         self._held_processes: list[NodeProcess] = []
         self._phase_reached = asyncio.Event()
+        self._returns = asyncio.TaskGroup()  # of dismissed cheaters
+        self._return_counts: Counter[str] = Counter()
+        self._is_stopped = False
         save_conditions(directory, self.conditions)
 
     def open_etcd_members(self) -> ExitStack:
@@ -99,7 +102,8 @@ class Machine:
             return stack.pop_all()
 
     async def follow_processes(self) -> None:
-        await self._forkserver.follow_processes(self._handle_stop, self._handle_exit)
+        async with self._returns:
+            await self._forkserver.follow_processes(self._handle_stop, self._handle_exit)
 
     async def start_node(self, name: str) -> None:
         if name not in self.nodes or name in self.processes or name in self._starting_names:
@@ -112,6 +116,7 @@ class Machine:
         address = manifest.addresses[manifest.machine_index]
         launch = NodeLaunch(
             name=name,
+            account=f"{name}.{self._return_counts[name]}" if self._return_counts[name] else name,
             cores=self._cores.assign_cores(node),
             listen_host=get_listen_host(address),
             listen_port=manifest.first_worker_port and manifest.first_worker_port + self._port_offsets.get(name, 0),
@@ -149,6 +154,7 @@ class Machine:
 
     def stop_workers(self) -> None:
         """End the run's workers. The history does not count this as a failure."""
+        self._is_stopped = True
         for process in self._find_processes(name for name, node in self.nodes.items() if node.role == "worker"):
             process.is_killed = True
             process.send_signal(signal.SIGKILL)
@@ -268,3 +274,13 @@ class Machine:
             if self.conditions.origin_time is None and not (is_rejected and self.nodes[name].cheat):
                 raise UserError(message)
             self.print_notice(message)
+        if is_rejected and (cheat := self.nodes[name].cheat) and cheat.return_after_s is not None:
+            self._returns.create_task(self._restart_with_new_key(name, cheat.return_after_s))
+
+    async def _restart_with_new_key(self, name: str, delay_s: float) -> None:
+        """A flag suspends the account, so the cheater also takes a new one."""
+        await asyncio.sleep(delay_s)
+        if not (self._is_stopped or name in self.processes or name in self._starting_names):
+            self.wipe_disks([name])
+            self._return_counts[name] += 1
+            await self.start_node(name)

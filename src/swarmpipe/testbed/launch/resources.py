@@ -33,6 +33,7 @@ class ResourceMonitor:
             "worker": {key: round(statistics.fmean(w[key] for w in workers if key in w), 3) for key in sorted(keys)},
             "lab": self._sample_processes(lab_pids),
             "cpu_pressure": read_cpu_pressure(),
+            "machine": read_machine_counters(),
         }
 
     def _sample_processes(self, pids: dict[str, int]) -> dict[str, dict[str, float]]:
@@ -67,6 +68,15 @@ def measure_disk_use(directory: Path) -> int:
             with contextlib.suppress(FileNotFoundError):
                 byte_count += Path(parent, file_name).stat().st_size
     return byte_count
+
+
+def read_machine_counters() -> dict[str, float]:
+    """Return the machine's CPU seconds by state, and the bytes of its busiest interface but loopback, since boot."""
+    interfaces = [counters for name, counters in psutil.net_io_counters(pernic=True).items() if name != "lo"]
+    return psutil.cpu_times()._asdict() | {
+        "sent_bytes": max((counters.bytes_sent for counters in interfaces), default=0),
+        "received_bytes": max((counters.bytes_recv for counters in interfaces), default=0),
+    }
 
 
 def read_cpu_pressure() -> float | None:

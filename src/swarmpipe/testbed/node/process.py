@@ -24,6 +24,7 @@ from swarmpipe.testbed.history import get_true_time
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL, load_conditions
 from swarmpipe.testbed.node.injection import Injector
+from swarmpipe.testbed.node.meters import install_meters
 from swarmpipe.testbed.node.processes import NodeLaunch
 from swarmpipe.testbed.node.run_view_service import RunViewService
 from swarmpipe.testbed.plan import Plan
@@ -53,7 +54,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
 
     reload_conditions()
     loop.add_signal_handler(RELOAD_SIGNAL, reload_conditions)
-    with injector.install_hooks():
+    with injector.install_hooks(), install_meters(link):
         process: Coordinator | SupervisorHost | Referee | Worker
         if node.role == "coordinator":
             process = Coordinator(
@@ -93,7 +94,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 listen_host=launch.listen_host,
                 listen_port=launch.listen_port,
                 advertised_host=launch.advertised_host,
-                account=node.name,
+                account=launch.account,
                 host_id=node.host_id,
                 stage_index=node.stage_index,
                 thread_count=plan.scenario.swarm.thread_count,

@@ -26,6 +26,7 @@ ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THR
 
 class NodeLaunch(msgspec.Struct, frozen=True, kw_only=True):
     name: str
+    account: str  # the name, or "name.N" after the Nth return of a dismissed cheater
     cores: list[int]
     listen_host: str
     listen_port: int

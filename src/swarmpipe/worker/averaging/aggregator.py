@@ -87,6 +87,7 @@ class Aggregator:
             await context.evidence.sync_bundles()  # No crash excuses the evidence of a reported tile.
             statements = [signed for signed, key in self._statements if not key or context.evidence.is_synced(key)]
             context.session.send(TilesAggregated(plan.round_id, statements))
+            context.events.emit_verbose("tiles_aggregated", step=plan.step)
             unproven, self._unproven = self._unproven, []
             if unproven:
                 with contextlib.suppress(TimeoutError):

@@ -66,6 +66,7 @@ class Contributor:
         contacts = random.sample(list(assignments), len(assignments))
         contacts.sort(key=lambda contact: sum(tile.size for tile in assignments[contact]) <= max_load)
         await asyncio.gather(*map(contribute_to, contacts))
+        self._context.events.emit_verbose("contribution_sent", step=self._plan.step)
 
     def release_messages(self) -> None:
         self.messages = {}

@@ -2,6 +2,9 @@
 
 import time
 
+from swarmpipe.checker.credit import CreditRules
+from swarmpipe.checker.findings import Findings
+from swarmpipe.checker.real_run import check_ledger
 from swarmpipe.config.defaults import create_config
 from swarmpipe.protocol.audit_messages import Forfeit
 from swarmpipe.protocol.blobs import hash_bytes
@@ -10,9 +13,6 @@ from swarmpipe.protocol.signing import Signer
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import advance_state, iterate_entries
 from swarmpipe.storage.archive import Archive
-from swarmpipe.testbed.checker.check import check_ledger
-from swarmpipe.testbed.checker.credit import CreditRules
-from swarmpipe.testbed.checker.findings import Findings
 
 START_TIME = 1_768_464_000  # 2026-01-15T08:00Z
 BATCHES_PER_EPOCH = 10

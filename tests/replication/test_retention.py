@@ -8,6 +8,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from swarmpipe.checker.findings import Findings
+from swarmpipe.checker.release_rules import ReleaseRules
 from swarmpipe.coordinator.leader.release import ObjectReleaser, propose_release, take_inventory
 from swarmpipe.replication import retention
 from swarmpipe.replication.retention import is_step_retained, list_contestable_flags, select_segments
@@ -16,8 +18,6 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.store.blobs import put_file
-from swarmpipe.testbed.checker.findings import Findings
-from swarmpipe.testbed.checker.release_rules import ReleaseRules
 from swarmpipe.verification.evidence_keys import get_accusations_prefix, get_evidence_name, put_verdict
 from tests.ledger.run_log import RunLog, close_check, get_check_id, open_check
 from tests.store.memory import MemoryStore

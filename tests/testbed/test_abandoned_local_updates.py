@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.config.defaults import create_config
 from swarmpipe.runlog.entries import NodeWork
-from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.checker.local_weights import LocalWeightRules
 from swarmpipe.testbed.report.saved_work import SavedWork, _count_hops
 

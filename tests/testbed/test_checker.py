@@ -7,13 +7,13 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.checker.findings import MAX_FINDINGS_PER_PROMISE, Promise
 from swarmpipe.cli.main import main
 from swarmpipe.ledger.escrow import Escrow
 from swarmpipe.reports.hops import iterate_hops
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.credit import Ledger
 from swarmpipe.testbed.checker import check
-from swarmpipe.testbed.checker.findings import MAX_FINDINGS_PER_PROMISE, Promise
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
 from swarmpipe.testbed.results.bundle import is_sampled
 from tests.ledger.run_log import complete_check

@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.checker.findings import Promise, Rule
 from swarmpipe.cli.main import main
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.reports.hops import iterate_hops
 from swarmpipe.runlog import entries
 from swarmpipe.testbed.checker import check
-from swarmpipe.testbed.checker.findings import Promise, Rule
 from tests.ledger.run_log import complete_check
 from tests.testbed.synthetic_run import STEP_INTERVAL_S, SyntheticRun
 

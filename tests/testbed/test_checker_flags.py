@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.checker.findings import Findings
+from swarmpipe.checker.flag_rules import FlagRules
 from swarmpipe.runlog import entries
-from swarmpipe.testbed.checker.findings import Findings
-from swarmpipe.testbed.checker.flag_rules import FlagRules
 from tests.testbed.test_checker_boundary import check_lab, create_run, examine
 
 FIRST, SECOND = entries.Flag(100, "forward", b""), entries.Flag(101, "forward", b"")

@@ -6,11 +6,12 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.checker import credit, log_rules, real_run
+from swarmpipe.checker.real_run import examine_log
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.reports.statements import compute_node_rows
 from swarmpipe.runlog import entries
-from swarmpipe.testbed.checker import check, credit, log_rules, real_run
-from swarmpipe.testbed.checker.real_run import examine_log
+from swarmpipe.testbed.checker import check
 from tests.testbed.synthetic_run import SyntheticRun
 
 RESUMED_KEY = "entries since the previous check"

@@ -2,12 +2,12 @@
 
 import contextlib
 
+from swarmpipe.checker.findings import Findings
+from swarmpipe.checker.mapping_rules import MappingRules
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.testbed.checker.findings import Findings
-from swarmpipe.testbed.checker.mapping_rules import MappingRules
 from swarmpipe.testbed.scenario import Scenario, SwarmTable
 from swarmpipe.testbed.simulation.log import ModelLogClient
 from swarmpipe.testbed.simulation.network import Partition

@@ -1,6 +1,6 @@
 import pytest
 
-from swarmpipe.testbed.checker.findings import Findings
+from swarmpipe.checker.findings import Findings
 from swarmpipe.testbed.simulation.outcomes import Outcome, check_damage, create_control
 from swarmpipe.testbed.simulation.run import Simulation
 from tests.testbed.trust_cases import start_case

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from swarmpipe.cli.arguments import Subparsers, add_command, add_run_arguments, get_run_location
 
 if TYPE_CHECKING:
-    from swarmpipe.testbed.checker.findings import Findings
+    from swarmpipe.checker.findings import Findings
 
 UNVERIFIED_EXIT_STATUS = 3
 
@@ -22,7 +22,7 @@ def add_commands(subparsers: Subparsers) -> None:
 
 
 def run_check(arguments: argparse.Namespace) -> int:
-    from swarmpipe.testbed.checker.findings import Promise, Rule
+    from swarmpipe.checker.findings import Promise, Rule
 
     findings = _examine_location(arguments)
     print("Examined " + ", ".join(f"{count:,} {name}" for name, count in findings.coverage.items()) + ".")
@@ -41,11 +41,11 @@ def run_check(arguments: argparse.Namespace) -> int:
 def _examine_location(arguments: argparse.Namespace) -> "Findings":
     import dataclasses
 
+    from swarmpipe.checker.findings import Promise
+    from swarmpipe.checker.real_run import examine_log
+    from swarmpipe.checker.settlement import examine_settlement
     from swarmpipe.testbed import layout
     from swarmpipe.testbed.checker.check import examine_run
-    from swarmpipe.testbed.checker.findings import Promise
-    from swarmpipe.testbed.checker.real_run import examine_log
-    from swarmpipe.testbed.checker.settlement import examine_settlement
 
     directory = Path(arguments.location)
     if (directory / layout.MANIFEST_FILE_NAME).exists():

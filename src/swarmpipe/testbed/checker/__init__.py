@@ -1,1 +1,1 @@
-"""Verifies the five promises from a run's records, without the decision code of the coordinator or the ledger."""
+"""The checker's rules that need the testbed's ground truth: who cheated, and what each node did and stored."""

@@ -4,11 +4,11 @@ import bisect
 from collections import Counter
 from collections.abc import Sequence
 
+from swarmpipe.checker.findings import Findings, Rule
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.testbed.checker.check_results import CheckTracker
-from swarmpipe.testbed.checker.findings import Findings, Rule
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import GroundTruth
 

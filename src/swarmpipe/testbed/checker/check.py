@@ -6,8 +6,13 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
-from swarmpipe.reports.hops import iterate_hops
-from swarmpipe.reports.statements import WHOLE_RUN, compute_node_rows
+from swarmpipe.checker.archives import find_longest_archive, iterate_log, require_creation
+from swarmpipe.checker.credit import CreditRules
+from swarmpipe.checker.findings import Findings, merge_findings
+from swarmpipe.checker.flag_rules import FlagRules
+from swarmpipe.checker.lab_failures import check_lab_failures
+from swarmpipe.checker.log_rules import LogRules
+from swarmpipe.checker.real_run import check_ledger
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
 from swarmpipe.runtime.errors import UserError
@@ -15,17 +20,11 @@ from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
 from swarmpipe.runtime.machine import count_usable_cpus
 from swarmpipe.storage.archive import Archive
-from swarmpipe.testbed.checker.archives import find_longest_archive, iterate_log, require_creation
 from swarmpipe.testbed.checker.boundary_rules import BoundaryRules
-from swarmpipe.testbed.checker.credit import CreditRules
 from swarmpipe.testbed.checker.disks import DiskRules
 from swarmpipe.testbed.checker.event_rules import EventRules
-from swarmpipe.testbed.checker.findings import Findings, Promise, merge_findings
-from swarmpipe.testbed.checker.flag_rules import FlagRules
 from swarmpipe.testbed.checker.hop_rules import HopRules
-from swarmpipe.testbed.checker.lab_failures import check_lab_failures
 from swarmpipe.testbed.checker.local_weights import LocalWeightRules
-from swarmpipe.testbed.checker.log_rules import LogRules
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.outcome_rules import OutcomeRules
 from swarmpipe.testbed.checker.progress import ProgressRules
@@ -61,16 +60,6 @@ def start_examination(directory: Path) -> Iterator[Callable[[], Findings]]:
     tasks[1:1] = [functools.partial(_examine_hops, directory, index, shard_count) for index in range(shard_count)]
     with suspend_garbage_collection(), map_in_parallel(operator.call, tasks, 1 if is_large else len(tasks)) as results:
         yield functools.partial(merge_findings, results)
-
-
-def check_ledger(credit: CreditRules, archive: Archive, findings: Findings) -> None:
-    try:
-        if credit.has_all_updates:
-            credit.check_export(iterate_hops(archive), compute_node_rows(archive, WHOLE_RUN))
-        else:
-            credit.check_totals(compute_node_rows(archive, WHOLE_RUN))
-    except (UserError, LookupError, ValueError) as error:  # the production code cannot replay a damaged log
-        findings.add_violation(Promise.CREDIT_AND_EXCLUSION, f"the ledger cannot be exported: {error!r}")
 
 
 def _examine_steps(directory: Path) -> Findings:

@@ -8,6 +8,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from swarmpipe.checker.findings import Findings, Promise
+from swarmpipe.checker.log_rules import REQUIRED_HOST_COUNT
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.optimization.published import apply_published_tile
@@ -19,8 +21,6 @@ from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.storage.blob_directory import BlobDirectory
-from swarmpipe.testbed.checker.findings import Findings, Promise
-from swarmpipe.testbed.checker.log_rules import REQUIRED_HOST_COUNT
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import DISK_FILE_NAME, get_node_directory
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT

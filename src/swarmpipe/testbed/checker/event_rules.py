@@ -2,11 +2,11 @@
 
 from collections.abc import Sequence
 
+from swarmpipe.checker.findings import Findings, Promise
+from swarmpipe.checker.log_rules import LogRules
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import NodeWork, SavedUpdate, StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Promise
-from swarmpipe.testbed.checker.log_rules import LogRules
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
 from swarmpipe.verification.round_rules import get_repetition_id

@@ -4,14 +4,14 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
+from swarmpipe.checker.events import iterate_events
+from swarmpipe.checker.findings import Findings, Promise
+from swarmpipe.checker.log_position import LogPosition
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
-from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.checker.lineage import BatchTrace, Pass
-from swarmpipe.testbed.checker.log_position import LogPosition
-from swarmpipe.testbed.checker.observations import iterate_events
 from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.results.bundle import get_sampling_period

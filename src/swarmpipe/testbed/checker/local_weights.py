@@ -3,11 +3,11 @@
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from swarmpipe.checker.events import Event
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog.entries import StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Promise
-from swarmpipe.testbed.checker.observations import Event
 
 
 class Resolution(NamedTuple):

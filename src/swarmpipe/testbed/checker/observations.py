@@ -1,6 +1,5 @@
 """A compact index of the nodes' events, which are read line by line."""
 
-import contextlib
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -8,50 +7,15 @@ from pathlib import Path
 
 import msgspec
 
+from swarmpipe.checker.events import Event, iterate_events
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.checker.truth import GroundTruth
-from swarmpipe.testbed.forgeries import ForgedValue, Forgery
+from swarmpipe.testbed.forgeries import Forgery
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.results.bundle import SAMPLING_KEYS, get_sampling_period
 
 LOCAL_WEIGHT_EVENTS = ("started", "synced", "update_lodged", "updates_dropped")
-
-
-class Event(msgspec.Struct, gc=False):
-    """The fields that the checker reads, of any event."""
-
-    event: str
-    time: float
-    node_id: int
-    step: int = -1
-    stage_index: int = -1
-    batch_id: int = -1
-    weights_step: int = -1
-    lease_step: int = -1
-    path: str = ""
-    sequence: int = -1
-    update_id: str = ""
-    version: int = -1
-    batch_ids: list[int] = []
-    dependencies: str = ""
-    round_id: str = ""
-    update_ids: list[str] = []
-    weights_root: str = ""
-    sequences: list[int] = []
-    coordinator_id: int = 0
-    subject_id: int = 0
-    verifier_id: int = 0
-    member_id: int = 0
-    flagged_id: int = 0
-    check_id: str = ""
-    task: str = ""
-    outcome: str = ""
-    value: ForgedValue | None = None
-    saved_step: int = -1
-    is_gross: bool = False
-    is_equivocated: bool = False
-    is_observable: bool = False
 
 
 class Observations:
@@ -127,14 +91,3 @@ class Observations:
             elif event.event == "step_saved":
                 self.apply_times.setdefault((event.node_id, event.step), event.time)
                 self.save_times[event.step] = min(event.time, self.save_times.get(event.step, math.inf))
-
-
-def iterate_events(path: Path) -> Iterator[Event]:
-    """Yield a node's events, except lines that a crash truncated. A node that never started has no file."""
-    decoder = msgspec.json.Decoder(Event)
-    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-        for line in file:
-            try:
-                yield decoder.decode(line)
-            except msgspec.DecodeError:
-                continue

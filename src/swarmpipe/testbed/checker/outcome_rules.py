@@ -3,12 +3,12 @@
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
+from swarmpipe.checker.findings import Findings, Rule
 from swarmpipe.config.run import RunConfig
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.testbed.checker.check_results import CheckTracker
-from swarmpipe.testbed.checker.findings import Findings, Rule
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.forgeries import Forgery, ForgeryTracker, SavedForgery, count_hops

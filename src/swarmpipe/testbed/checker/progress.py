@@ -6,10 +6,10 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
+from swarmpipe.checker.findings import Findings
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.testbed.checker.check_results import CheckTracker
-from swarmpipe.testbed.checker.findings import Findings
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import get_log_path

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from swarmpipe.checker.archives import READ_LIMIT
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import StepSaved
@@ -9,8 +11,6 @@ from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.directory import OBJECTS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 from swarmpipe.store.objects import extract_data
-from swarmpipe.testbed.checker.archives import READ_LIMIT
-from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import get_node_directory
 

@@ -4,9 +4,9 @@ import math
 from collections import Counter
 from collections.abc import Collection, Sequence
 
+from swarmpipe.checker.findings import Promise, Rule
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import AuditOutcomes, Penalty, StageRecord
-from swarmpipe.testbed.checker.findings import Promise, Rule
 from swarmpipe.testbed.simulation.oracle import Oracle
 from swarmpipe.testbed.simulation.world import NodeMachine, World
 

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
@@ -17,7 +18,6 @@ from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
 from swarmpipe.store.blobs import get_part_key
 from swarmpipe.store.directory import OBJECTS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 from swarmpipe.store.objects import extract_data
-from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
 from swarmpipe.testbed.simulation.world import World
 

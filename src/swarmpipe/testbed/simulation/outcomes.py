@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from swarmpipe.checker.events import iterate_events
+from swarmpipe.checker.findings import Findings, Rule
 from swarmpipe.runlog import entries
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
-from swarmpipe.testbed.checker.findings import Findings, Rule
-from swarmpipe.testbed.checker.observations import iterate_events
 from swarmpipe.testbed.simulation.oracle import Oracle
 from swarmpipe.testbed.simulation.settings import SimulationSettings
 from swarmpipe.testbed.simulation.world import NodeMachine, World

@@ -9,12 +9,12 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from swarmpipe.checker.findings import Findings
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runlog.entries import FinishRequested
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed import history
 from swarmpipe.testbed.checker.check import examine_run
-from swarmpipe.testbed.checker.findings import Findings
 from swarmpipe.testbed.simulation.boundary import BoundaryOracle
 from swarmpipe.testbed.simulation.cpu_limit import enforce_cpu_limit
 from swarmpipe.testbed.simulation.environment import replace_environment

@@ -2,9 +2,9 @@
 
 from collections.abc import Sequence
 
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Promise
 
 
 class LifecycleRules:

@@ -2,10 +2,10 @@
 
 from collections.abc import Collection
 
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.config.changes import PASS_KEYS, apply_changes
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runlog import entries
-from swarmpipe.testbed.checker.findings import Findings, Promise
 
 
 class LogPosition:

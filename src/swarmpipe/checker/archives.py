@@ -5,11 +5,11 @@ from itertools import count, islice
 
 import msgspec
 
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import Entry, RunCreated, StageRecord, StepSaved
 from swarmpipe.runtime.errors import ProtocolError, UserError
 from swarmpipe.storage.archive import Archive
-from swarmpipe.testbed.checker.findings import Findings, Promise
 
 READ_LIMIT = 256
 

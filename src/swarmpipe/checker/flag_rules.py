@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 
+from swarmpipe.checker.findings import Findings, Promise, Rule
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import Flag, StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
 
 LogItem = tuple[entries.Entry, Sequence[StageRecord]]
 

@@ -11,6 +11,9 @@ from typing import Literal
 
 import msgspec
 
+from swarmpipe.checker.findings import Findings, Promise
+from swarmpipe.checker.log_position import LogPosition
+from swarmpipe.checker.payout_rules import PayoutRules
 from swarmpipe.config.run import RunConfig
 from swarmpipe.ledger.prices import PRICE_SCALE
 from swarmpipe.model.layout import create_layout, get_block_indices
@@ -20,9 +23,6 @@ from swarmpipe.reports.statements import NodeRow
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.testbed.checker.findings import Findings, Promise
-from swarmpipe.testbed.checker.log_position import LogPosition
-from swarmpipe.testbed.checker.payout_rules import PayoutRules
 
 PAID_SHARE = 0.5
 FULL_PRICE_RATIO = 0.9  # Of the median share among the paid contributions.

@@ -4,15 +4,15 @@ import ipaddress
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
+from swarmpipe.checker.findings import Findings, Promise, Rule
+from swarmpipe.checker.lifecycle_rules import LifecycleRules
+from swarmpipe.checker.log_position import LogPosition
+from swarmpipe.checker.mapping_rules import MappingRules
+from swarmpipe.checker.optimizer_rules import OptimizerRules
+from swarmpipe.checker.release_rules import ReleaseRules
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
-from swarmpipe.testbed.checker.lifecycle_rules import LifecycleRules
-from swarmpipe.testbed.checker.log_position import LogPosition
-from swarmpipe.testbed.checker.mapping_rules import MappingRules
-from swarmpipe.testbed.checker.optimizer_rules import OptimizerRules
-from swarmpipe.testbed.checker.release_rules import ReleaseRules
 
 REQUIRED_HOST_COUNT = 3
 IPV6_PREFIX_LENGTH = 64

@@ -3,18 +3,20 @@
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, closing
 
+from swarmpipe.checker.archives import iterate_log, require_creation
+from swarmpipe.checker.credit import CreditRules
+from swarmpipe.checker.findings import Findings, Promise
+from swarmpipe.checker.flag_rules import FlagRules
+from swarmpipe.checker.lab_failures import check_lab_failures
+from swarmpipe.checker.log_rules import LogRules, get_network
+from swarmpipe.checker.resumption import load_examination, save_examination
 from swarmpipe.operations.runs import RunLocation
+from swarmpipe.reports.hops import iterate_hops
+from swarmpipe.reports.statements import WHOLE_RUN, compute_node_rows
 from swarmpipe.runlog import entries
+from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.garbage_collection import suspend_garbage_collection
 from swarmpipe.storage.archive import Archive
-from swarmpipe.testbed.checker.archives import iterate_log, require_creation
-from swarmpipe.testbed.checker.check import check_ledger
-from swarmpipe.testbed.checker.credit import CreditRules
-from swarmpipe.testbed.checker.findings import Findings
-from swarmpipe.testbed.checker.flag_rules import FlagRules
-from swarmpipe.testbed.checker.lab_failures import check_lab_failures
-from swarmpipe.testbed.checker.log_rules import LogRules, get_network
-from swarmpipe.testbed.checker.resumption import load_examination, save_examination
 
 
 class LogExamination:
@@ -56,6 +58,16 @@ def examine_log(location: RunLocation, resumes: bool = True) -> Findings:
         del examination, log  # The production ledger needs their memory.
         check_ledger(credit, archives[location.name], findings)
     return findings
+
+
+def check_ledger(credit: CreditRules, archive: Archive, findings: Findings) -> None:
+    try:
+        if credit.has_all_updates:
+            credit.check_export(iterate_hops(archive), compute_node_rows(archive, WHOLE_RUN))
+        else:
+            credit.check_totals(compute_node_rows(archive, WHOLE_RUN))
+    except (UserError, LookupError, ValueError) as error:  # the production code cannot replay a damaged log
+        findings.add_violation(Promise.CREDIT_AND_EXCLUSION, f"the ledger cannot be exported: {error!r}")
 
 
 def _read_new_entries(archives: Mapping[str, Archive], primary_name: str, resumes: bool) -> LogExamination:

@@ -1,10 +1,10 @@
 """A batch id stands for the same tokens at its supervisor as in the log."""
 
+from swarmpipe.checker.findings import Findings, Promise
+from swarmpipe.checker.flag_rules import LateFlags
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
 from swarmpipe.data.mixture import get_dataset_index
 from swarmpipe.runlog import entries
-from swarmpipe.testbed.checker.findings import Findings, Promise
-from swarmpipe.testbed.checker.flag_rules import LateFlags
 
 
 class MappingRules:

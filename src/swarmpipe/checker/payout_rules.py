@@ -5,11 +5,11 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.ledger.payouts import Payout, PayoutRow
 from swarmpipe.protocol.account_names import canonicalize_account_name
 from swarmpipe.reports.statements import NodeRow
 from swarmpipe.runlog import entries
-from swarmpipe.testbed.checker.findings import Findings, Promise
 
 
 class PayoutRules:

@@ -1,9 +1,9 @@
 """ObjectsReleased never takes what the latest step, a rollback, an appeal or a running backup needs."""
 
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.backups import PIN_STEPS
-from swarmpipe.testbed.checker.findings import Findings, Promise
 
 
 class ReleaseRules:

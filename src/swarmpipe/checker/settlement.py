@@ -5,6 +5,7 @@ from collections import Counter
 from contextlib import closing
 from pathlib import Path
 
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.operations.saved_steps import SavedStep, download_evidence, read_store
 from swarmpipe.replication.retention import list_contestable_flags
@@ -17,7 +18,6 @@ from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import Store
 from swarmpipe.store.locations import count_complete_directories
 from swarmpipe.store.majority import MajorityStore
-from swarmpipe.testbed.checker.findings import Findings, Promise
 from swarmpipe.verification.evidence import replay_evidence
 from swarmpipe.verification.evidence_format import EarlierEvidenceError
 from swarmpipe.verification.evidence_keys import VERDICTS_PREFIX

@@ -3,8 +3,8 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
+from swarmpipe.checker.findings import Findings, Promise, Rule
 from swarmpipe.runlog.entries import Entry, FlagOverturned, NodesFlagged, StageRecord
-from swarmpipe.testbed.checker.findings import Findings, Promise, Rule
 
 
 class NodeMasks:

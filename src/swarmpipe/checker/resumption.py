@@ -11,11 +11,11 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from swarmpipe.checker.archives import READ_LIMIT
 from swarmpipe.protocol.blobs import DIGEST_SIZE
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import StepSaved
 from swarmpipe.storage.archive import Archive
-from swarmpipe.testbed.checker.archives import READ_LIMIT
 
 COUNT_SIZE = 8
 IDENTIFYING_ENTRY_COUNT = 8  # These include an invite, so they differ between runs.

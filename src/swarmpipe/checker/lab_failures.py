@@ -5,10 +5,10 @@ from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
+from swarmpipe.checker.events import Event, iterate_events
+from swarmpipe.checker.findings import Findings, Rule
+from swarmpipe.checker.log_rules import LogRules
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
-from swarmpipe.testbed.checker.findings import Findings, Rule
-from swarmpipe.testbed.checker.log_rules import LogRules
-from swarmpipe.testbed.checker.observations import Event, iterate_events
 
 
 def check_lab_failures(directories: Iterable[Path], log: LogRules, findings: Findings) -> None:

@@ -80,7 +80,7 @@ verified, optimizer state that a calm run loses, credit that expires after a cra
 In a merged multi-machine directory the log and the ledger are checked in full, worker events are a sample, and each
 machine has rebuilt its own disks. `tests/testbed/test_checker*.py` plant each violation and expect it to be found.
 `scenarios/stress/` and `benchmarks/random_scenario.py` have runs with a fault about every 20 s.
-`python benchmarks/cross_check.py RUN` checks such a run a second time, from its raw files.
+`python -m benchmarks.independent_check.verify RUN` checks such a run a second time, from its raw files.
 
 The [simulator](../docs/reference/simulation.md) applies the same checks to seeded runs with faults and mutated messages.
 

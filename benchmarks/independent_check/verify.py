@@ -1,185 +1,98 @@
-"""Checks the records that machine.py wrote on all machines. It imports nothing of swarmpipe.
+"""Judges the five promises for a stopped run, without any code of swarmpipe but its command `ledger export`.
 
-python -m benchmarks.independent_check.verify NEW_DIRECTORY OUTPUT_DIRECTORY...
+python -m benchmarks.independent_check.verify RUN_DIRECTORY
+python -m benchmarks.independent_check.verify MERGED_DIRECTORY SUMMARY...
 
-Prints a timeline and the violations, and exits with 1 if there is one.
+RUN_DIRECTORY is the output of `swarmpipe local` or of lab.py. For several machines, summarize.py writes each SUMMARY,
+and MERGED_DIRECTORY, from `swarmpipe merge`, supplies only the log. Exits with 1 if there is a violation.
 """
 
+import argparse
 import csv
-import gzip
+import gc
 import json
-import re
+import subprocess
 import sys
-import tarfile
-from collections import Counter, defaultdict
-from itertools import pairwise
+from contextlib import ExitStack, closing
 from pathlib import Path
 
-from benchmarks.cross_check import CrossCheck
-from benchmarks.independent_check.schedules import DAY_S, OPERATOR
+from benchmarks.independent_check.client_rules import ClientRules
+from benchmarks.independent_check.formats import open_archive, read_entries
+from benchmarks.independent_check.ledger_rules import LedgerRules
+from benchmarks.independent_check.log_rules import LogRules
+from benchmarks.independent_check.observations import Findings, Observations
+from benchmarks.independent_check.storage_rules import StorageRules
+from benchmarks.independent_check.summarize import MachineSummary
 
-MIN_REPORTED_GAP_S = 8
-RESTART_SPREAD_S = 3  # between the machines, after a power loss
-POLL_PREFIXES = ("status", "export", "invite")
-FREQUENT_ENTRY_TYPES = (
-    "RunCreated",
-    "BatchesLeased",
-    "HeldoutMeasured",
-    "AuditsRecorded",
-    "NodesAdmitted",
-    "InviteCreated",
-    "NodesDraining",
-)
+CREDIT_COLUMNS = ("final", "pending", "void", "forged final", "forged pending", "forged void")
 
 
-class RecordCheck(CrossCheck):
-    def __init__(self, directory):
-        super().__init__(directory)
-        self.origin_time = min(event["time"] for event in self.events["machine_started"])
-        self.commands = sorted(self.events["command"], key=lambda event: event["time"])
-        self.subtract_clock_offsets()
+def export_ledger(directory, *options):
+    """Yield the lines of the export."""
+    command = [sys.executable, "-m", "swarmpipe", "ledger", "export", directory, *options]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, encoding="utf-8-sig") as process:
+        yield from process.stdout
+    if process.returncode:
+        raise subprocess.CalledProcessError(process.returncode, command)
 
-    def subtract_clock_offsets(self):
-        """Clocks drift by tens of milliseconds. A host's offset is at most its least delay in applying a step."""
-        delays = defaultdict(list)
-        for event in self.events["step_applied"]:
-            delays[self.machines[event["node_id"]]["host_id"]].append(event["time"] - self.save_times[event["step"]])
-        offsets = {host_id: min(values) for host_id, values in delays.items()}
-        for node_id, root in self.stored_times:
-            self.stored_times[node_id, root] -= offsets[self.machines[node_id]["host_id"]]
 
-    def correct_times(self):
-        """The schedules shift clocks only by whole days."""
-        true_time = self.events["machine_started"][0]["time"]
-        for events in self.events.values():
-            for event in events:
-                event["time"] -= round((event["time"] - true_time) / DAY_S) * DAY_S
+class RunCheck:
+    """Reading and judging are separate, so that a test can plant a violation between them."""
 
-    def list_replies(self, suffix):
-        return [event for event in self.commands if event["command"].endswith(suffix) and not event["exit_status"]]
+    def __init__(self, directory, summaries=()):
+        self.observations = Observations(summaries or [MachineSummary(directory).encode_summary()])
+        paths = sorted(directory.glob("lab/*/archive.sqlite"))
+        self.archives = {path.parent.name: read_entries(path) for path in paths}
+        self.records = {}
+        with ExitStack() as stack:
+            for path in paths:
+                connection = stack.enter_context(closing(open_archive(path)))
+                self.records.update(connection.execute("SELECT digest, data FROM blobs"))
+        self.hop_rows = csv.reader(export_ledger(directory, "--hops"))
+        self.balances = map(json.loads, export_ledger(directory, "--format", "jsonl"))
 
-    def read_ledger_rows(self):
-        return csv.DictReader(self.list_replies("--hops")[-1]["stdout"].splitlines())
+    def judge_run(self):
+        observations, findings = self.observations, Findings()
+        entries = max(self.archives.values(), key=len)
+        for name, other in self.archives.items():
+            findings.require(entries[: len(other)] == other, "promise 5: two archives differ", name)
+        self.log = log = LogRules(observations, findings, self.records.__getitem__)
+        log.check_entries(entries)
+        StorageRules(observations, findings, log).check_run(entries)
+        self.ledger, balances = LedgerRules(observations, findings, log), list(self.balances)
+        self.ledger.check_hops(iter(self.hop_rows))
+        self.ledger.check_balances(balances)
+        ClientRules(observations, findings, log).check_commands(balances)
+        findings.counts["nodes without a summary"] = sum(not observations.get_plan(key) for key in observations.names)
+        return findings
 
-    def check_polled_ledgers(self):
-        """An export that starts after another has returned must not show less final credit, on any coordinator."""
-        exports = []
-        for event in self.list_replies("--format jsonl"):
-            rows = map(json.loads, event["stdout"].splitlines())
-            credit = Counter({row["node_id"]: row["final"] for row in rows})
-            is_current = all(earlier <= credit for end_time, earlier in exports if end_time < event["start_time"])
-            self.require(is_current, f"promise 4: final credit fell at {event['time'] - self.origin_time:.0f} s")
-            exports.append((event["time"], credit))
-        self.counts["polled ledgers"] = len(exports)
-
-    def check_balances(self):
-        """After the end of a run, each node's last polled balance is the sum of its hops, rounded down."""
-        credit = Counter()
-        for row in self.read_ledger_rows():
-            credit[int(row["node_id"])] += float(row["credit"]) * (row["state"] == "final")
-        rows = [json.loads(line) for line in self.list_replies("--format jsonl")[-1]["stdout"].splitlines()]
-        for row in rows if not any(row["pending"] for row in rows) else ():
-            self.require(abs(credit[row["node_id"]] - row["final_hops"]) < 1, f"promise 4: no hops sum to {row}")
-            self.require(row["compensation"] <= row["unverified"], f"the compensation exceeds the loss in {row}")
-            self.counts["summed balances"] += 1
-
-    def check_polled_steps(self):
-        statuses = []
-        for event in self.list_replies("--json"):
-            status = json.loads(event["stdout"])
-            self.require(status["step"] <= self.step, f"promise 1: the log lost the reported step {status['step']}")
-            earlier_step = max((step for end_time, step in statuses if end_time < event["start_time"]), default=-1)
-            self.counts["outdated statuses marked as current"] += status["is_current"] and status["step"] < earlier_step
-            statuses.append((event["time"], status["step"]))
-        digests = {}
-        for event in self.events["exported"]:
-            step = int(re.search(r"step ([\d,]+)", event["stdout"])[1].replace(",", ""))
-            self.require(digests.setdefault(step, event["digest"]) == event["digest"], f"promise 5: exports of {step=}")
-        self.counts.update({"polled statuses": len(statuses), "exported models": len(self.events["exported"])})
-
-    def check_copies(self):
-        """Count the files that a total power loss left of the latest step. Only such a loss restarts the operator."""
-        starts = self.events["machine_started"]
-        for restart_time in [event["time"] for event in starts if event["machine"] in OPERATOR][1:]:
-            listings = [event["files"] for event in starts if abs(event["time"] - restart_time) < RESTART_SPREAD_S]
-            step = max(step for step, save_time in self.save_times.items() if save_time < restart_time)
-            (entry,) = (entry for entry in self.entries if entry["type"] == "StepSaved" and entry["step"] == step)
-            for record in map(self.read_record, entry["record_digests"]):
-                pattern = re.compile(rf"/({record.update_root.hex()}|{record.weights_root.hex()})\.blob [1-9]")
-                host_count = sum(any(map(pattern.search, files)) for files in listings)
-                self.require(host_count >= 3, f"promise 1: {step=} of stage {record.stage} has {host_count=}")
-                self.counts[f"stages on {host_count} hosts after a power loss"] += 1
-
-    def check_commands(self):
-        rollbacks = [event for event in self.commands if event["command"].startswith("admin rollback")]
-        entry_count = sum(entry["type"] == "RollbackRequested" for entry in self.entries)
-        started_count = len(self.list_replies("status lab --json"))  # A power loss can end a command without a record.
-        is_once = sum(not event["exit_status"] for event in rollbacks) <= entry_count <= started_count
-        self.require(is_once, f"{started_count} rollback commands committed {entry_count} entries")
-        self.require("RunFinished" in self.entry_types, "the run did not finish")
-        flagged_names = {self.machines[node_id]["name"] for node_id in self.flagged_ids}
-        for event in (event for event in self.events["exited"] if event["name"] not in flagged_names):
-            self.require(event["exit_status"] in (0, -9), f"{event['name']} exited with {event['exit_status']}")
-
-    def check_outcomes(self):
-        counts = defaultdict(Counter)
-        for row in self.read_ledger_rows():
-            counts[int(row["node_id"])][row["void_reason"] or row["state"]] += 1
-        expected_states = {"final", "pending"}
-        for node_id in filter(self.is_honest, counts):
-            is_paid = counts[node_id].keys() <= expected_states
-            self.require(is_paid, f"rule 6: the honest node {node_id} has the hops {dict(counts[node_id])}")
-        lost_ids = {event["flagged_id"] for event in self.events["convicted"]} - self.flagged_ids
-        self.require(not lost_ids, f"rule 6: the convictions of the nodes {lost_ids} are not in the log")
-        for node_id, cheat_count in Counter(event["node_id"] for event in self.events["cheated"]).items():
-            is_flagged, strategy = node_id in self.flagged_ids, self.machines[node_id]["strategy"]
-            print(f"{node_id=} {strategy=} {cheat_count=} {is_flagged=} hops={dict(counts[node_id])}")
-
-    def print_timeline(self):
-        lines, step = defaultdict(set), -1
-        for name in ("machine_started", "fault_started", "fault_ended"):
-            for event in self.events[name]:
-                text = f"{name} {event.get('method', '')} {event.get('argument', '')} on"
-                lines[round(event["time"] - self.origin_time), text].add(event["machine"])
-        for event in self.commands:
-            if not event["command"].startswith(POLL_PREFIXES) and not event["command"].endswith(("jsonl", "--hops")):
-                result = f"exit {event['exit_status']} after {event['time'] - event['start_time']:.0f} s"
-                text = f"{event['command']}: {result}: {(event['stdout'] + event['stderr'])[-500:]!r}"
-                lines[round(event["start_time"] - self.origin_time), text] = set()
-        for (step, start_time), (_, end_time) in pairwise(sorted(self.save_times.items())):
-            if (gap_s := end_time - start_time) > MIN_REPORTED_GAP_S:
-                lines[round(start_time - self.origin_time), f"no save for {gap_s:.0f} s after step {step}"] = set()
-        step = 0
-        for entry in self.entries:
-            if entry["type"] == "StepSaved":
-                step = entry["step"]
-            elif entry["type"] not in FREQUENT_ENTRY_TYPES:
-                lines[round(self.save_times[step] - self.origin_time), f"after step {step}: {str(entry)[:110]}"] = set()
-        for (elapsed_s, text), machines in sorted(lines.items(), key=lambda item: item[0][0]):
-            print(f"{elapsed_s:4} s {text}", *sorted(machines))
+    def print_report(self, findings):
+        log, observations = self.log, self.observations
+        state = "finished" if "RunFinished" in log.entry_types else "not finished"
+        print(f"{log.step} steps, {state}; {len(log.flags)} flags; one batch in {observations.period} was traced.")
+        for name, count in sorted((+findings.counts).items()):
+            print(f"{count:>12,}  {name}")
+        print(f"\n{'Credit for hops':<26}", *(f"{column:>14}" for column in CREDIT_COLUMNS), f"{'flagged':>8}")
+        for strategy, credits in sorted(self.ledger.credits.items(), key=lambda item: item[0] or ""):
+            flag_count = sum(observations.get_strategy(node_id) == strategy for node_id in log.flags)
+            values = (f"{credits[column]:>14,.0f}" for column in CREDIT_COLUMNS)
+            print(f"{strategy or 'honest':<26}", *values, f"{flag_count:>8}")
+        total, forged = (sum(row[key] for row in self.ledger.credits.values()) for key in ("final", "forged final"))
+        print(f"Undetected forgeries earned {forged:,.0f} of {total:,.0f} final credits for hops.")
+        print(f"\nViolations: {findings.violation_counts.total()}")
+        for rule, count in findings.violation_counts.items():
+            print(f"{count:>12,}  {rule}", *(f"\n{'':14}{details}" for details in findings.examples[rule]))
 
 
 def main():
-    directory, *output_directories = map(Path, sys.argv[1:])
-    directory.mkdir()
-    with (directory / "history.jsonl").open("wb") as history:
-        for output_directory in output_directories:
-            history.write(gzip.decompress((output_directory / "history.jsonl.gz").read_bytes()))
-            with tarfile.open(output_directory / "files.tar.gz") as archive:
-                archive.extractall(directory, filter="data")
-    check = RecordCheck(directory)
-    check.check_log()
-    check.check_steps()
-    check.print_timeline()
-    check.check_ledger()
-    check.check_outcomes()
-    check.check_polled_ledgers()
-    check.check_balances()
-    check.check_polled_steps()
-    check.check_copies()
-    check.check_commands()
-    check.print_summary()
-    return int(bool(check.violations))
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("summaries", type=Path, nargs="*")
+    options = parser.parse_args()
+    gc.disable()  # Millions of tuples without cycles.
+    check = RunCheck(options.directory, [path.read_bytes() for path in options.summaries])
+    check.print_report(findings := check.judge_run())
+    return int(bool(findings.violation_counts))
 
 
 if __name__ == "__main__":

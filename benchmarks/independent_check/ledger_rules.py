@@ -1,0 +1,106 @@
+"""Judges the exported ledger by the log, and by what the cheaters really forged."""
+
+from collections import Counter, defaultdict
+
+PRICE_SCALE = 100
+MAX_CARRY = 2  # Fractions of a credit carry over from one update to the next, at both ends of a state.
+
+
+class LedgerRules:
+    def __init__(self, observations, findings, log):
+        self.observations, self.log = observations, log
+        self.require, self.counts = findings.require, findings.counts
+        self.is_finished = "RunFinished" in log.entry_types
+        self.checks = defaultdict(list)  # by node id and sequence
+        self.hold_indices = {}  # by node id: the entry that opened its first check without a result
+        for check in log.checks.values():
+            self.checks[check.node_id, check.sequence].append(check)
+            if check.outcome == "open" and check.node_id not in log.overturned_ids and log.is_log_complete:
+                self.hold_indices.setdefault(check.node_id, check.entry_index)
+        self.hop_counts = Counter()  # by update and state
+        self.credits = defaultdict(Counter)  # by strategy, or None for honest nodes
+
+    def check_hops(self, rows):
+        """rows has the columns of `ledger export --hops`, and then its rows."""
+        columns, hops, forged_hops = next(rows), self.log.hops, self.log.forged_hops
+        indices = list(map(columns.index, ("batch_id", "stage_index", "node_id", "step", "credit", "state")))
+        dataset_indices = list(map(columns.index, ("dataset_index", "epoch", "batch_index")))
+        row_masks, batch_ids = defaultdict(int), {}
+        for row in rows:
+            batch_id, stage_index, node_id, step, credit, state = [row[index] for index in indices]
+            batch_id, stage_index = int(batch_id), int(stage_index)
+            update = hops[batch_id][stage_index] if batch_id in hops else None
+            if not update or update.price is None or (update.node_id, update.step) != (int(node_id), int(step)):
+                self.require(False, "promise 4: a credited hop is not saved", row)
+                continue
+            if not (mask := row_masks[batch_id]) and row[dataset_indices[1]]:
+                position = tuple(row[index] for index in dataset_indices)
+                self.require(batch_ids.setdefault(position, batch_id) == batch_id, "promise 3: data repeats", position)
+            if mask >> stage_index & 1:
+                self.require(False, "promise 4: a hop is credited twice", row)
+            row_masks[batch_id] = mask | 1 << stage_index
+            if abs(float(credit) * PRICE_SCALE - update.price) > 1.5:
+                self.require(False, "promise 4: a hop has a wrong price", row, update.price)
+            self.hop_counts[update, state] += 1
+            if value := forged_hops.get((batch_id, stage_index)):
+                self.check_forgery(update, value, state)
+
+    def check_forgery(self, update, value, state):
+        node_id = update.node_id
+        self.credits[self.observations.get_strategy(node_id)][f"forged {state}"] += update.price / PRICE_SCALE
+        if value == "contribution":  # Its updates are true, so their checks pass.
+            return
+        for check in self.checks.get((node_id, update.sequence), ()):
+            is_colluding = check.auditor_ids and all(map(self.observations.get_strategy, check.auditor_ids))
+            if check.outcome == "passed" and is_colluding:
+                self.counts[f"forged hops that only cheaters passed: {state}"] += 1
+            else:
+                self.require(check.outcome != "passed", "promise 4: a forged hop passed an honest audit", value, update)
+
+    def check_update(self, update, state):
+        log, node_id = self.log, update.node_id
+        if state == "final":
+            checks = self.checks.get((node_id, update.sequence), ())
+            is_passed = all(check.outcome == "passed" for check in checks) and (checks or not update.is_sampled)
+            self.require(is_passed, "promise 4: credit is final without its audit", update)
+            is_held = update.entry_index >= self.hold_indices.get(node_id, update.entry_index + 1)
+            self.require(not is_held, "rule 6: credit is final behind a check that never passed", update)
+            is_detected = node_id in log.flags and log.flags[node_id][4] == update.sequence
+            self.require(not is_detected, "promise 4: a detected forgery has final credit", update)
+            is_late = node_id in log.flagged_ids and update.step >= log.flag_steps[node_id]
+            self.require(not is_late, "promise 4: the last step of a flagged node has final credit", update)
+        elif state == "pending":
+            self.require(node_id not in log.flagged_ids, "promise 4: a flagged node has pending credit", update)
+            has_check = node_id in self.hold_indices or not log.is_log_complete
+            self.require(has_check or not self.is_finished, "rule 6: credit is pending without a check", update)
+        elif state == "void":
+            self.require(not self.observations.is_honest(node_id), "rule 1: honest credit is void", update)
+
+    def check_balances(self, balances):
+        """balances has the rows of `ledger export`. No name of credit may add to what the log's work earned."""
+        earned, final, exported = Counter(), Counter(), Counter()
+        for (update, state), hop_count in self.hop_counts.items():
+            self.check_update(update, state)
+            exported[update] += hop_count
+            credit = hop_count * update.price / PRICE_SCALE
+            earned[update.node_id] += credit
+            final[update.node_id] += credit * (state == "final")
+            self.credits[self.observations.get_strategy(update.node_id)][state] += credit
+        for update in self.log.updates:
+            is_exported = update.price is None or exported[update] >= update.hop_count
+            self.require(is_exported, "rule 1: a saved hop has no credit", update)
+            self.counts["saved hops"] += update.hop_count
+            self.counts["saved hops refused as undelivered"] += update.hop_count * (update.price is None)
+        for row in balances:
+            node_id, total = row["node_id"], row["final"] + row["pending"] + row["void"]
+            expected = earned.pop(node_id, 0) + self.log.audit_amounts[node_id] / PRICE_SCALE
+            is_earned = expected - MAX_CARRY - row["compensation"] <= total <= expected + MAX_CARRY
+            is_earned &= bool(row["void"]) or total + row["compensation"] <= expected + MAX_CARRY
+            self.require(is_earned, "promise 4: a balance differs from the work in the log", row, expected)
+            is_summed = abs(row["final_hops"] - final[node_id]) <= MAX_CARRY
+            self.require(is_summed, "promise 4: final credit differs from its hops", row, final[node_id])
+            if self.observations.is_honest(node_id):
+                self.require(not row["void"], "rule 1: honest credit is void", row)
+                self.counts["honest nodes with held credit"] += bool(row["held"])
+                self.counts["refused hops of honest nodes"] += row["refused"]
+        self.require(not earned, "rule 1: a node with saved hops has no balance", *earned)

@@ -7,6 +7,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.checker import real_run
 from swarmpipe.checker.findings import MAX_FINDINGS_PER_PROMISE, Promise
 from swarmpipe.cli.main import main
 from swarmpipe.ledger.escrow import Escrow
@@ -303,7 +304,7 @@ def test_credit_for_work_that_was_not_done(run, event, expected):
     ids=["doubled", "lost", "other_epoch", "unsaved", "early", "void", "unaudited"],
 )
 def test_wrong_ledger_row(run, monkeypatch, edit_rows, expected):
-    monkeypatch.setattr(check, "iterate_hops", lambda archive: edit_rows(list(iterate_hops(archive))))
+    monkeypatch.setattr(real_run, "iterate_hops", lambda archive: edit_rows(list(iterate_hops(archive))))
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, expected)
 
 

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.checker import real_run
 from swarmpipe.checker.findings import Promise, Rule
 from swarmpipe.cli.main import main
 from swarmpipe.protocol.contact import REFEREE_ID
@@ -150,7 +151,9 @@ def test_escrow_follows_a_changed_audit_rate(run, monkeypatch):
     run.log.append(entries.SettingsChanged({"audit_rate": 0.02}))
     train_and_confirm(range(1, 6))
     with monkeypatch.context() as patch:
-        patch.setattr(check, "iterate_hops", lambda archive: (replace(r, state="final") for r in iterate_hops(archive)))
+        patch.setattr(
+            real_run, "iterate_hops", lambda archive: (replace(r, state="final") for r in iterate_hops(archive))
+        )
         assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "was released after only 4 later updates")
     run.log.append(entries.SettingsChanged({"audit_rate": 1.0}))
     train_and_confirm([6])
@@ -225,7 +228,7 @@ def test_escrow_that_counts_updates_instead_of_hops(run, monkeypatch):
     def release_large_update(archive):
         return (replace(row, state="final") if row.step == large_step else row for row in iterate_hops(archive))
 
-    monkeypatch.setattr(check, "iterate_hops", release_large_update)
+    monkeypatch.setattr(real_run, "iterate_hops", release_large_update)
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "was released after only 4 later updates")
 
 

@@ -11,7 +11,6 @@ from swarmpipe.checker.real_run import examine_log
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.reports.statements import compute_node_rows
 from swarmpipe.runlog import entries
-from swarmpipe.testbed.checker import check
 from tests.testbed.synthetic_run import SyntheticRun
 
 RESUMED_KEY = "entries since the previous check"
@@ -85,7 +84,9 @@ def test_idle_node_can_be_flagged_overturned_and_paid_again(run):
     ],
 )
 def test_wrong_balance_of_folded_updates(run, monkeypatch, change_row, expected):
-    monkeypatch.setattr(check, "compute_node_rows", lambda *arguments: map(change_row, compute_node_rows(*arguments)))
+    monkeypatch.setattr(
+        real_run, "compute_node_rows", lambda *arguments: map(change_row, compute_node_rows(*arguments))
+    )
     assert expected in examine(run).list_violations()[0]
 
 
@@ -98,5 +99,5 @@ def test_one_void_update_does_not_excuse_other_void_credit(run, monkeypatch):
     flag = entries.Flag(work.node_id, "forward mismatch", b"evidence", update_sequence=work.resolved_sequence)
     run.log += [entries.NodesFlagged([flag]), entries.FlagOverturned(work.node_id)]
     assert examine(run).list_violations() == []
-    monkeypatch.setattr(check, "compute_node_rows", void_pending_credit)
+    monkeypatch.setattr(real_run, "compute_node_rows", void_pending_credit)
     assert "without a flag" in examine(run).list_violations()[0]

@@ -133,6 +133,15 @@ class MachineSummary:
         ]
         return {"entries": encode_rows(entries), "records": records, "files": encode_rows(files), "evidence": evidence}
 
+    def find_stores(self):
+        """At their end, lab.py and the testbed copy a bucket into a directory."""
+        if (self.directory / "bucket").exists():
+            return {"bucket": self.directory / "bucket/store/objects"}
+        paths = {path.parents[1].name: path for path in self.directory.glob("lab/*/store/objects")}
+        manifest_path = self.directory / "testbed.json"
+        has_bucket = manifest_path.exists() and '"store": "s3"' in manifest_path.read_text()
+        return {"bucket": paths["coordinator-0"]} if has_bucket else paths
+
     def compress_hops(self, period):
         samples = {
             key: [(row[0] // period, *row[1:]) for row in rows if not row[0] % period]
@@ -141,9 +150,6 @@ class MachineSummary:
         return compress_value([(*key, encode_rows(rows)) for key, rows in samples.items()])
 
     def encode_summary(self, limit_bytes=float("inf"), period=1):
-        manifest_path = self.directory / "testbed.json"  # At its end, the testbed copies a bucket into coordinator 0.
-        has_bucket = manifest_path.exists() and '"store": "s3"' in manifest_path.read_text()
-        store_paths = self.directory.glob(f"lab/coordinator-{0 if has_bucket else '*'}/store/objects")
         facts = compress_value(
             {
                 "origin_time": self.origin_time,
@@ -154,9 +160,7 @@ class MachineSummary:
                 "applied": sorted((*key, sorted(node_ids)) for key, node_ids in self.applied.items()),
                 "forgeries": [(*key, encode_rows(rows)) for key, rows in self.forgeries.items()],
                 "checkpoints": self.list_checkpoints(),
-                "stores": {
-                    "bucket" if has_bucket else path.parents[1].name: self.summarize_store(path) for path in store_paths
-                },
+                "stores": {name: self.summarize_store(path) for name, path in self.find_stores().items()},
             }
         )
         pass_bytes = max(limit_bytes - len(facts), MIN_PASS_BYTES)

@@ -13,6 +13,7 @@ import gc
 import json
 import subprocess
 import sys
+import tempfile
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -28,18 +29,27 @@ CREDIT_COLUMNS = ("final", "pending", "void", "forged final", "forged pending", 
 
 
 def export_ledger(directory, *options):
-    """Yield the lines of the export."""
+    """Start the export, which takes minutes for a large run, and return an iterator of its lines."""
     command = [sys.executable, "-m", "swarmpipe", "ledger", "export", directory, *options]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, encoding="utf-8-sig") as process:
-        yield from process.stdout
-    if process.returncode:
-        raise subprocess.CalledProcessError(process.returncode, command)
+    file = tempfile.TemporaryFile("w+", encoding="utf-8-sig")  # noqa: SIM115
+    process = subprocess.Popen(command, stdout=file)
+
+    def iterate_lines():
+        with file:
+            if process.wait():
+                raise subprocess.CalledProcessError(process.returncode, command)
+            file.seek(0)
+            yield from file
+
+    return iterate_lines()
 
 
 class RunCheck:
     """Reading and judging are separate, so that a test can plant a violation between them."""
 
     def __init__(self, directory, summaries=()):
+        self.hop_rows = csv.reader(export_ledger(directory, "--hops"))
+        self.balances = map(json.loads, export_ledger(directory, "--format", "jsonl"))
         self.observations = Observations(summaries or [MachineSummary(directory).encode_summary()])
         paths = sorted(directory.glob("lab/*/archive.sqlite"))
         self.archives = {path.parent.name: read_entries(path) for path in paths}
@@ -48,8 +58,6 @@ class RunCheck:
             for path in paths:
                 connection = stack.enter_context(closing(open_archive(path)))
                 self.records.update(connection.execute("SELECT digest, data FROM blobs"))
-        self.hop_rows = csv.reader(export_ledger(directory, "--hops"))
-        self.balances = map(json.loads, export_ledger(directory, "--format", "jsonl"))
 
     def judge_run(self):
         observations, findings = self.observations, Findings()

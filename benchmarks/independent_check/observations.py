@@ -46,7 +46,7 @@ class Observations:
         self.coordinator_names = [name for name, plan in self.plans.items() if plan["role"] == "coordinator"]
 
     def add_facts(self, facts):
-        origin_time = facts["origin_time"]
+        origin_time, self.is_simulated = facts["origin_time"], facts["is_simulated"]
         self.history += facts["history"]
         self.names |= facts["names"]
         self.applied += facts["applied"]

@@ -83,9 +83,9 @@ class StorageRules:
             self.require(is_durable, "promise 1: the store cannot rebuild the last step", stage_index)
 
     def check_store_times(self):
-        """A copied bucket, a wiped directory and a restored one have lost the times of their writes."""
+        """A copied bucket, and a simulated, wiped or restored directory, lack the times of their writes."""
         observations = self.observations
-        if self.has_bucket or "RunRestored" in self.log.entry_types:
+        if self.has_bucket or observations.is_simulated or "RunRestored" in self.log.entry_types:
             return
         for (step, stage_index), stage in self.log.stages.items():
             key = step, stage_index, stage.update_root[:PREFIX_SIZE]

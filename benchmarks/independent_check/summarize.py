@@ -54,6 +54,8 @@ class MachineSummary:
             event for event in iterate_events(directory / "history.jsonl") if event["event"] in HISTORY_EVENTS
         ]
         self.origin_time = self.history[0]["time"]
+        manifest_path = directory / "testbed.json"
+        self.manifest = msgspec.json.decode(manifest_path.read_bytes()) if manifest_path.exists() else {}
         self.names, self.lab_events = {}, []
         self.stored = defaultdict(dict)  # by (step, root): the first time in ms, by node id
         self.applied = defaultdict(set)  # by (step, stage index, root): the node ids
@@ -78,7 +80,7 @@ class MachineSummary:
                 self.stored[event["step"], get_prefix(event["weights_root"])].setdefault(node_id, time_ms)
             elif kind == "step_applied":
                 self.applied[event["step"], event["stage_index"], get_prefix(event["weights_root"])].add(node_id)
-            elif kind == "cheated" and event["value"] and not event["is_equivocated"]:
+            elif kind == "cheated" and event.get("value") and not event.get("is_equivocated"):
                 field = next((field for field in ("batch_id", "sequence") if field in event), "saved_step")
                 self.forgeries[node_id, event["value"], field].add((event[field], event["saved_step"]))
             if node_id:
@@ -138,8 +140,7 @@ class MachineSummary:
         if (self.directory / "bucket").exists():
             return {"bucket": self.directory / "bucket/store/objects"}
         paths = {path.parents[1].name: path for path in self.directory.glob("lab/*/store/objects")}
-        manifest_path = self.directory / "testbed.json"
-        has_bucket = manifest_path.exists() and '"store": "s3"' in manifest_path.read_text()
+        has_bucket = self.manifest and self.manifest["scenario"]["swarm"]["store"] == "s3"
         return {"bucket": paths["coordinator-0"]} if has_bucket else paths
 
     def compress_hops(self, period):
@@ -153,6 +154,7 @@ class MachineSummary:
         facts = compress_value(
             {
                 "origin_time": self.origin_time,
+                "is_simulated": self.manifest.get("is_simulated", False),
                 "history": self.history,
                 "names": self.names,
                 "lab_events": self.lab_events,

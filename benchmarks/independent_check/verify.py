@@ -32,12 +32,13 @@ def export_ledger(directory, *options):
     """Start the export, which takes minutes for a large run, and return an iterator of its lines."""
     command = [sys.executable, "-m", "swarmpipe", "ledger", "export", directory, *options]
     file = tempfile.TemporaryFile("w+", encoding="utf-8-sig")  # noqa: SIM115
-    process = subprocess.Popen(command, stdout=file)
+    process = subprocess.Popen(command, stdout=file, stderr=subprocess.PIPE)
 
     def iterate_lines():
         with file:
-            if process.wait():
-                raise subprocess.CalledProcessError(process.returncode, command)
+            _, stderr = process.communicate()
+            if process.returncode:
+                raise ChildProcessError(f"{command} failed: {stderr.decode()}")
             file.seek(0)
             yield from file
 

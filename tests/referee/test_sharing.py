@@ -34,10 +34,10 @@ def test_every_stage_can_use_every_referee_and_the_first_choices_are_even(stage_
 
 
 class RoutedHarness(Harness):
-    """Nodes 100 to 102 share a host or an account, so two referees get every audit of node 100."""
+    """Nodes 100 and 101 share a host, so two referees get all their audits."""
 
     def __init__(self):
-        super().__init__(node_count=3, audit_rate=1.0)
+        super().__init__(node_count=2, audit_rate=1.0)
         self.delivered = []
         endpoint = SimpleNamespace(send=lambda contact, message: self.delivered.append((contact.node_id, message)))
         description = SimpleNamespace(referees=[Contact(node_id, "", 0) for node_id in REFEREE_IDS[:2]])
@@ -45,8 +45,8 @@ class RoutedHarness(Harness):
         self.router.monitor.statuses = dict.fromkeys(REFEREE_IDS[:2], RefereeStatus({1: 0}, 0))
         self.stage.send = lambda node_id, message: node_id == REFEREE_ID and self.router.send_message(message)
 
-    def submit(self):
-        super().submit()
+    def submit(self, node_id=100):
+        super().submit(node_id)
         self.log_openings()
 
     def deliver_report(self, referee_id, assignment, outcome):
@@ -58,7 +58,7 @@ class RoutedHarness(Harness):
 def test_only_the_tasks_of_a_lost_referee_move_and_its_late_report_costs_nothing(monkeypatch):
     monkeypatch.setattr("swarmpipe.coordinator.referee_router.OVERFLOW_TASK_COUNT", 1)
     harness = RoutedHarness()
-    harness.submit(), harness.submit()
+    harness.submit(), harness.submit(101)
     (first_id, first), (second_id, second) = harness.delivered
     assert first_id != second_id
     harness.router.handle_loss(first_id)
@@ -82,7 +82,7 @@ def test_task_avoids_a_referee_that_lags_and_a_retry_goes_to_another_one():
     assert harness.delivered[1][0] != first_id
     harness.set_step(9)
     harness.router.monitor.statuses[harness.delivered[1][0]] = RefereeStatus({1: 9}, 0)
-    harness.submit()
+    harness.submit(101)
     assert harness.delivered[2][0] == harness.delivered[1][0]
 
 

@@ -120,13 +120,23 @@ def publish_tile(harness, aggregator_id):
     harness.audits.on_aggregates(b"round", [harness.signers[aggregator_id].sign(statement)])
 
 
-def test_checks_of_one_subject_queue_in_order_and_do_not_delay_that_of_its_tile(small_harness):
+def test_referee_gets_the_checks_of_a_subject_one_at_a_time_and_in_order(small_harness):
     updates = [small_harness.submit() for _ in range(7)]
-    assert small_harness.count_tasks() == 4
     publish_tile(small_harness, SUBJECT_ID)
-    tasks = [small_harness.report("passed")[1] for _ in range(8)]
-    assert isinstance(tasks.pop(4), TileTask)
+    tasks = []
+    for _ in range(8):
+        assert small_harness.count_tasks() == 1
+        small_harness.advance(10)
+        tasks.append(small_harness.report("passed")[1])
+    assert isinstance(tasks.pop(), TileTask) and not small_harness.audits.excluded_ids
     assert [task.get_evidence_id() for task in tasks] == [update.update_id for update in updates]
+
+
+def test_dispute_does_not_wait_for_another_check_at_the_referee(harness):
+    for outcome in ("deferred", "failed"):
+        harness.submit()
+        harness.report(outcome)
+        assert harness.pop_task()[0] == REFEREE_ID
 
 
 def open_update_check(harness):
@@ -485,13 +495,17 @@ def test_referee_changes_its_route_after_each_silence(small_harness):
     assert list(map(bool, proxy_ids)) == [False, True, False]
 
 
-def test_concurrent_silences_on_one_route_change_it_once(small_harness):
+def test_concurrent_silences_on_one_route_change_it_once(harness):
     for _ in range(2):
-        small_harness.submit()
-    for assignment in [small_harness.pop_task() for _ in range(2)]:
-        small_harness.report("unanswered", assignment)
-    small_harness.advance(10)
-    assert small_harness.pop_task()[1].proxy_id
+        harness.submit()
+        harness.remove_member(harness.report("failed")[0])
+        harness.report("deferred")
+    harness.advance(10)
+    assignments = [harness.pop_task() for _ in range(2)]
+    for assignment in assignments:
+        harness.report("unanswered", assignment)
+    harness.advance(10)
+    assert harness.pop_task()[1].proxy_id
 
 
 @pytest.mark.parametrize("cause", ["absence", "unanswered"])

@@ -14,6 +14,7 @@ from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, C
 MAX_SAMPLED_CONTRIBUTIONS = 8  # of one checked tile
 MAX_OPEN_TASKS = 3  # of one auditor
 ACCUSATION_STEPS = 32  # No step is saved without a referee, so one has this long to fetch an accuser's copy.
+MAX_QUEUE_SHARE = 0.5  # of timeout_s. A task waits at most so long at a referee, and its timeout starts afterwards.
 MAX_EXTENSION_COUNT = 3  # An auditor continues a download after this many timeouts, each of which it reports.
 
 # "unanswered": the subject was unreachable or too slow. "withheld": it replied without the data that it committed to.

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
-import time
 import weakref
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
@@ -16,6 +15,7 @@ from swarmpipe.model.gpu.card import Card
 from swarmpipe.model.layout import StageLayout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.protocol.audit_messages import (
+    MAX_QUEUE_SHARE,
     AuditAssignment,
     ContributionTask,
     TileTask,
@@ -49,7 +49,6 @@ T = TypeVar("T")
 
 TASK_SLOT_COUNT = 16  # for each kind of task, which mostly waits for its subject's uplink
 MAX_WAITING_COUNT = 1024
-MAX_QUEUE_SHARE = 0.5  # of a assignment's timeout; the rest remains for its downloads and its replay
 
 
 class UsedKeys(Mapping[int, bytes]):
@@ -164,7 +163,6 @@ class VerdictService:
 
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         """Return once the leader has the flag of each node that the verdict convicts. Raises UnavailableError."""
-        deadline = time.monotonic() + assignment.timeout_s
         async with contextlib.AsyncExitStack() as stack:
             self.task_counts[assignment.stage_index] += 1
             stack.callback(self.task_counts.subtract, [assignment.stage_index])
@@ -180,7 +178,7 @@ class VerdictService:
                 return Verdict("deferred", reason="the referee is busy, or its log is behind")
             finally:
                 self._waiting_counts[assignment.is_urgent] -= 1
-            verdict, flags = await self._replay_task(assignment, deadline, stack)
+            verdict, flags = await self._replay_task(assignment, stack)
         for flag in flags:
             await self._convictions.commit_flag(flag)
         return verdict
@@ -192,13 +190,11 @@ class VerdictService:
         return self._task_slots[assignment.is_urgent]
 
     async def _replay_task(
-        self, assignment: AuditAssignment, deadline: float, slots: contextlib.AsyncExitStack
+        self, assignment: AuditAssignment, slots: contextlib.AsyncExitStack
     ) -> tuple[Verdict, list[Flag]]:
-        """deadline includes the wait for a slot, since the supervisor attributes a late report to the referee."""
-
         async def acquire_slot() -> None:
             try:
-                async with asyncio.timeout(deadline - (1 - MAX_QUEUE_SHARE) * assignment.timeout_s - time.monotonic()):
+                async with asyncio.timeout(MAX_QUEUE_SHARE * assignment.timeout_s):
                     await slots.enter_async_context(self._replay_slots[assignment.is_urgent])
             except TimeoutError:
                 raise UnavailableError("the referee is busy with other replays") from None
@@ -220,7 +216,7 @@ class VerdictService:
             card=self._card,
         )
         attempt = verify_task(
-            assignment.task, assignment.seed, materials, deadline - time.monotonic(), assignment.attestations
+            assignment.task, assignment.seed, materials, assignment.timeout_s, assignment.attestations
         )
         verdict = await self._subjects.observe_attempt(assignment, fetcher, attempt)
         if not (reasons := list_convictions(task := assignment.task, assignment.attestations, verdict)):

@@ -15,6 +15,7 @@ from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.protocol.audit_messages import (
     MAX_EXTENSION_COUNT,
     MAX_OPEN_TASKS,
+    MAX_QUEUE_SHARE,
     Attestation,
     AuditAssignment,
     AuditReport,
@@ -147,6 +148,7 @@ class CheckTable:
             check.extension_count += 1
             if sender_id == REFEREE_ID:  # It resumes the download in its next attempt. A peer continues by itself.
                 self.end_attempt(check)
+                self._start_attempt(check)
             elif sender_id == check.verifier_id:
                 check.due_s = self._stage.now + check.timeout_s + REPORT_DELAY_S
         else:
@@ -222,7 +224,8 @@ class CheckTable:
         self._task_counts[check.kind][verifier_id] += 1
         check.verifier_id, check.source_id = verifier_id, source.node_id if source else check.node_id
         check.is_proxied = bool(assignment.proxy_id)
-        check.start_s, check.due_s = stage.now, stage.now + assignment.timeout_s + REPORT_DELAY_S
+        queue_s = MAX_QUEUE_SHARE * assignment.timeout_s if verifier_id == REFEREE_ID else 0.0
+        check.start_s, check.due_s = stage.now, stage.now + queue_s + assignment.timeout_s + REPORT_DELAY_S
         return None
 
     def _list_free_peers(self, check: Check) -> list[Member]:

@@ -36,7 +36,7 @@ TIMEOUT_STEPS = 3
 AUDITED_PARAMETERS_PER_S = 1e6  # A replay downloads about 6 bits a parameter, at what training leaves of an uplink.
 LOSSY_BYTES_PER_S = 40_000  # This is half of what one socket carries with 2% loss.
 MAX_LOSSY_TIMEOUT_S = 120.0
-UPLOAD_SLOT_COUNT = 4  # of one subject and type of task; with more at once, all would time out on a slow uplink
+UPLOAD_SLOT_COUNT = 4  # peers of one subject and type of task; with more at once, all would time out on a slow uplink
 MAX_BACKLOG_COUNT = 12  # A node with more open checks of passes gets no work, so it cannot outrun its verifiers.
 
 
@@ -105,15 +105,18 @@ class LoggedCheck(Check):
         return [member for node_id, member in stage.members.items() if node_id not in auditor_ids]
 
     def can_start(self) -> bool:
-        """A check waits until the log has it, so that no crash of the lab loses one that has a result."""
+        """A check waits until the log has it, so that no crash of the lab loses one that has a result.
+
+        The referee gets one check of a subject at a time, besides disputes. The subject's replies to it share one
+        queue, so a second check would time out behind the first one's evidence.
+        """
         if self.node_id in self._log.stage.state.convictions:  # The next commit closes its checks.
             return False
         others = [other for other in self._log.list_checks(self.node_id) if other.verifier_id]
-        if self.state == "held":
-            is_free = not any(other.state == "held" for other in others)
+        if self.state == "with_peer":
+            is_free = sum(type(other.task) is type(self.task) for other in others) < UPLOAD_SLOT_COUNT
         else:
-            running_count = sum(type(other.task) is type(self.task) for other in others)
-            is_free = self.state == "disputed" or running_count < UPLOAD_SLOT_COUNT
+            is_free = self.state == "disputed" or all(other.verifier_id != REFEREE_ID for other in others)
         return is_free and self._log.find_logged(self) is not None
 
     def complete_assignment(self, assignment: AuditAssignment, verifier_id: int) -> Iterable[AuditAssignment]:

@@ -49,6 +49,7 @@ class Member:
     incarnation: int
     heard_time: float
     node_id: int = field(init=False)
+    join_time: float = field(init=False)
     step: int = -1  # the saved step that it holds
     is_accepting: bool = False
     is_audit_only: bool = False
@@ -73,7 +74,7 @@ class Member:
     state_sizes: dict[bytes, int] = field(default_factory=dict)  # in bytes, by root
 
     def __post_init__(self) -> None:
-        self.node_id = self.contact.node_id
+        self.node_id, self.join_time = self.contact.node_id, self.heard_time
 
     @property
     def is_reachable(self) -> bool:

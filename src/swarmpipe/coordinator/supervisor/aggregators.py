@@ -1,9 +1,12 @@
 """Assignment of tiles to aggregators, and the custody of each tile's optimizer state.
 
 A state is on the tile's aggregator and on its auditor, which computed it too. Any other aggregator fetches it. The
-supervisor names the parent state, so an aggregator can neither reset it nor choose an older one.
+supervisor names the parent state, so an aggregator can neither reset it nor choose an older one. It gives up a state
+only after a bounded wait for a holder that is absent, or a bounded number of fetches from one that is present.
 """
 
+import itertools
+import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -24,6 +27,8 @@ INCUMBENT_TOLERANCE = 1.15  # of an aggregator's rate and load, since moving a t
 MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate too, or a few uplinks would carry all
 OTHER_CONNECTION_COUNT = 40  # of an aggregator: to the lab, the neighbouring stages and joiners
 MAX_SOURCE_COUNT = 2  # of a fetched state
+MAX_FETCH_COUNT = 3  # steps in which a tile's only state does not arrive, before the tile restarts from zero
+RETURN_TIMEOUT_HEARTBEATS = 3  # in units of heartbeat_timeout_s; a worker repeats its registration at least every 8 s
 
 
 @dataclass(frozen=True)
@@ -86,6 +91,9 @@ class TileCustody:
     def __init__(self, stage: StageContext) -> None:
         self._stage = stage
         self._assignments: list[TileAssignment] = []  # of the latest round
+        self._fetch_counts: dict[int, int] = {}  # by tile index: the consecutive rounds whose fetch has failed
+        self._step = -1  # the saved step at the latest assignment
+        self._former_members: dict[int, Member] = {}  # at that time
         self._connected_ids: set[int] = set()  # The replicas have connections to these, even if a flag discards states.
         self.first_aggregators: list[Member] = []  # from the commit of step 0 until the first assignment
 
@@ -95,6 +103,26 @@ class TileCustody:
         if len(members) > 2 * tile_count:
             self.first_aggregators = select_aggregators(self._stage, members, ())[:tile_count]
             self._connected_ids = {member.node_id for member in self.first_aggregators}
+
+    def awaits_holders(self, replicas: Sequence[Member], cutoff_time: float) -> bool:
+        """Return whether a round should wait, since no replica has a tile's latest state and a holder may return.
+
+        The timeout counts from the holder's last heartbeat, or from the return of most replicas after an outage.
+        """
+        stage, state, present_ids = self._stage, self._stage.state, {member.node_id for member in replicas}
+        held_roots = set().union(*(member.state_roots for member in replicas))
+        tiles = [tile for tile in state.stages[stage.stage_index].optimizer.tiles if tile.state_root not in held_roots]
+        absent_ids = {key for tile in tiles for key in (tile.state_holder_id, tile.backup_holder_id)} - present_ids
+        members = self._former_members | stage.members
+        heard_times = [
+            min(cutoff_time, members[node_id].heard_time) if node_id in members else 0.0
+            for node_id in absent_ids
+            if node_id and not state.get_rejection(node_id) and state.nodes[node_id].stage_index == stage.stage_index
+        ]
+        if not heard_times or state.rollback:
+            return False
+        start_time = max(*heard_times, statistics.median_low(member.join_time for member in replicas))
+        return stage.now < start_time + RETURN_TIMEOUT_HEARTBEATS * stage.config.membership.heartbeat_timeout_s
 
     def assign_tiles(
         self, replicas: Sequence[Member], excluded_ids: Collection[int], first_owners: Sequence[Member] = ()
@@ -108,27 +136,27 @@ class TileCustody:
         incumbent_ids.update(member.node_id for member in first_owners)
         self._connected_ids, self.first_aggregators = set(), []  # so that a repeated round can try other aggregators
         candidates = select_aggregators(stage, allowed, incumbent_ids)
-        # A tile whose state did not reach its aggregator stays with a holder that may aggregate, or loses that state.
-        pinned_indices = {
-            index
+        # Failed fetches can fail a whole round, and training must not wait for several of those.
+        increment = MAX_FETCH_COUNT if self._step == stage.state.step else 1
+        self._step, self._former_members = stage.state.step, dict(stage.members)
+        self._fetch_counts = {  # Such a tile goes to a holder that may aggregate, if it has one.
+            index: self._fetch_counts.get(index, 0) + increment
             for index, item in enumerate(() if first_owners else self._assignments)
             if item.sources and item.parent_root not in item.owner.state_roots
         }
-        all_holders = index_state_holders(item for item in replicas if stage.offenses.is_allowed(item.node_id, "hold"))
-        allowed_holders, allowed_set = index_state_holders(allowed), set(allowed)
-        parents = [
-            _select_parent_state(
-                record, get_state_size(tile), allowed_holders if tile.index in pinned_indices else all_holders
-            )
-            for tile, record in zip(stage.layout.tiles, previous, strict=True)
-        ]
+        all_holders, allowed_holders = index_state_holders(replicas), index_state_holders(allowed)
+        parents, allowed_set = [], set(allowed)
+        for tile, record in zip(stage.layout.tiles, previous, strict=True):
+            fetch_count = self._fetch_counts.get(tile.index, 0)
+            indices = [allowed_holders] * (fetch_count > 0) + [all_holders] * (fetch_count < MAX_FETCH_COUNT)
+            parents.append(_select_parent_state(record, get_state_size(tile), indices))
         choices = [[*first_owners[index : index + 1], *holders] for index, (_, holders) in enumerate(parents)]
         owners, backup_steps = _balance_tiles(stage, choices, candidates), get_backup_steps(stage.layout, len(allowed))
         movable_count, self._assignments = stage.layout.parameter_count / backup_steps, []
         for tile, record, (root, holders), owner in zip(stage.layout.tiles, previous, parents, owners, strict=True):
             substitutes = [item for item in holders if item in allowed_set]
             if substitutes and owner not in choices[tile.index]:
-                if tile.index in pinned_indices or movable_count <= 0:
+                if tile.index in self._fetch_counts or movable_count <= 0:
                     owner = min(substitutes, key=lambda member: member not in candidates)
                 else:
                     movable_count -= tile.size
@@ -168,17 +196,18 @@ def _redraw_auditors(stage: StageContext, assignments: list[TileAssignment], bac
 
 
 def _select_parent_state(
-    record: TileRecord, state_size: int, holders_by_root: Mapping[bytes, list[Member]]
+    record: TileRecord, state_size: int, indices: Sequence[Mapping[bytes, list[Member]]]
 ) -> tuple[bytes, list[Member]]:
-    """Return the newest root of record that has holders, and those holders, the incumbent first.
+    """Return the newest root of record that has holders in the first possible index, and those, the log's first.
 
     An aggregator can report the root of another tile's state. A member that holds it with another size than
     state_size could not decode it, and would be penalized for all its tiles, so it is no holder for this tile.
     """
-    for root in record.list_roots():
+    logged_ids = record.state_holder_id, record.backup_holder_id
+    for holders_by_root, root in itertools.product(indices, record.list_roots()):
         holders = [item for item in holders_by_root.get(root, ()) if item.state_sizes.get(root) in (None, state_size)]
         if holders:
-            return root, sorted(holders, key=lambda member: member.node_id != record.state_holder_id)
+            return root, sorted(holders, key=lambda member: [member.node_id != key for key in logged_ids])
     return b"", []
 
 

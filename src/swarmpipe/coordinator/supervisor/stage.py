@@ -287,7 +287,8 @@ class Supervisor:
             self._abandon_round("the first stage changes to the other side of a partition")
         if stage.state.stop_reason and not stage.members:  # The members return with the updates that the pause held.
             self._cutoff_time = stage.now + stage.config.membership.heartbeat_timeout_s
-        if self.round is None and self._is_cutoff_due() and not self._find_pause_reason():
+        can_start = self.round is None and self._is_cutoff_due() and not self._find_pause_reason()
+        if can_start and not self._custody.awaits_holders(self._list_replicas(), self._scheduled_time):
             self._start_round()
         if self.round:
             self._advance_round(self.round)

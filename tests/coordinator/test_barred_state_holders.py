@@ -1,0 +1,42 @@
+"""A suspension takes a replica's duties, and not the optimizer states that only it holds."""
+
+import pytest
+
+from swarmpipe.coordinator.supervisor.aggregators import MAX_FETCH_COUNT
+from tests.coordinator.scripted_stage import ScriptedStage
+
+HOLDER_ID = 100
+
+
+@pytest.fixture
+def stage():
+    """HOLDER_ID has the only copies of its tiles' states, as after a replay by the referee."""
+    stage = ScriptedStage()
+    tiles = stage.save_steps(4)[-1].tiles
+    roots = {root for tile in tiles if tile.aggregator_id == HOLDER_ID for root in tile.list_roots()}
+    for member in list(stage.members.values())[1:]:
+        member.roots -= roots
+        member.register()
+    return stage
+
+
+def get_lineage(stage):
+    return stage.state.stages[1].optimizer
+
+
+@pytest.mark.parametrize("activity", ["storing", "aggregating", "registering"])
+def test_suspended_holder_hands_its_states_over(stage, activity):
+    stage.context.offenses.suspend_node(activity, HOLDER_ID, "")
+    assert all(tile.aggregator_id for record in stage.save_steps(2) for tile in record.tiles)
+    assert (get_lineage(stage).reset_count, get_lineage(stage).rollback_count) == (0, 0)
+
+
+@pytest.mark.parametrize("failure_count", [MAX_FETCH_COUNT - 1, MAX_FETCH_COUNT])
+def test_state_of_a_suspended_holder_is_given_up_only_after_several_failed_fetches(stage, failure_count):
+    stage.context.offenses.suspend_node("aggregating", HOLDER_ID, "")
+    stage.members[HOLDER_ID].serves_state = lambda root: False
+    stage.save_steps(failure_count)
+    assert get_lineage(stage).reset_count == 0
+    del stage.members[HOLDER_ID].serves_state
+    assert all(tile.aggregator_id for tile in stage.save_steps()[0].tiles)
+    assert bool(get_lineage(stage).reset_count) == (failure_count == MAX_FETCH_COUNT)

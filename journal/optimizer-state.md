@@ -57,6 +57,26 @@ of a tenth rounds to nothing: a forged value was still half of the update after 
 Simulated, one seed: 2 resets in the first 25 steps before, and none in 79 steps after, with 28 departures and moves and
 6 tiles that continued from an earlier state.
 
+## States that were lost with every disk intact
+
+After a short partition of the only coordinator, 16 tiles restarted from zero (measured). A calm pilot lost one state in three runs.
+
+| Cause | Reproduced | Fix |
+|---|---|---|
+| A round started once three hosts had returned, and took their states for all that exist | Simulated with 8 replicas: 2 resets and 3 rollbacks after a partition of 6 s, and 2 resets after staggered restarts | The round waits for the log's holders |
+| A replica that was suspended from storing, for late proofs, counted as no holder | With a scripted stage | Any replica serves a state. It is verified by its hash |
+| One failed fetch gave up a state whose holder was suspended from aggregating | The same | Three steps try it, unless the round itself fails |
+
+The last two need a state with one copy, which a replay by the referee leaves, and [pilots had many of those](pilot-saves.md). The pilot's own reset did not recur in two starved runs, so its cause is inferred.
+
+| Option | Why not |
+|---|---|
+| Give such a tile no update until its holder returns | Over a tenth of the tiles lowers everyone's pay, and over half fails the round, so it needs the wait too |
+| Start from zero, keep the absent state in the log, and return to it | It never waits, but the tile has restarted all the same, and a state of four steps ago is hardly better than none |
+| **Wait for three heartbeat timeouts** | Chosen. It counts from the holder's last heartbeat, so most crashes have outlasted it at the cutoff: about 1 s a step at 4,000 workers (projected) |
+
+A partition among the workers that outlasts the wait still resets the tiles whose copies are all on the other side.
+
 ## Bounds
 
 A fixed bound cannot work, because the honest magnitude grows with the swarm. The inherited momentum and second moment

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -33,8 +34,43 @@ REQUEST_TIMEOUT_S = 10.0
 T = TypeVar("T")
 
 
+@dataclass(frozen=True)
+class _Lab:
+    contacts: list[Contact]
+    fingerprint: bytes
+    sign_statement: Callable[[Statement], Signed]
+
+    @classmethod
+    def from_invite(cls, invite: Invite) -> "_Lab":
+        def omit_signature(statement: Statement) -> Signed:
+            return Signed(ANONYMOUS_ID, encode(statement), bytes(64))
+
+        return cls(invite.coordinators, invite.authority_fingerprint, omit_signature)
+
+    @classmethod
+    def from_directory(cls, directory: Path) -> "_Lab":
+        identity = read_identity(directory)
+        if not (Credentials.is_stored(directory) and identity.coordinators):
+            raise UserError(f"{directory} does not name the run's coordinators yet; run `swarmpipe join` once")
+        signer = Signer(Credentials.load(directory).peer.node_id, identity.seed)
+        return cls(identity.coordinators, identity.authority_fingerprint, signer.sign)
+
+    async def call_coordinator(self, contact: Contact, request: Message, reply_type: type[T]) -> T:
+        address = contact.host, contact.port, self.fingerprint
+        return (await call_anonymously(*address, request, reply_type, REQUEST_TIMEOUT_S))[0]
+
+    async def call_any(self, request: Message, reply_type: type[T]) -> tuple[Contact, T]:
+        """Return the first coordinator that replies, and its reply. Several may receive request."""
+
+        async def call_contact(contact: Contact) -> tuple[Contact, T]:
+            return contact, await self.call_coordinator(contact, request, reply_type)
+
+        return await call_first_available(self.contacts, call_contact)
+
+
 async def describe_account(directory: Path) -> str:
-    account = await _send_statement(directory, GetNodeAccount, LedgerStatement(), NodeAccount)
+    lab = _Lab.from_directory(directory)
+    _, account = await lab.call_any(GetNodeAccount(lab.sign_statement(LedgerStatement())), NodeAccount)
     lines = [*account.ledger_lines, *(_describe_appeal(account.appeal) if account.appeal else [])]
     return "\n".join(map(escape_text, lines))
 
@@ -44,7 +80,9 @@ async def file_appeal(directory: Path, message: str) -> str:
     message = message.strip().encode(errors="replace").decode()
     if not 0 < len(message) <= MAX_APPEAL_LENGTH:
         raise UserError(f"MESSAGE has {len(message)} characters; expected 1 to {MAX_APPEAL_LENGTH}")
-    appeal = (await _send_statement(directory, FileAppeal, AppealStatement(message), NodeAccount)).appeal
+    lab = _Lab.from_directory(directory)
+    _, account = await lab.call_any(FileAppeal(lab.sign_statement(AppealStatement(message))), NodeAccount)
+    appeal = account.appeal
     assert appeal is not None, "the reply to FileAppeal has the open appeal"
     if appeal.message != message:
         raise UserError(f"an earlier appeal is still open, so this one was not filed: {escape_text(appeal.message)}")
@@ -58,11 +96,15 @@ def _describe_appeal(appeal: Appeal) -> list[str]:
 
 async def manage_account(directory: Path, invite: Invite | None, action: AccountAction) -> AccountSummary:
     """Return the account after action. invite replaces the key in directory."""
-    if invite:
-        request = ManageAccount(Signed(ANONYMOUS_ID, encode(action), bytes(64)), invite.token)
-        summary = await _call_lab(invite.coordinators, invite.authority_fingerprint, request, AccountSummary)
-    else:
-        summary = await _send_statement(directory, ManageAccount, action, AccountSummary)
+    lab = _Lab.from_invite(invite) if invite else _Lab.from_directory(directory)
+
+    def create_request(action: AccountAction) -> ManageAccount:
+        return ManageAccount(lab.sign_statement(action), invite.token if invite else b"")
+
+    # Only the read is hedged: a second copy of a refused action could still take effect after this command has ended.
+    contact, summary = await lab.call_any(create_request(AccountAction()), AccountSummary)
+    if action != AccountAction() and not summary.rejection:
+        summary = await lab.call_coordinator(contact, create_request(action), AccountSummary)
     if summary.rejection:
         raise UserError(escape_text(summary.rejection))
     return summary
@@ -82,21 +124,3 @@ def describe_machines(summary: AccountSummary) -> str:
     payment = f"{summary.paid_amount} for {summary.paid_credit:,} credits" if summary.paid_amount else "nothing yet"
     title = f"account {summary.account!r}: {summary.active_count}{limit} active machines; paid {payment}"
     return f"{escape_text(title)}\n{format_table([heading, *rows], '><<<>>>>>')}"
-
-
-async def _send_statement(
-    directory: Path, create_request: Callable[[Signed], Message], statement: Statement, reply_type: type[T]
-) -> T:
-    identity = read_identity(directory)
-    if not (Credentials.is_stored(directory) and identity.coordinators):
-        raise UserError(f"{directory} does not name the run's coordinators yet; run `swarmpipe join` once")
-    request = create_request(Signer(Credentials.load(directory).peer.node_id, identity.seed).sign(statement))
-    return await _call_lab(identity.coordinators, identity.authority_fingerprint, request, reply_type)
-
-
-async def _call_lab(contacts: list[Contact], fingerprint: bytes, request: Message, reply_type: type[T]) -> T:
-    async def call_coordinator(contact: Contact) -> T:
-        address = contact.host, contact.port, fingerprint
-        return (await call_anonymously(*address, request, reply_type, REQUEST_TIMEOUT_S))[0]
-
-    return await call_first_available(contacts, call_coordinator)

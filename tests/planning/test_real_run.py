@@ -68,8 +68,9 @@ def test_estimates_of_traffic_memory_and_disk_hold(tmp_path):
     assert sum(uploads.values()) - sent_hop_bytes == pytest.approx(total_bytes - hop_bytes, rel=0.35)
 
     worker, lab = estimate_worker_requirements(config), estimate_lab_requirements(config, SWARM, step_count, 2.0)
-    assert report["resources"]
-    for sample in report["resources"]:
-        assert MIB * sample["worker"]["pss_mib"] < worker.memory_bytes
-        assert MIB * sample["worker"]["disk_mib"] < worker.disk_bytes
-        assert MIB * sample["lab"]["referee"]["pss_mib"] < lab.referee_memory_bytes
+    # A sample omits the processes that have exited, as they do after the last step.
+    workers = [sample["worker"] for sample in report["resources"] if sample["worker"]]
+    referees = [sample["lab"]["referee"] for sample in report["resources"] if "referee" in sample["lab"]]
+    assert MIB * max(item["pss_mib"] for item in workers) < worker.memory_bytes
+    assert MIB * max(item["disk_mib"] for item in workers) < worker.disk_bytes
+    assert MIB * max(item["pss_mib"] for item in referees) < lab.referee_memory_bytes

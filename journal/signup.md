@@ -11,7 +11,7 @@ An account was any string, and an invite needed the admin key. A flagged volunte
 | Where the page runs | In the coordinator, like `--public-dashboard`; a process with the admin key; a process with a role of its own | The last. In the coordinator, each visitor's request takes time from the event loop that saves, and an HTTP or OAuth bug is next to the authority's key |
 | Who enforces the limits | The portal, in SQLite; the leader, from the log | The leader. The portal then needs no backup, and a stolen portal key is bound by the same limits |
 | The account's name | The provider's user name; the email address; a hash of issuer and subject | The hash. Names and addresses change and are reused, and a chosen name would let the portal request an invite for `lab`. The hash also survives a restore that loses the signup |
-| A lost invite | Replace it; add another | Add another. A revocation disconnects the nodes of the invite, so losing a string would stop running machines |
+| A lost invite | Replace it; add another | Add another. A revocation disconnects the nodes of the invite, so losing a string would stop running machines. At first every repeated signup added one, so a reloaded page created a secret that nobody knew of; the visitor must now ask for it |
 | The waiting list | Admit on return, in order; assign a date at signup; a counter of admitted indices | The counter. With the first, an absent visitor blocks the list. With the second, a higher limit moves nobody. The price: an absent visitor uses one admission |
 | `alert_webhook` | A run key; a setting of the lab | It is written in `[run]`, but kept out of the run configuration, which every worker and every evidence file gets. A webhook's path is its password |
 

@@ -64,11 +64,12 @@ def log_in(browser, url, subject):
     return page
 
 
-def sign_up(browser, url, subject, public_name=""):
+def sign_up(browser, url, subject, public_name="", has_lost_invite=False):
     """Return the last page. It has #account, #invite and each .command, or else #waiting or #error."""
     page = log_in(browser, url, subject)
     page.get_by_label("I accept").check()
     page.get_by_label("Public name").fill(public_name)
+    page.get_by_label("I have lost").set_checked(has_lost_invite)
     page.get_by_role("button", name="Get my invite").click()
     page.wait_for_selector("#invite, #waiting, #error")
     return page

@@ -77,7 +77,8 @@ def test_identity_has_one_account_until_the_operator_revokes_it(site):
         for text in ("a month", "of writes a day", "see your IP address"):
             expect(page.locator("#costs")).to_contain_text(text)
         assert log_in(browser, site.url, "ada").inner_text("#terms") == TERMS
-        pages = [sign_up(browser, site.url, subject, "=Ada") for subject in ("ada", "ada", "bob")]
+        visits = ("ada", False), ("ada", True), ("bob", False)
+        pages = [sign_up(browser, site.url, subject, "=Ada", has_lost_invite) for subject, has_lost_invite in visits]
         accounts, invites = ([page.inner_text(selector) for page in pages] for selector in ("#account", "#invite"))
         command = pages[0].inner_text(".command")
         assert command == f"curl -fsSL {site.url}releases/install.sh | sh -s -- {invites[0]}"
@@ -125,7 +126,7 @@ def test_requests_without_login_consent_or_form_token_get_no_invite(site):
 
 def test_flood_with_the_key_of_the_portal_reaches_the_log_at_a_bounded_rate(site):
     requests = [
-        RequestInvite(Identity(site.issuer, f"flood-{index}"), hash_terms(TERMS), b"%32d" % index, "")
+        RequestInvite(Identity(site.issuer, f"flood-{index}"), hash_terms(TERMS), b"%32d" % index, "", index > 0)
         for index in range(300)
     ]
     start_time = time.monotonic()
@@ -147,7 +148,7 @@ def test_new_lab_logs_its_terms_and_its_restore_keeps_accounts_and_secrets(site,
             )
             deployment.start_lab("coordinator-0", "referee")
             deployment.wait_for_status(lambda status: any(row["is_leader"] for row in status["coordinators"]))
-            request = RequestInvite(Identity(site.issuer, "ada"), hash_terms(TERMS), b"%32d" % index, "")
+            request = RequestInvite(Identity(site.issuer, "ada"), hash_terms(TERMS), b"%32d" % index, "", index > 0)
             results += call_coordinator(deployment.lab / "portal", [request], SignupResult)
             for name in ("coordinator-0", "referee"):
                 deployment.stop_process(name)

@@ -64,7 +64,9 @@ def test_identity_adds_a_bounded_number_of_entries(log):
     sign_up(log, "a", invite_id=bytes(32))
     entry_count = log.state.entry_count
     assert not sign_up(log, "a", invite_id=bytes(32)).rejection and log.state.entry_count == entry_count
-    assert [bool(sign_up(log, "a", day).rejection) for day in (10, 10, 10, 11)] == [False, False, True, False]
+    assert "signed up before" in sign_up(log, "a").rejection and log.state.entry_count == entry_count
+    results = [sign_up(log, "a", day, has_lost_invite=True) for day in (10, 10, 10, 11)]
+    assert [bool(result.rejection) for result in results] == [False, False, True, False]
 
 
 def test_portal_cannot_replace_an_invite_or_skip_the_terms(log):
@@ -78,7 +80,7 @@ def test_restore_that_revokes_all_invites_lets_only_unrevoked_identities_return(
     accounts = [sign_up(log, subject).account for subject in "ab"]
     log.append_entry(entries.InviteRevoked(log.state.signups[accounts[0]].invite_id))
     log.append_entry(entries.RunRestored(1, b"", is_complete=True, revokes_invites=True))
-    assert "revoked" in sign_up(log, "a").rejection and sign_up(log, "b").account == accounts[1]
+    assert "revoked" in sign_up(log, "a").rejection and sign_up(log, "b", has_lost_invite=True).account == accounts[1]
 
 
 def test_public_leaderboard_has_only_those_who_chose_to_appear(tmp_path):

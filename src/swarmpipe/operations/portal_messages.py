@@ -35,6 +35,7 @@ class RequestInvite(Message, frozen=True):
     terms_digest: Digest
     invite_id: Digest
     public_name: Claim  # "" keeps the account's choice
+    has_lost_invite: bool = False  # Without it, an identity that has an invite is refused.
 
 
 class SignupResult(Message, frozen=True):

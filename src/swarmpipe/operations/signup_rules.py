@@ -28,6 +28,9 @@ def decide_signup(
         return SignupResult(f"The operator has revoked the invite of your account, {account}."), None
     if rejection := state.get_account_rejection(account):
         return SignupResult(f"Your {rejection}."), None
+    if previous and previous.invite_id and not request.has_lost_invite:
+        remedy = 'If you have lost it, start again and select "I have lost my invite"'
+        return SignupResult(f"You have signed up before, and your account {account} has an invite. {remedy}."), None
     if request.invite_id in state.invites:
         return SignupResult("This invite exists already. Please sign up again."), None
 

@@ -47,13 +47,13 @@ class LabClient:
         return self._view
 
     async def request_invite(
-        self, identity: Identity, terms_digest: bytes, public_name: str
+        self, identity: Identity, terms_digest: bytes, public_name: str, has_lost_invite: bool
     ) -> tuple[SignupResult, str]:
         """Return the leader's answer and the invite that it concerns. An identity has one slot of the queue at most."""
         if identity in self._queued_identities or len(self._queued_identities) >= MAX_QUEUED_SIGNUP_COUNT:
             raise UnavailableError("too many signups are in progress")
         token = secrets.token_bytes(TOKEN_BYTES)
-        request = RequestInvite(identity, terms_digest, hash_bytes(token), public_name)
+        request = RequestInvite(identity, terms_digest, hash_bytes(token), public_name, has_lost_invite)
         self._queued_identities.add(identity)
         try:
             with contextlib.suppress(TimeoutError):

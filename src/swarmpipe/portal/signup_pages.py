@@ -83,7 +83,7 @@ class SignupPages:
         if public_name and (len(public_name) > MAX_ACCOUNT_LENGTH or find_account_name_rejection(public_name)):
             return await self._send_form(request, f"A name has 1 to {MAX_ACCOUNT_LENGTH} printable characters.")
         download_url = self._lab.get_view().download_url
-        result, invite = await self._lab.request_invite(session.identity, digest, public_name)
+        result, invite = await self._lab.request_invite(session.identity, digest, public_name, "lost_invite" in form)
         if result.rejection:
             raise UserError(result.rejection)
         if result.waiting_position:

@@ -12,11 +12,14 @@ from swarmpipe.protocol.session_messages import PipelineReport
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus, StageTraffic
 
 
-def list_messages(capacities, link_s=0.0, token_count=10**15, earlier=(), step_upload_s=0.0, **settings):
+def list_messages(
+    capacities, link_s=0.0, token_count=10**15, earlier=(), step_upload_s=0.0, wait_shares=(), **settings
+):
     """Return the FlowControl of each first-stage replica. capacities has a list of hops a second for each stage."""
     config = create_config({"model": "tiny", "stage_count": len(capacities), "microbatch_size": 1, **settings})
     state = SimpleNamespace(token_count=token_count, step_interval_s=1.0)
-    stage = SimpleNamespace(config=config, state=state, emit=Mock(), now=0.0)
+    members = [create_member(pipeline=PipelineReport(core_wait_share=share)) for share in wait_shares]
+    stage = SimpleNamespace(config=config, state=state, members=dict(enumerate(members)), emit=Mock(), now=0.0)
     controller, statuses = FlowController(stage), {}
     for step_capacities in [*earlier, capacities]:
         for index, values in enumerate(step_capacities):
@@ -91,3 +94,18 @@ def test_capacity_above_the_median_counts_only_as_far_as_saved_hops_confirm_it()
         member.saved_hops.add(hop_count)
     replicas = describe_replicas(MagicMock(typical_service_s=1.0), members, lambda _: "working")
     assert [replica.capacity for replica in replicas] == pytest.approx([1.0, 5.0, 0.5, 1.0, 1.0])
+
+
+def test_waits_for_shared_cores_shrink_only_a_window_above_the_critical_batch():
+    capacities, settings = [[1.0] * 40] * 24, {"link_s": 1.0, "wait_shares": [0.9]}
+    assert get_total_window(capacities, token_count=0, **settings) == pytest.approx(40 * 0.1 * (24 + 23))
+    assert get_total_window(capacities, **settings) == get_total_window(capacities, link_s=1.0)
+
+
+@pytest.mark.parametrize(("true_share", "false_share"), [(0.0, 1.0), (0.9, 0.0)])
+def test_minority_cannot_choose_the_core_wait_share(true_share, false_share):
+    expected, actual = (
+        get_total_window([[1.0] * 40] * 24, token_count=0, wait_shares=[true_share] * 3 + others)
+        for others in ([], [false_share] * 2)
+    )
+    assert actual == expected

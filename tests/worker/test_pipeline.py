@@ -274,12 +274,23 @@ def test_submission_must_follow_from_grants(tmp_path):
     table.read_submission(100, header, list_grants(update))
 
 
-def test_first_microbatches_enter_at_half_the_capacity(tmp_path):
+@pytest.mark.parametrize(("round_trip_s", "expected_interval_s"), [(7 * JOB_S, 8 * JOB_S), (10 * JOB_S, 10 * JOB_S)])
+def test_first_microbatches_enter_at_half_the_capacity_and_a_round_trip_apart(
+    tmp_path, round_trip_s, expected_interval_s
+):
     network = Network(tmp_path, [1] * 8, 8)
+    network.nodes[100].supervisor_round_trip_s = round_trip_s
     network.run_until(lambda: sum(job[:2] == (100, "forward") for job in network.jobs) == 6)
     times = [time for node_id, kind, _, time in network.jobs if (node_id, kind) == (100, "forward")]
-    hop_s = 4 * JOB_S
-    assert [later - earlier for earlier, later in itertools.pairwise(times[2:])] == pytest.approx([2 * hop_s] * 3)
+    intervals_s = [later - earlier for earlier, later in itertools.pairwise(times[2:])]
+    assert intervals_s == pytest.approx([expected_interval_s] * 3)
+
+
+def test_first_window_omits_the_share_of_passes_that_waits_for_a_core(tmp_path):
+    machine = Network(tmp_path, [1] * 8, 8).nodes[100].machine
+    assert machine.feeder.window_size == 8 + 2
+    machine.state.statistics.add_job_times(run_s=1.0, cpu_s=0.25)
+    assert (machine.feeder.window_size, machine.create_report(0.0).core_wait_share) == (2 + 2, 0.75)
 
 
 def test_replica_with_a_tiny_share_of_the_window_still_measures_its_service_time(tmp_path):

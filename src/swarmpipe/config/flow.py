@@ -31,17 +31,24 @@ def get_critical_batch_tokens(config: RunConfig, token_count: float) -> float:
 
 
 def get_window_size(
-    config: RunConfig, capacity: float, service_s: float, link_s: float, token_count: float, step_upload_s: float = 0.0
+    config: RunConfig,
+    capacity: float,
+    service_s: float,
+    link_s: float,
+    token_count: float,
+    step_upload_s: float = 0.0,
+    core_wait_share: float = 0.0,
 ) -> float:
     """Return the microbatches in flight that keep the slowest stage busy, by Little's law.
 
     capacity is that stage's, in microbatches a second. service_s and link_s are sums over the stages. Queues add
     goodput but lengthen the steps, so they are shortened if a step exceeds both its minimum and the critical batch.
     A round trip then lasts about a step, in which the uplinks carry no hops for step_upload_s.
+    The core_wait_share of those times, which replicas wait for shared cores, is such a queue too.
     """
     path_s = service_s / config.pipeline.sequence_chunk_count
     queue_factor = config.pipeline.queue_factor or (1 if config.pipeline.sequence_chunk_count > 1 else 2)
     full_size = capacity * (path_s + queue_factor * service_s + LINK_DELAY_FACTOR * link_s)
     free_s = FREE_ROUND_TRIP_STEPS * config.optimizer.step_interval_s
-    min_size = capacity * max(path_s + link_s - step_upload_s, free_s)
+    min_size = capacity * max((1 - core_wait_share) * (path_s + link_s) - step_upload_s, free_s)
     return min(full_size, max(min_size, get_critical_batch_tokens(config, token_count) / config.microbatch_tokens))

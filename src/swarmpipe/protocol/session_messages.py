@@ -129,6 +129,7 @@ class PipelineReport(Message, frozen=True):
     false_receipts: Annotated[
         list[Signed], msgspec.Meta(max_length=MAX_REPORTED_NEIGHBOURS)
     ] = []  # of rejected senders
+    core_wait_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0  # of the duration of its passes
 
 
 class Heartbeat(Message, frozen=True):

@@ -1,6 +1,7 @@
 """How many microbatches the swarm keeps in flight. The first stage's supervisor decides from all stages' statuses."""
 
 import math
+import statistics
 from collections.abc import Mapping
 
 from swarmpipe.config.flow import get_window_size
@@ -32,7 +33,9 @@ class FlowController:
         link_s = sum(statuses[index].traffic.link_s for index in range(1, len(rosters)))
         capacity = self._estimate_lasting_capacity(capacities)
         upload_s = max(status.traffic.step_upload_s for status in statuses.values())
-        window_size = get_window_size(config, capacity, service_s, link_s, stage.state.token_count, upload_s)
+        wait_share = statistics.median_low([item.pipeline.core_wait_share for item in stage.members.values()] or [0.0])
+        token_count = stage.state.token_count
+        window_size = get_window_size(config, capacity, service_s, link_s, token_count, upload_s, wait_share)
         shares = {node_id: capacity / capacities[0] for node_id, capacity in rosters[0].items()}
         max_size, rate = config.pipeline.max_window_size, PACING_GAIN * min(capacities)
         self._messages = {

@@ -45,18 +45,25 @@ class ReturnDelay(NamedTuple):
 
 class Feeder:
     def __init__(self, state: PipelineState, hops: HopLifeCycle) -> None:
-        initial_size = state.config.model.stage_count / (2 if state.config.pipeline.has_long_passes else 1) + 2
-        self.window_size = float(min(state.config.pipeline.max_window_size, initial_size))
         self.round_trip = DurationAverage(0.0, 0.15)
         self._state = state
         self._hops = hops
         self._leases: deque[tuple[Ticket, bytes]] = deque()
         self._request_time = 0.0  # the earliest for the next RequestLeases; infinite while one is unanswered
         self._release_time = 0.0  # of the latest microbatch, as scheduled
-        self._rate = 0.0  # The supervisor assigns these microbatches a second.
+        self._flow: FlowControl | None = None
         self._return_delays: deque[ReturnDelay] = deque(maxlen=RETURN_SAMPLE_COUNT)
         self._unwired_time = -math.inf  # It last had no successors then, so earlier microbatches measure that outage.
         self._resume_time = math.inf  # Since then it has accepted work without a break, such as a pause of the run.
+
+    @property
+    def window_size(self) -> float:
+        """Until the supervisor assigns it, it has a microbatch for each replica that can run a pass."""
+        if self._flow:
+            return self._flow.window_size
+        config = self._state.config
+        pass_count = config.model.stage_count / (2 if config.pipeline.has_long_passes else 1)
+        return min(config.pipeline.max_window_size, pass_count * (1 - self._state.statistics.core_wait_share) + 2)
 
     @property
     def return_s(self) -> float:
@@ -74,7 +81,7 @@ class Feeder:
         return max(median_s, min(delays[int(RETURN_QUANTILE * len(delays))], limit_s))
 
     def handle_flow_control(self, message: FlowControl) -> None:
-        self.window_size, self._rate = message.window_size, message.rate
+        self._flow = message
 
     def handle_closed_hop(self, open_hop: OpenHop, is_lost: bool) -> None:
         state = self._state
@@ -122,11 +129,13 @@ class Feeder:
 
     def _get_release_interval_s(self) -> float:
         state = self._state
-        if self._rate:
-            return min(1 / self._rate, MAX_RELEASE_INTERVAL_STEPS * state.replica.view.step_interval_s)
+        if self._flow and self._flow.rate:
+            return min(1 / self._flow.rate, MAX_RELEASE_INTERVAL_STEPS * state.replica.view.step_interval_s)
         reported = [item.service_s for item in state.router.successors.values() if item.service_s]
         successor_s = min(statistics.median_low(reported or [math.inf]), MAX_STAGE_RATIO * state.expected_service_s)
-        return max(state.expected_service_s, successor_s) / STARTUP_UTILIZATION
+        # The window enters in no less than its round trip, so that shared cores show their load before it is full.
+        link_s = state.replica.supervisor_round_trip_s
+        return max(max(state.expected_service_s, successor_s) / STARTUP_UTILIZATION, link_s)
 
     def _can_start(self) -> bool:
         state = self._state

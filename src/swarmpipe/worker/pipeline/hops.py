@@ -144,6 +144,7 @@ class HopLifeCycle:
         progress = open_hop.forward if kind == "forward" else open_hop.backward
         progress.run_s += result.run_s
         open_hop.cpu_s += result.cpu_s
+        self._state.statistics.add_job_times(result.run_s, result.cpu_s)
         if kind == "recompute":
             open_hop.recomputed_count += 1
         elif kind == "probe":

@@ -89,6 +89,7 @@ class PipelineMachine:
             failures=self.exchange.take_failures(),
             upload_rate=min(state.replica.get_upload_rate(), 1e15),
             false_receipts=self._rejections.take_false_receipts(),
+            core_wait_share=state.statistics.core_wait_share,
         )
 
     def _dispatch_message(self, sender_id: int, public_key: bytes, message: Message, request: object) -> list[Effect]:

@@ -18,6 +18,7 @@ class HopStatistics:
         self.link_time = DurationAverage(0.0, 0.05)  # This runs from the end of a gradient's upload to its reply.
         self.sync_time = DurationAverage(0.0, 0.05)  # of the evidence of one pass
         self.cpu_time = DurationAverage(0.0, 0.05)
+        self._job_run_time, self._job_cpu_time = MovingAverage(0.0, 0.05), MovingAverage(0.0, 0.05)
         self.activation_size = MovingAverage(0 if layout.is_last else get_nominal_size(config, is_gradient=False))
         self.gradient_size = MovingAverage(0 if layout.is_first else get_nominal_size(config, is_gradient=True))
         self.other_share = 0.0  # Updates, screens and audits take this share of the compute thread's time.
@@ -32,6 +33,16 @@ class HopStatistics:
         """0 before the first backward pass."""
         times = self.forward_time, self.backward_time, self.accumulate_time
         return sum(time.value for time in times) if self.backward_time.sample_count else 0.0
+
+    @property
+    def core_wait_share(self) -> float:
+        """The share of a pass's duration for which other threads and processes hold its core."""
+        run_s = self._job_run_time.value
+        return run_s and max(0.0, 1 - self._job_cpu_time.value / run_s)
+
+    def add_job_times(self, run_s: float, cpu_s: float) -> None:
+        self._job_run_time.add(run_s)
+        self._job_cpu_time.add(cpu_s)
 
     def sample_other_share(self, now: float, other_job_s: float, step_interval_s: float) -> None:
         """other_job_s is the total of ComputeThread.other_job_s."""

@@ -6,6 +6,7 @@ import random
 import statistics
 import time
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -67,17 +68,17 @@ VERIFICATION_MESSAGES = "RequestSketches", "Sketches", "TilesProven", "FetchChun
 class Experiment:
     config: RunConfig
     replica_count: int
-    round_count: int
-    aggregator_fraction: float
-    departure_times_s: list[float]  # after each cutoff; one aggregator departs at each
-    upload_mbps: float | None
-    download_mbps: float
-    rtt_range_ms: tuple[float, float]
-    slow_fraction: float  # of the replicas, which have half the upload rate
-    limited_fraction: float  # of the replicas, which have few connections
-    is_busy: bool
-    hop_interval_s: float
-    memoized_time_scale: float
+    round_count: int = 1
+    aggregator_fraction: float = 1.0
+    departure_times_s: Sequence[float] = ()  # after each cutoff; one aggregator departs at each
+    upload_mbps: float | None = 40.0
+    download_mbps: float = 200.0
+    rtt_range_ms: tuple[float, float] = (50.0, 200.0)
+    slow_fraction: float = 0.0  # of the replicas, which have half the upload rate
+    limited_fraction: float = 0.0  # of the replicas, which have few connections
+    is_busy: bool = False
+    hop_interval_s: float = 0.0
+    memoized_time_scale: float = 1.0
     seed: int
 
 
@@ -88,11 +89,9 @@ class Observations:
     cutoff_time: float
     lab_bytes: int = 0
     referee_count: int = 0  # of the tiles that no replica passed
-    proven_s: float = 0.0  # of the latest proof
-    passed_s: float = 0.0  # of the latest pass
+    phase_times_s: defaultdict[str, dict[int, float]] = field(default_factory=lambda: defaultdict(dict))  # by node id
     collected: dict[int, tuple[float, Collected]] = field(default_factory=dict)
     upload_rates: list[float] = field(default_factory=list)  # of every heartbeat
-    report_times_s: list[int] = field(default_factory=list)  # of the aggregators
     departed_ids: set[int] = field(default_factory=set)
 
     def list_finished_ids(self) -> set[int]:
@@ -134,8 +133,11 @@ class Driver:
 
     def handle_report(self, connection: Connection, message: AuditReport) -> None:
         self.stage.now = time.monotonic()
-        self.observations.passed_s = self.stage.now - self.observations.cutoff_time
+        self.record_phase("audited", connection.peer.node_id)
         self.audits.handle(connection.peer.node_id, message)
+
+    def record_phase(self, phase: str, node_id: int) -> None:
+        self.observations.phase_times_s[phase][node_id] = self.stage.now - self.observations.cutoff_time
 
     def handle_states(self, connection: Connection, message: StatesHeld) -> None:
         if member := self.stage.members.get(connection.peer.node_id):
@@ -188,16 +190,17 @@ class Driver:
         self.stage.now = time.monotonic()
         if isinstance(message, TilesAggregated):
             current.handle_aggregates(node_id, message)
-            observations.report_times_s.append(round(self.stage.now - observations.cutoff_time))
+            self.record_phase("aggregated", node_id)
         elif isinstance(message, TilesProven):
             current.replays.handle_proofs(node_id, message)
-            observations.proven_s = self.stage.now - observations.cutoff_time
+            self.record_phase("proven", node_id)
         elif isinstance(message, TilesMissing):
             current.handle_storage(node_id, message)
         elif isinstance(message, DocumentMissing):
             current.resend_documents(node_id)
         else:
             observations.collected[node_id] = self.stage.now - observations.cutoff_time, message
+            self.record_phase("collected", node_id)
 
     async def run(self) -> None:
         experiment, stage = self.experiment, self.stage
@@ -281,7 +284,7 @@ class Driver:
         averaging_mb, verification_mb = (
             sum(sent_mb.get(name, 0) for name in names) for names in (AVERAGING_MESSAGES, VERIFICATION_MESSAGES)
         )
-        end_s = max([observations.passed_s, *(time_s for time_s, _ in observations.collected.values())])
+        end_s = max(max(times_s.values()) for times_s in observations.phase_times_s.values())
         return {
             "mean_cpu_s": _average_fields([usage.cpu_s for usage in usages], 1),
             "mean_sent_mb": sent_mb,
@@ -309,11 +312,12 @@ class Driver:
             "aggregator_count": len({duty.aggregator_id for duty in current.plan.tiles}),
             "result_s": round(current.phase_times.get("result_s", 0.0), 1),
             "is_sketched": current.plan.is_sketched,
-            "proven_s": round(observations.proven_s, 1),
-            "passed_s": round(observations.passed_s, 1),
+            "p50_p90_last_s": {
+                phase: [round(sorted(times_s.values())[(len(times_s) - 1) * rank // 10], 1) for rank in (5, 9, 10)]
+                for phase, times_s in observations.phase_times_s.items()
+            },
             "passed_count": len(current.replays.auditor_ids),
             "referee_count": observations.referee_count,
-            "report_counts_by_s": Counter(observations.report_times_s),
             "tile_count": len(layout.tiles),
             "round_mb": round((get_contribution_size(layout) + published_bytes) / 1e6, 1),
             "lab_mb": round(observations.lab_bytes / 1e6, 2),

@@ -22,7 +22,8 @@ def memoize_function(owner: object, name: str, get_key: Callable[..., Hashable],
 
     def call_function(*arguments: Any) -> Any:
         if entry := results.get(key := get_key(*arguments)):
-            time.sleep(time_scale * entry[1])
+            if time_scale:
+                time.sleep(time_scale * entry[1])
             return entry[0]
         start_s, result = time.thread_time(), function(*arguments)
         results[key] = result, time.thread_time() - start_s, arguments  # They keep each id in a key unique.

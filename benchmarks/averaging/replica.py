@@ -134,6 +134,15 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
     cap_mbps = None if link else setup.upload_mbps
     endpoint = Endpoint(credentials, link=link, upload_mbps=cap_mbps, max_connections=setup.max_connection_count)
     await endpoint.listen("0.0.0.0", port)
+    if setup.memoized_time_scale:
+        memoize_computations(setup.memoized_time_scale)
+    await serve_rounds(endpoint, setup, coordinator, directory, ComputeThread())
+
+
+async def serve_rounds(
+    endpoint: Endpoint, setup: Setup, coordinator: Contact, directory: Path, compute: ComputeThread
+) -> None:
+    credentials, node_id = endpoint.credentials, endpoint.credentials.peer.node_id
     session = Session(endpoint, [coordinator], 0)
     session.supervisor = coordinator
     context = ReplicaContext(
@@ -141,18 +150,16 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
         layout=create_layout(setup.config, STAGE_INDEX),
         directory=directory,
         endpoint=endpoint,
-        contact=Contact(node_id, "", port),
+        contact=Contact(node_id, "", 0),
         signer=Signer(node_id, credentials.seed),
         grant_public_key=b"",
         events=EventLog(directory),
         session=session,
-        compute=ComputeThread(),
+        compute=compute,
         evidence=EvidenceStore(directory / "evidence"),
         view=StageView([], -1, b"", False, setup.config.optimizer.step_interval_s, 0.0, 1.0),
     )
     context.evidence.heap_budget.max_bytes = HEAP_BYTES
-    if setup.memoized_time_scale:
-        memoize_computations(setup.memoized_time_scale)
     updates = [
         create_update(context.layout, context.signer, sequence, 0 if setup.memoized_time_scale else node_id)
         for sequence in range(setup.config.optimizer.local_steps)
@@ -161,7 +168,8 @@ async def run_replica(node_id: int, coordinator: Contact, port: int, authority: 
     hop_delays_s: list[float] = []
 
     def report_update(effect: StoreStep) -> None:
-        socket_count = sum(1 + connection.stream.subflow_count for connection in endpoint._node.connections)
+        connections = endpoint._node.connections if isinstance(endpoint, Endpoint) else ()
+        socket_count = sum(1 + connection.stream.subflow_count for connection in connections)
         result = effect.result
         session.send(Collected(result.round_id, result.revision, effect.update.root, socket_count, hop_delays_s.copy()))
         hop_delays_s.clear()

@@ -274,12 +274,14 @@ def test_submission_must_follow_from_grants(tmp_path):
     table.read_submission(100, header, list_grants(update))
 
 
-@pytest.mark.parametrize(("round_trip_s", "expected_interval_s"), [(7 * JOB_S, 8 * JOB_S), (10 * JOB_S, 10 * JOB_S)])
+@pytest.mark.parametrize(("round_trip_s", "expected_interval_s"), [(JOB_S, 8 * JOB_S), (10 * JOB_S, 10 * JOB_S)])
 def test_first_microbatches_enter_at_half_the_capacity_and_a_round_trip_apart(
     tmp_path, round_trip_s, expected_interval_s
 ):
     network = Network(tmp_path, [1] * 8, 8)
-    network.nodes[100].supervisor_round_trip_s = round_trip_s
+    first = network.nodes[100]
+    first.supervisor_round_trip_s = round_trip_s
+    first.view = replace(first.view, step_interval_s=10.0)  # It then requests all leases at once.
     network.run_until(lambda: sum(job[:2] == (100, "forward") for job in network.jobs) == 6)
     times = [time for node_id, kind, _, time in network.jobs if (node_id, kind) == (100, "forward")]
     intervals_s = [later - earlier for earlier, later in itertools.pairwise(times[2:])]

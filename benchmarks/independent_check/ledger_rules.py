@@ -1,6 +1,7 @@
 """Judges the exported ledger by the log, and by what the cheaters really forged."""
 
 from collections import Counter, defaultdict
+from operator import itemgetter
 
 PRICE_SCALE = 100
 MAX_CARRY = 2  # Fractions of a credit carry over from one update to the next, at both ends of a state.
@@ -23,18 +24,17 @@ class LedgerRules:
     def check_hops(self, rows):
         """rows has the columns of `ledger export --hops`, and then its rows."""
         columns, hops, forged_hops = next(rows), self.log.hops, self.log.forged_hops
-        indices = list(map(columns.index, ("batch_id", "stage_index", "node_id", "step", "credit", "state")))
-        dataset_indices = list(map(columns.index, ("dataset_index", "epoch", "batch_index")))
+        get_fields = itemgetter(*map(columns.index, ("batch_id", "stage_index", "node_id", "step", "credit", "state")))
+        get_position = itemgetter(*map(columns.index, ("dataset_index", "epoch", "batch_index")))
         row_masks, batch_ids = defaultdict(int), {}
         for row in rows:
-            batch_id, stage_index, node_id, step, credit, state = [row[index] for index in indices]
+            batch_id, stage_index, node_id, step, credit, state = get_fields(row)
             batch_id, stage_index = int(batch_id), int(stage_index)
             update = hops[batch_id][stage_index] if batch_id in hops else None
             if not update or update.price is None or (update.node_id, update.step) != (int(node_id), int(step)):
                 self.require(False, "promise 4: a credited hop is not saved", row)
                 continue
-            if not (mask := row_masks[batch_id]) and row[dataset_indices[1]]:
-                position = tuple(row[index] for index in dataset_indices)
+            if not (mask := row_masks[batch_id]) and all(position := get_position(row)):
                 self.require(batch_ids.setdefault(position, batch_id) == batch_id, "promise 3: data repeats", position)
             if mask >> stage_index & 1:
                 self.require(False, "promise 4: a hop is credited twice", row)

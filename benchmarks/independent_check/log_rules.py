@@ -19,9 +19,18 @@ from benchmarks.independent_check.formats import (
 )
 
 MIN_DELIVERED_SHARE, FULLY_PAID_RATIO = 0.5, 0.9
-# price is in hundredths of a credit, and None if the update is refused as undelivered.
-Update = namedtuple("Update", "node_id sequence step entry_index is_sampled price hop_count")
 SavedStage = namedtuple("SavedStage", "update_root root holder_ids")
+
+
+@dataclass(slots=True, eq=False)
+class Update:
+    node_id: int
+    sequence: int
+    step: int
+    entry_index: int
+    is_sampled: bool
+    price: int | None  # in hundredths of a credit; None if it is refused as undelivered
+    hop_count: int
 
 
 @dataclass

@@ -173,7 +173,7 @@ def run_rounds(arguments: argparse.Namespace, directory: Path) -> None:
 
     swarm = SwarmTable(replicas_per_stage=arguments.replica_count)
     scenario = Scenario(seed=arguments.seed, duration_s=1, run={"model": "tiny", "stage_count": 2}, swarm=swarm)
-    constants: dict[tuple[str, str], object] = {(sender.__name__, "MIN_WINDOW_BYTES"): sender.MIN_WINDOW_BYTES // 64}
+    constants: dict[tuple[str, str], object] = {(sender.__name__, "MIN_WINDOW_BYTES"): 0}
     world = World(SimulationSettings(scenario=scenario, constants=constants), directory, run_node)
     workers = world.workers[: arguments.replica_count]
     for interface in map(world.network.interfaces.get, workers):

@@ -323,7 +323,9 @@ def test_silent_peers_do_not_hold_the_window(monkeypatch):
     asyncio.run(run())
 
 
-def test_contributor_queues_few_encodings_before_the_aggregators_jobs(tmp_path):
+def test_contributor_queues_few_encodings_before_the_aggregators_jobs(tmp_path, monkeypatch):
+    monkeypatch.setattr("swarmpipe.worker.compute.MIN_SIDE_JOB_VALUES", 0)
+
     async def run():
         async with open_stage(tmp_path) as stage:
             compute, queued_counts = stage.nodes[0].context.compute, [0]

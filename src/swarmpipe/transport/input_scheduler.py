@@ -9,6 +9,7 @@ import contextlib
 import heapq
 import itertools
 import math
+import threading
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Generator, Hashable
@@ -26,9 +27,7 @@ LATENESS_FACTOR = 4  # If the rest of an iteration takes longer, waiting input g
 MAX_ITERATION_S = 0.25
 HEAD_START_S = 0.02  # A peer that has been quiet gets this much time before those that keep the node busy.
 OPENING_TURN_COUNT = 8  # They cover a handshake and the first requests.
-MAX_STALL_S = (
-    0.05  # A turn is charged at most this much beyond its CPU time, since the process may have been suspended.
-)
+MAX_STALL_S = 0.05  # A turn is charged about this much at most beyond its CPU time: the process may be suspended.
 
 
 class TimeLimit(NamedTuple):
@@ -45,6 +44,21 @@ class ClassLimits(NamedTuple):
 ANONYMOUS_LIMITS = ClassLimits(TimeLimit(0.25, 1.0), TimeLimit(0.5, 0.1))
 WORKER_LIMITS = ClassLimits(TimeLimit(1 / 3, 1.0), TimeLimit(0.8, 1.0))
 LAB_LIMITS = ClassLimits(TimeLimit(0.5, 5.0), TimeLimit(1.0, 5.0))  # One handler may apply a large step of the log.
+
+
+class CpuClock(threading.local):
+    """Bounds a turn's CPU time. Reading that clock is a system call, so turns within MAX_STALL_S share a reading."""
+
+    read_time = -math.inf
+    cpu_s = 0.0
+
+    def read_earlier_cpu_s(self, now: float) -> float:
+        if now > self.read_time + MAX_STALL_S:
+            self.read_time, self.cpu_s = now, time.thread_time()
+        return self.cpu_s
+
+
+CPU_CLOCK = CpuClock()
 
 
 class TimeBudget:
@@ -247,7 +261,7 @@ class InputQueue:
 
     def call_metered(self, function: Callable[..., T], *arguments: Any) -> T:
         """Call function, and charge its duration to the peer."""
-        start_time, start_cpu_s = time.perf_counter(), time.thread_time()
+        start_cpu_s = CPU_CLOCK.read_earlier_cpu_s(start_time := time.perf_counter())
         try:
             return function(*arguments)
         finally:

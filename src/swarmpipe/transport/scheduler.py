@@ -277,7 +277,9 @@ class Scheduler:
         deadline = now + TIMER_RESOLUTION_S
         while self._free_at <= deadline and (frame := self._select_frame()) is not None:
             if frame.padding_size > 0 and rate is not None:
-                padding_size = min(frame.padding_size, max(MIN_FRAGMENT_BYTES, int(rate * FRAGMENT_S)))
+                is_alone = sum(map(bool, self._queues)) == 1  # No other priority then needs its turns.
+                padding_s = max(FRAGMENT_S, deadline - self._free_at - FRAGMENT_S if is_alone else 0.0)
+                padding_size = min(frame.padding_size, max(MIN_FRAGMENT_BYTES, int(rate * padding_s)))
                 frame.padding_size -= padding_size
                 self._charge_uplink(frame.priority, padding_size, rate)
                 if frame.padding_size:

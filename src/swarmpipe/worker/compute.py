@@ -17,6 +17,8 @@ from swarmpipe.worker.core_time import CoreTime
 
 T = TypeVar("T")
 
+MIN_SIDE_JOB_VALUES = 1 << 15  # Fewer take under 0.5 ms, so two thread switches would cost as much.
+
 
 class Urgency(IntEnum):
     """Lower runs first. The kinds of job of one urgency are served round-robin.
@@ -97,6 +99,12 @@ class ComputeThread:
                 self.core_time.add_side_time(kind, time.thread_time() - start_s)
 
         return await asyncio.to_thread(call_function)
+
+    async def run_on_values(self, kind: str, value_count: int, function: Callable[..., T], *arguments: Any) -> T:
+        """Like run_beside, for a function that computes on value_count values and never blocks."""
+        if value_count < MIN_SIDE_JOB_VALUES:
+            return function(*arguments)
+        return await self.run_beside(kind, function, *arguments)
 
     def get_core_seconds(self) -> dict[str, float]:
         """Return the seconds of this worker's cores since its start, by category. Call this on the event loop."""

@@ -36,6 +36,7 @@ from swarmpipe.testbed.simulation.world import World
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.worker import compute
 from swarmpipe.worker.compute import ComputeThread
 
 START_UNIX_TIME = 1.8e9
@@ -132,6 +133,7 @@ def replace_environment(world: World) -> Iterator[None]:
         (os, "fsync", lambda descriptor: None),  # the Injector marks the files that a power cut truncates
         (portalocker, "lock", lambda file, flags: None),  # a killed process keeps its files open
         (ComputeThread, "execute", execute_slowly),
+        (compute, "MIN_SIDE_JOB_VALUES", 0),  # Its small tiles must meet the races of large ones.
         *((sys.modules[module], name, value) for (module, name), value in world.settings.constants.items()),
     ]
     replacements = _create_replacements(world, generator)

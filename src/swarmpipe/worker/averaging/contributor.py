@@ -37,15 +37,18 @@ class Contributor:
         """The tiles in delivered_indices are skipped, and each tile that its aggregator acknowledges is added."""
         self.messages: dict[int, Contribute] = {}  # by tile index
         self._delivered_indices = delivered_indices
-        self._sketched_ids: set[int] = set()  # of the aggregators that have had their sketches
         self._context = context
         self._plan = plan
         self._sender = sender
         self._encode_tile = encode_tile
         self._encoding_slots = asyncio.Semaphore(MAX_ENCODING_COUNT)
+        self._sketching_slots = asyncio.Semaphore(MAX_ENCODING_COUNT)  # A late contribution must not wait for these.
         contacts = {contact.node_id: contact for contact in plan.replicas}
         self._assignments: dict[Contact, list[Tile]] = {}
+        self._unsketched_tiles: dict[int, list[Tile]] = {}  # by aggregator id
         for tile, duty in zip(context.layout.tiles, plan.tiles, strict=True):
+            if plan.is_sketched:
+                self._unsketched_tiles.setdefault(duty.aggregator_id, []).append(tile)
             if tile.index not in delivered_indices:
                 self._assignments.setdefault(contacts[duty.aggregator_id], []).append(tile)
 
@@ -74,13 +77,12 @@ class Contributor:
 
     async def create_sketches(self, aggregator_id: int, seed: bytes) -> Sketches:
         """A statement is true for any seed, so the aggregator's word suffices."""
-        context, duties = self._context, self._plan.tiles
-        if aggregator_id in self._sketched_ids or not self._plan.is_sketched:
+        if (tiles := self._unsketched_tiles.pop(aggregator_id, None)) is None:
             raise UnavailableError(f"node {aggregator_id} is owed no sketches")
-        self._sketched_ids.add(aggregator_id)
-        messages = [item for index, item in self.messages.items() if duties[index].aggregator_id == aggregator_id]
-        async with self._encoding_slots:
-            return Sketches(await context.compute.run_beside("averaging", self._sign_sketches, messages, seed))
+        messages = [self.messages[tile.index] for tile in tiles if tile.index in self.messages]
+        compute, value_count = self._context.compute, sum(tile.size for tile in tiles)
+        async with self._sketching_slots:
+            return Sketches(await compute.run_on_values("averaging", value_count, self._sign_sketches, messages, seed))
 
     def _sign_sketches(self, messages: list[Contribute], seed: bytes) -> list[Signed]:
         context, statements = self._context, []
@@ -109,7 +111,8 @@ class Contributor:
         await self._sender.send(transfer)
 
     async def _create_message(self, tile: Tile) -> Contribute:
-        self.messages[tile.index] = message = await self._context.compute.run_beside("averaging", self._sign_tile, tile)
+        message = await self._context.compute.run_on_values("averaging", tile.size, self._sign_tile, tile)
+        self.messages[tile.index] = message
         return message
 
     def _sign_tile(self, tile: Tile) -> Contribute:

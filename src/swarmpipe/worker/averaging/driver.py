@@ -137,7 +137,9 @@ class RoundDriver:
         return None
 
     async def _validate_tiles(self, payloads: dict[int, bytes]) -> None:
-        self.machine.complete_validation(await self._context.compute.run_beside("saving", self._check_tiles, payloads))
+        compute, value_count = self._context.compute, sum(self._context.layout.tiles[index].size for index in payloads)
+        validities = await compute.run_on_values("saving", value_count, self._check_tiles, payloads)
+        self.machine.complete_validation(validities)
         self.perform_effects()
 
     def _check_tiles(self, payloads: dict[int, bytes]) -> dict[int, bool]:

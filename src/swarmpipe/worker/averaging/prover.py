@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import math
 import random
-import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -62,6 +61,7 @@ class Prover:
         self._plan = plan
         self._create_own_sketches = create_own_sketches
         self._select_entries = select_entries
+        self._own_tile_count = sum(duty.aggregator_id == context.node_id for duty in plan.tiles)
         self._sketches: dict[int, dict[int, Signed]] = {}  # by tile index and contributor id
 
     async def prove_tiles(self, tiles: Sequence[AggregatedTile]) -> None:
@@ -91,17 +91,17 @@ class Prover:
     async def _collect_sketches(self, contributor_ids: set[int], seed: bytes) -> None:
         """Wait for the missing sketches no longer than the upload of their inputs would take."""
         contacts = [contact for contact in self._plan.replicas if contact.node_id in contributor_ids]
-        pending = {asyncio.create_task(self._request_sketches(contact, seed)) for contact in contacts}
+        tasks = [asyncio.create_task(self._request_sketches(contact, seed)) for contact in contacts]
         input_s, end_time = self._plan.schedule.contribution_s / len(contacts), math.inf
         try:
-            while pending:
-                end_time = min(end_time, time.monotonic() + GRACE_S + input_s * len(pending))
-                timeout_s = end_time - time.monotonic()
-                done, pending = await asyncio.wait(pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-                if not done:
-                    break
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as timeout:
+                    for done_count, completion in enumerate(asyncio.as_completed(tasks)):
+                        wait_s = GRACE_S + input_s * (len(tasks) - done_count)
+                        timeout.reschedule(end_time := min(end_time, asyncio.get_running_loop().time() + wait_s))
+                        await completion
         finally:
-            for task in pending:
+            for task in tasks:
                 task.cancel()
 
     async def _request_sketches(self, contact: Contact, seed: bytes) -> None:
@@ -113,8 +113,7 @@ class Prover:
                 connection = await context.endpoint.connect(contact)
                 reply = await connection.call(RequestSketches(plan.round_id, seed), Sketches, plan.schedule.timeout_s)
                 public_key = connection.peer.public_key
-            max_count = sum(duty.aggregator_id == context.node_id for duty in plan.tiles)
-            for signed in reply.statements[:max_count]:
+            for signed in reply.statements[: self._own_tile_count]:
                 statement = signed.verify(ContributionStatement, public_key)
                 if signed.signer_id == contact.node_id and signed.body == encode(statement):  # This bounds its size.
                     self._sketches.get(statement.tile_index, {})[contact.node_id] = signed

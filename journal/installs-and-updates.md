@@ -52,4 +52,4 @@ The step and the spread are signed fields, not log entries. A release is then a 
 
 ## Not run
 
-podman built the image, but could start no container on the test machine: crun does not support its hybrid cgroups. The image's command ran only as an ordinary process. No download used HTTPS.
+podman built the image, but could start no container on the test machine: crun does not support its hybrid cgroups. `buildah run --isolation chroot` needs no cgroups, and ran it on a base from `debootstrap --variant=minbase`: as user 1000, with the invite in its environment and a volume, it worked for 12 steps of a real lab, drained 3.2 s after SIGTERM, and exited 0 with 126 credits pending and none refused (one run). It was not process 1 there. No download used HTTPS.

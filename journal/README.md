@@ -14,6 +14,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [roofline](roofline.md): where the CPU time goes, and the goodput of 0.2.0 against its limits
 - [scale](scale.md): from 240 to 4,000 workers
 - [ten-thousand-workers](ten-thousand-workers.md): the run with every fault, why it missed its goodput, and what more volunteers buy
+- [where-the-time-goes](where-the-time-goes.md): each phase of a step with 10,000 busy workers, beside its limit
 - [slowest-cases](slowest-cases.md): the tails of rerouting, failover and saves under load
 - [planning](planning.md): the model behind `plan`, and its errors
 

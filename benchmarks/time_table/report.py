@@ -1,11 +1,11 @@
 """Print where a run's time goes, as Markdown, from the files of benchmarks.time_table.collect.
 
-python -m benchmarks.time_table.report FILE...
+python -m benchmarks.time_table.report FILE... [--steps STEP...]
 """
 
+import argparse
 import bisect
 import lzma
-import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -231,7 +231,12 @@ def print_reasons(run):
 
 
 def main():
-    run = Run(sys.argv[1:])
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("files", nargs="+")
+    parser.add_argument("--steps", type=int, nargs="+", help="of the phases; default: those in the collected window")
+    arguments = parser.parse_args()
+    run = Run(arguments.files)
+    run.steps = arguments.steps or run.steps
     for print_part in (print_steps, print_phases, print_requests, print_shares, print_tails, print_machines):
         print_part(run)
     print_reasons(run)

@@ -36,7 +36,7 @@ class ReachabilityMonitor:
         """Return the assignments under which a stage could not save and had stranded workers, the oldest first."""
         for assignment in self._redirect_times.keys() - enumerate(self._state.supervisor_indices):
             del self._redirect_times[assignment]
-        for assignment in list(self._redirect_times):
+        for assignment in [key for key, times in self._redirect_times.items() if times]:
             if (status := self._statuses.get(assignment[0])) and self._is_stranded(
                 assignment, status, now, is_save_overdue
             ):

@@ -31,7 +31,7 @@ Commit 3087aa68, on 88 machines with 692 cores, for 420 s. The lab had 5 coordin
 | | Measured | Limit | How the limit is counted |
 |---|---|---|---|
 | A step | 57, 33 and 213 s; none in the last 117 s | 16 s | The configured interval. A save overlaps the next step's hops |
-| A save, from the cutoff to the commit | 40, 25 and 203 s | 4.6 s | A 225 MB contribution and an even share of a 51 MB publication, on the median uplink |
+| A save, from the cutoff to the commit | 40, 25 and 203 s | 4.5 s | A 217 MB contribution and an even share of a 53 MB publication, on the median uplink |
 | Workers' time in passes, from 90 to 216 s | 54% | 98% | All but the time of local updates |
 
 Step 2 was the only one with work in every stage and a healthy lab. Times are seconds after its first cutoff.
@@ -47,7 +47,7 @@ Step 2 was the only one with work in every stage and a healthy lab. Times are se
 | Storage proof | 24 stages | 17.2 | 19.9 | 20.9 | The same |
 | Publication: the result is stored | 10,035 workers | 17.3 | 20.8 | 27.4 | The same |
 | Verification of the tiles | 24 stages | 18.4 | 21.8 | 24.2 | More work: the first stage has the embedding's tiles |
-| Lab copy | 24 stages | 18.7 | 21.8 | 24.2 | It added at most 0.3 s |
+| Lab copy | 24 stages | 18.7 | 21.8 | 24.2 | It added at most 0.5 s |
 | Commit, proposed at 24.3 and logged at 25.1 | 29 lab processes | 28.8 | 31.6 | 168 | Waiting for the log's pages. The last was the fault below |
 | Apply | 10,302 workers | 29.2 | 32.5 | 122 | Waiting for their supervisor. A fifth of the last tenth had just arrived |
 

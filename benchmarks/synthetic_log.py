@@ -7,13 +7,13 @@ from collections import defaultdict
 
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
-from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.encoding import encode, pack_ids
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import Replay
 
 NODES_PER_ACCOUNT = 4
-UPDATES_PER_STEP = 4
-HOPS_PER_UPDATE = 3
+UPDATES_PER_STEP = 2
+HOPS_PER_UPDATE = 12
 AUDIT_INTERVAL = 50  # in updates
 
 
@@ -33,7 +33,7 @@ class SyntheticLog:
         joiner_ids = range(
             state.next_node_id, state.next_node_id + (self._worker_count if is_first else self._joiner_count)
         )
-        yield from self._iterate_admissions(joiner_ids)
+        yield from self.iterate_admissions(joiner_ids)
         node_ids = defaultdict(list)
         worker_ids = range(FIRST_WORKER_ID, FIRST_WORKER_ID + self._worker_count * is_full)
         for node_id in () if is_first else itertools.chain(worker_ids, joiner_ids):
@@ -48,7 +48,7 @@ class SyntheticLog:
         if joiner_ids and not is_first:
             yield entries.NodesFlagged([entries.Flag(joiner_ids[-1], "a replay differs", os.urandom(32))]), []
 
-    def _iterate_admissions(self, node_ids):
+    def iterate_admissions(self, node_ids):
         invites, nodes = {}, []
         for node_id in node_ids:
             account = f"volunteer-{node_id // NODES_PER_ACCOUNT}"
@@ -72,6 +72,12 @@ class SyntheticLog:
                     checks.append(entries.CheckClosed(update_id, node_id, "passed"))
             work.append(entries.NodeWork(node_id, updates[-1].sequence, updates, 1.0, {}))
         holder_ids = [FIRST_WORKER_ID + stage_index + index * len(state.stages) for index in range(3)]
+        tiles = [
+            entries.TileRecord(node_id, os.urandom(32), node_id, tile.state_root, node_id, False, tile.state_root)
+            for node_id, tile in zip(
+                itertools.cycle(holder_ids), state.stages[stage_index].optimizer.list_tiles(tile_count)
+            )
+        ]
         return entries.StageRecord(
             stage_index=stage_index,
             step=step,
@@ -80,8 +86,8 @@ class SyntheticLog:
             weights_root=os.urandom(32),
             holders=[entries.Holder(node_id, f"host-{node_id}") for node_id in holder_ids],
             work=work,
-            dependencies=b"",
-            tiles=[entries.TileRecord(holder_ids[0], os.urandom(32)) for _ in range(tile_count)],
+            dependencies=pack_ids(range(FIRST_WORKER_ID, FIRST_WORKER_ID + self._worker_count * bool(tile_count))),
+            tiles=tiles,
             audits=entries.AuditOutcomes(hop_price=state.get_hop_price(stage_index), checks=checks),
         )
 

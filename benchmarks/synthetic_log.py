@@ -41,7 +41,7 @@ class SyntheticLog:
         batch_count = max(map(len, node_ids.values()), default=0) * UPDATES_PER_STEP * HOPS_PER_UPDATE
         if batch_ids := state.batches.select_batches(batch_count):
             yield entries.BatchesLeased(batch_ids, b""), []
-        records = [self._create_record(index, node_ids[index], batch_ids, tile_count) for index in range(stage_count)]
+        records = [self.create_record(index, node_ids[index], batch_ids, tile_count) for index in range(stage_count)]
         digests, interval_s = [hash_bytes(encode(record)) for record in records], state.step_interval_s
         unix_time = self._start_time + state.next_step * interval_s
         yield entries.StepSaved(state.next_step, digests, unix_time, interval_s, interval_s, 0.01), records
@@ -58,7 +58,7 @@ class SyntheticLog:
         yield entries.InvitesImported(list(invites.values())), []
         yield entries.NodesAdmitted(nodes), []
 
-    def _create_record(self, stage_index, node_ids, batch_ids, tile_count):
+    def create_record(self, stage_index, node_ids, batch_ids, tile_count):
         state, step = self.state, self.state.next_step
         work, checks, batches = [], [], iter(batch_ids)
         for node_id in node_ids:

@@ -12,6 +12,7 @@ import gc
 import multiprocessing
 import os
 import random
+import signal
 import statistics
 import tempfile
 import time
@@ -82,7 +83,7 @@ class SyntheticSupervisor:
         if stage.now > self._status_time + STATUS_INTERVAL_S:
             self._status_time = stage.now
             self._publish_status(StageStatus(stage.stage_index, self._replicas, "", 0.0, 0.0))
-        while stage.now > self._check_time:
+        while state.is_started and stage.now > self._check_time:
             self._check_time = max(self._check_time, stage.now - 1) + random.expovariate(CHECK_RATE)
             node_id = random.choice(self._node_ids)
             self._checks.append(entries.CheckOpened(os.urandom(32), node_id, state.step, -1, os.urandom(CHECK_BYTES)))
@@ -153,11 +154,11 @@ def start_process(settings, host_count):
 def print_results(step_count):
     """Steps 0 and 1 are omitted."""
     times, usages = defaultdict(list), defaultdict(list)
-    while len(times["told", step_count + 1]) < STAGE_COUNT:
+    while not times["prepared", step_count + 2]:
         kind, key, value = RESULTS.get(timeout=60)
         if kind != "usage":
             times[kind, key].append(value)
-        elif len(times["told", 1]) >= STAGE_COUNT:
+        elif times["prepared", 2]:
             usages[key].append(value)
     roles = defaultdict(list)
     for samples in usages.values():
@@ -178,6 +179,7 @@ def main():
     parser.add_argument("--step-count", type=int, default=4)
     parser.add_argument("--host-count", type=int, default=20)
     arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     values = {"stage_count": STAGE_COUNT, "step_interval_s": STEP_INTERVAL_S, "heartbeat_timeout_s": 15}
     config = create_config({"model": "tiny", **values})
     with tempfile.TemporaryDirectory() as name, EtcdCluster(Path(name) / "etcd", COORDINATOR_COUNT) as etcd:

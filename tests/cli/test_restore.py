@@ -246,7 +246,7 @@ def test_restore_keeps_rollbacks_pauses_settings_and_penalties(create_lab, contr
             entries.SettingsChanged({"total_steps": 3, "warmup_steps": 1}),
         ],
         "infinite value": [entries.SettingsChanged({"total_seconds": math.inf})],
-        "penalty": [entries.AuditsRecorded(0, entries.AuditOutcomes(penalties=[penalty]))],
+        "penalty": [entries.AuditsRecorded.create(0, entries.AuditOutcomes(penalties=[penalty]))],
     }[control]:
         lab.append_entry(entry)
     lab.back_up()

@@ -29,7 +29,7 @@ async def check_proposal(entry_type, order):
     lab.credentials.peer.node_id = FIRST_COORDINATOR_ID
     service = LeaderService(lab, state, mock.Mock(), mock.Mock(), endpoint, {}, mock.Mock(), float)
     handlers = {call.args[0]: call.args[1] for call in endpoint.register.call_args_list}
-    messages = [RecordAudits(entries.AuditsRecorded(1, entries.AuditOutcomes()), state.entry_count)]
+    messages = [RecordAudits(entries.AuditsRecorded.create(1, entries.AuditOutcomes()), state.entry_count)]
     if entry_type is entries.StepSaved:
         messages = [create_prepared(state, create_record(state, index, [0])) for index in range(2)]
 

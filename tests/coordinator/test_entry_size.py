@@ -39,8 +39,8 @@ def append_entry(entry):
     ("entry", "expected"),
     [
         (
-            entries.AuditsRecorded(0, entries.AuditOutcomes(CHECKS)),
-            entries.AuditsRecorded(0, entries.AuditOutcomes(CHECKS[:750])),
+            entries.AuditsRecorded.create(0, entries.AuditOutcomes(CHECKS)),
+            entries.AuditsRecorded({0: len(CHECKS)}, entries.AuditOutcomes(CHECKS[:750])),
         ),
         (entries.NodesFlagged(FLAGS), entries.NodesFlagged(FLAGS[:750])),
         (entries.NodesAdmitted(NODES), entries.NodesAdmitted(NODES[:250])),

@@ -253,7 +253,8 @@ def test_finish_ignores_a_status_from_before_the_latest_check_of_its_stage():
     leader = Leader(state, statuses, 0.0)
     assert isinstance(propose_entry(leader), entries.RunFinished)
     apply_entry(
-        state, entry := entries.AuditsRecorded(0, entries.AuditOutcomes([entries.CheckOpened(b"", 100, 3, -1, b"")]))
+        state,
+        entry := entries.AuditsRecorded.create(0, entries.AuditOutcomes([entries.CheckOpened(b"", 100, 3, -1, b"")])),
     )
     leader.handle_entry(entry, 0.0)
     assert propose_entry(leader) is None

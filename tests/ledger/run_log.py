@@ -90,7 +90,9 @@ class RunLog:
         self.append_entry(entries.NodesFlagged([entries.Flag(node_id, reason, bytes(32))], time.time()))
 
     def record_checks(self, *events):
-        self.append_entry(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=list(events)), unix_time=time.time()))
+        self.append_entry(
+            entries.AuditsRecorded.create(0, entries.AuditOutcomes(checks=list(events)), unix_time=time.time())
+        )
 
     def create_work(self, node_id, hop_counts, sampled_sequences=(), delivered_share=1.0, refused_hops=None):
         """Return one update a hop count, on new batches. A node's sequences count from 1."""

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from swarmpipe.operations.runs import RunLocation, open_archive
 from swarmpipe.protocol.contact import Contact
@@ -183,3 +184,36 @@ def test_command_reads_the_stored_log_if_the_coordinator_stops_during_the_copy(t
     live = mock.Mock(admin=mock.Mock(path=tmp_path), execute=lambda operation: asyncio.run(operation(client)))
     assert load_state(RunLocation("run", live, [log.archive.path], []).open_archive()) == log.state
     assert "may lack later steps" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("are_records_announced", [False, True])
+def test_announced_entries_need_the_store_only_for_unannounced_records(tmp_path, are_records_announced):
+    source, store = create_log(tmp_path / "source"), MemoryStore()
+    encoded_entries = source.archive.read_entries(0, source.archive.count_entries())
+
+    async def run_case():
+        if not are_records_announced:
+            await store_log(source.archive, store)
+        replica = LogReplica(Archive(tmp_path / "copy.sqlite"), store)
+        for index, (_, records) in enumerate(iterate_entries(source.archive)):
+            for record in records:
+                replica.add_record(encode(record if are_records_announced else replace(record, round_id=b"other")))
+            assert await replica.add_entry(source.archive.read_position(index), encoded_entries[index])
+        assert replica.state == source.state == load_state(replica.archive)
+
+    asyncio.run(run_case())
+
+
+def test_announced_entry_is_ignored_unless_it_follows_the_position_of_the_copy(tmp_path):
+    source = create_log(tmp_path / "source")
+    first, second, third = source.archive.read_entries(0, 3)
+
+    async def run_case():
+        replica = LogReplica(Archive(tmp_path / "copy.sqlite"), MemoryStore())
+        for _ in range(2):
+            assert await replica.add_entry(LogPosition(), first)
+        assert not await replica.add_entry(source.archive.read_position(2), third)
+        assert not await replica.add_entry(LogPosition().add_entry(b"another history"), second)
+        assert replica.entry_count == replica.archive.count_entries() == 1
+
+    asyncio.run(run_case())

@@ -193,7 +193,7 @@ def test_no_fault_excuses_void_credit_of_an_honest_node(run, action):
             {"event": "killed" if is_departure else "event_started", "action": action, "name": name, **fields}
         )
     checks = complete_check(run.path[0], -1, "forfeited")
-    run.log.append(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=checks)))
+    run.log.append(entries.AuditsRecorded.create(0, entries.AuditOutcomes(checks=checks)))
     assert_violation(run, Rule.LAB_FAILURES_COST_NO_PAY, "forfeited its escrow")
 
 

@@ -14,7 +14,7 @@ def run(tmp_path):
 
 
 def record_checks(run, *checks):
-    run.log.append(entries.AuditsRecorded(0, entries.AuditOutcomes(checks=list(checks))))
+    run.log.append(entries.AuditsRecorded.create(0, entries.AuditOutcomes(checks=list(checks))))
 
 
 @pytest.mark.parametrize(

@@ -150,7 +150,7 @@ class Harness:
         """Log the checks that have opened, and nothing else. No check is assigned before that."""
         events = self.audits.get_outcomes().checks
         if openings := [event for event in events if isinstance(event, entries.CheckOpened)]:
-            apply_entry(self.stage.state, entries.AuditsRecorded(1, entries.AuditOutcomes(openings)))
+            apply_entry(self.stage.state, entries.AuditsRecorded.create(1, entries.AuditOutcomes(openings)))
             self.audits.follow_log()
 
     def pop_task(self):
@@ -194,7 +194,7 @@ class Harness:
         return [update for admission in admissions.values() for update in admission.admitted]
 
     def record_outcomes(self):
-        apply_entry(self.stage.state, entry := entries.AuditsRecorded(1, self.audits.get_outcomes()))
+        apply_entry(self.stage.state, entry := entries.AuditsRecorded.create(1, self.audits.get_outcomes()))
         self.audits.on_outcomes_recorded(entry.audits)
 
     def save_step(self, count=1):

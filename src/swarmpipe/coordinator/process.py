@@ -33,9 +33,8 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list, update_relay
 from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
-from swarmpipe.runlog.messages import AnnouncePresence, CountEntries, LogAdvanced, Page, ReadCurrentLog, StageStatus
+from swarmpipe.runlog.messages import AnnouncePresence, CountEntries, Page, ReadCurrentLog, StageStatus
 from swarmpipe.runlog.pages import read_log_page
-from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -240,7 +239,7 @@ class Coordinator:
             self.lab, state, self.log, self.store, self.endpoint, statuses, self.events, self.get_unix_time
         )
         supervisors = SupervisorService(
-            self.lab, self.state, self.endpoint, self.mixture, statuses, leader, self.events
+            self.lab, self.replica, self.endpoint, self.mixture, statuses, leader, self.events
         )
         self.status_times, self._leader_service = supervisors.status_times, leader
         self.replica.listeners += [self._record_entry, leader.handle_entry, supervisors.handle_entry]
@@ -315,9 +314,6 @@ class Coordinator:
             self.events.emit("convicted", node_ids=[flag.node_id for flag in entry.flags])
         for flag in entries.list_flags(entry):
             self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)
-        if isinstance(entry, entries.StepSaved | entries.RollbackRequested) and self.is_leader:
-            for contact in list_referees(self.lab.description, self.state):
-                self.endpoint.send(contact, LogAdvanced())
 
     async def _follow_log(self, supervisors: SupervisorService) -> None:
         """Serve only while linearizable reads succeed, so that no answer comes from a stale state."""

@@ -8,10 +8,12 @@ from collections.abc import Callable, Iterator, Sequence
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.runlog import stored_log
+from swarmpipe.runlog.announcements import EntryAnnounced, RecordAnnounced
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import Entry, KeyIssued, Proposal
 from swarmpipe.runlog.lab_directories import RunDescription
 from swarmpipe.runlog.messages import CountEntries, LogAdvanced
+from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError
@@ -19,7 +21,7 @@ from swarmpipe.runtime.tasks import Notifier, complete_despite_cancellation
 from swarmpipe.storage.log import CompactedError, OrderedLog
 from swarmpipe.store.base import Store
 from swarmpipe.store.gateway import LAB_ROLES
-from swarmpipe.transport.endpoint import Connection, Endpoint
+from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 
 RETAINED_ENTRY_COUNT = 1000
 WRITER_WAIT_S = 0.2  # for the writer's word that an entry is stored. SeaweedFS delays two puts of one key by 1 s.
@@ -69,6 +71,7 @@ class ReplicatedLog:
             await self._require_stored(_advance_position(position, encoded_entries[:-1]), "the ordered log")
         await self.catch_up()
         self._endpoint.register(LogAdvanced, self._handle_hint, ["coordinator"])
+        self._endpoint.register(RecordAnnounced, lambda _, message: replica.add_record(message.data), ["coordinator"])
         self._endpoint.register(CountEntries, self._handle_count, LAB_ROLES)
 
     async def probe_store(self) -> None:
@@ -131,11 +134,10 @@ class ReplicatedLog:
                 await stored_log.put_records(self._store, records)
                 if is_appended := await self.log.append(position.entry_count, data, position.add_entry(data).digest):
                     await self._store_last_entry(position, [data])
-                    for peer in self._peers:
-                        self._endpoint.send(peer, LogAdvanced(self._stored_count))
+                    self._announce_entry(EntryAnnounced(position, data))
+                    for record in records:
+                        self.replica.add_record(record)
                     with _translate_disk_errors():
-                        if records:
-                            await self.replica.archive.run_in_thread(self.replica.archive.put_blobs, records)
                         await self.replica.extend(position.entry_count, [data])
             except UnavailableError as error:
                 self.append_error = str(error)
@@ -144,8 +146,6 @@ class ReplicatedLog:
             if not is_appended:
                 await self.catch_up()
                 raise UnavailableError(f"another coordinator appended entry {position.entry_count} first")
-            for host in self.replica.state.supervisor_hosts if self.replica.state else ():  # they read the archive
-                self._endpoint.send(host, LogAdvanced())
             return entry
 
     def find_missing_witness(self) -> str:
@@ -173,6 +173,15 @@ class ReplicatedLog:
         if (index := self.replica.entry_count - RETAINED_ENTRY_COUNT) >= self._compacted_index + RETAINED_ENTRY_COUNT:
             await self.log.compact(index)
             self._compacted_index = index
+
+    def _announce_entry(self, message: EntryAnnounced) -> None:
+        """All processes then apply the entry at the same time."""
+        for peer in self._peers:
+            self._endpoint.send(peer, LogAdvanced(self._stored_count))
+        if state := self.replica.state:
+            for contact in (*state.supervisor_hosts, *list_referees(self._description, state)):
+                if connection := self._endpoint.get_connection(contact.node_id):
+                    connection.send(message, Priority.BULK)
 
     async def _fetch_stored_entries(self, position: LogPosition) -> list[bytes]:
         """The only copy of an unacknowledged entry may be damaged. The ordered log has it, so it is stored again."""

@@ -87,7 +87,7 @@ class SupervisorHost:
             dataset, state.config, state.data_phases, self.settings.directory / "shards", self.lab.create_keyring()
         )
         self.supervisors = supervisors = SupervisorService(
-            self.lab, state, self._endpoint, mixture, {}, None, self._events
+            self.lab, self._replica, self._endpoint, mixture, {}, None, self._events
         )
         self._replica.listeners += [self._record_entry, supervisors.handle_entry]
         tasks.spawn_service(supervisors.run())

@@ -16,7 +16,7 @@ from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.session_messages import Credit
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.entries import AuditOutcomes, CheckClosed, CheckOpened, CheckProgress, Flag, NodeWork, StageRecord
+from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckProgress, Flag, NodeWork, StageRecord
 from swarmpipe.runlog.tables import Table
 
 MIN_DELIVERED_SHARE = 0.5
@@ -174,7 +174,7 @@ class Ledger(msgspec.Struct):
 
     def apply_step(self, step: int, records: Sequence[StageRecord]) -> None:
         for record in records:
-            self.apply_outcomes(step, record.stage_index, record.audits)
+            self.apply_checks(step, record.stage_index, record.audits.checks)
         dependency_ids = set[int]().union(*(unpack_ids(record.dependencies) for record in records))
         for node_id in sorted(key for key in dependency_ids if key not in self.first_dependent_steps):
             self.first_dependent_steps[node_id] = step
@@ -184,8 +184,8 @@ class Ledger(msgspec.Struct):
             for work in record.abandoned_work:
                 self._apply_work(step, record.stage_index, 0, work)
 
-    def apply_outcomes(self, step: int, stage_index: int, audits: AuditOutcomes) -> None:
-        for event in audits.checks:
+    def apply_checks(self, step: int, stage_index: int, events: Iterable[CheckEvent]) -> None:
+        for event in events:
             balance = self._open_balance(event.node_id)
             check = balance.open_checks.get(event.check_id)
             match event:

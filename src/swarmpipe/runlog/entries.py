@@ -520,12 +520,16 @@ class TrainingEnded(BaseEntry, frozen=True):
 
 
 class AuditsRecorded(BaseEntry, frozen=True):
-    """The outcomes of a stage that cannot wait for its next record, or that follow its last one."""
+    """The outcomes that cannot wait for their stages' next records, or that follow the last ones."""
 
-    stage_index: int
+    event_counts: dict[int, int]  # by stage index, in the order of audits.checks
     audits: AuditOutcomes
     unsaved_hop_counts: dict[int, int] = {}  # By node id: the submitted hops that no step resolved before the end.
     unix_time: float = 0.0  # It dates an answer after the finish.
+
+    @classmethod
+    def create(cls, stage_index: int, audits: AuditOutcomes, **fields: Any) -> "AuditsRecorded":
+        return cls({stage_index: len(audits.checks)}, audits, **fields)
 
 
 class CommandRefused(BaseEntry, frozen=True):

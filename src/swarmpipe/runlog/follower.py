@@ -8,14 +8,15 @@ from collections.abc import Sequence
 
 from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.runlog.access import follow_access_list
-from swarmpipe.runlog.messages import LogAdvanced, ReadCurrentLog
+from swarmpipe.runlog.announcements import EntryAnnounced, RecordAnnounced
+from swarmpipe.runlog.messages import ReadCurrentLog
 from swarmpipe.runlog.pages import fetch_page
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
-from swarmpipe.runtime.tasks import Notifier, TaskSet
+from swarmpipe.runtime.tasks import Notifier, TaskSet, complete_despite_cancellation
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import Store
-from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.transport.endpoint import Connection, Endpoint
 
 
 class LogFollower:
@@ -40,7 +41,8 @@ class LogFollower:
         self._endpoint = endpoint
         self._replica = await LogReplica.open(archive, store, self._set_error)
         follow_access_list(self._replica, endpoint)
-        endpoint.register(LogAdvanced, lambda c, _: self.request_read(c.peer.node_id), COORDINATORS)
+        endpoint.register(EntryAnnounced, self._handle_entry, COORDINATORS)
+        endpoint.register(RecordAnnounced, lambda _, message: self._replica.add_record(message.data), COORDINATORS)
         return self._replica
 
     def request_read(self, coordinator_id: int | None = None) -> None:
@@ -55,6 +57,12 @@ class LogFollower:
             tasks.spawn_service(self._follow_coordinator(coordinator))
         tasks.spawn_service(self._replica.run_repairs())
         await tasks.run()
+
+    async def _handle_entry(self, connection: Connection, message: EntryAnnounced) -> None:
+        with contextlib.suppress(UnavailableError, OSError):  # The next read reports the failure.
+            if not await complete_despite_cancellation(self._replica.add_entry(message.position, message.data)):
+                self.request_read(connection.peer.node_id)
+        self._changes.notify()
 
     async def _follow_coordinator(self, coordinator: Contact) -> None:
         """Each coordinator has its own task, so that a frozen one delays no entry."""

@@ -6,11 +6,12 @@ import contextlib
 import functools
 import itertools
 import sys
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from collections.abc import Set as AbstractSet
 
 from swarmpipe.ledger.transfers import Totals
-from swarmpipe.protocol.log_position import DivergedLogError
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runlog.decoding import decode_entry, decode_record
@@ -193,18 +194,26 @@ def load_state(archive: Archive) -> RunState | None:
     return Replay(archive).state
 
 
-async def copy_records(store: Store, archive: Archive, digests: Collection[bytes]) -> None:
-    """Archive those of these stage records that archive lacks."""
-    if missing := await archive.run_in_thread(lambda: [key for key in digests if archive.get_blob(key) is None]):
-        await archive.run_in_thread(archive.put_blobs, await fetch_records(store, missing))
+async def copy_records(
+    store: Store, archive: Archive, digests: Collection[bytes], known: Mapping[bytes, bytes] = {}
+) -> None:
+    """Archive those of these stage records that archive lacks. known has encoded records by digest."""
+    blobs = [known[digest] for digest in digests if digest in known]
+    if unknown := [digest for digest in digests if digest not in known]:
+        missing = await archive.run_in_thread(lambda: [key for key in unknown if archive.get_blob(key) is None])
+        blobs += await fetch_records(store, missing)
+    if blobs:
+        await archive.run_in_thread(archive.put_blobs, blobs)
     archive.missing_digests.difference_update(digests)
 
 
-async def archive_entries(store: Store, archive: Archive, start: int, encoded_entries: Sequence[bytes]) -> list[Entry]:
+async def archive_entries(
+    store: Store, archive: Archive, start: int, encoded_entries: Sequence[bytes], known: Mapping[bytes, bytes] = {}
+) -> list[Entry]:
     new_entries = [decode_entry(data) for data in encoded_entries]
     for entry in new_entries:
         if isinstance(entry, StepSaved):
-            await copy_records(store, archive, entry.record_digests)
+            await copy_records(store, archive, entry.record_digests, known)
     await archive.run_in_thread(archive.append_entries, start, encoded_entries)
     return new_entries
 
@@ -251,6 +260,7 @@ class LogReplica:
         self.listeners: list[Listener] = []
         self._store = store
         self._lock = asyncio.Lock()
+        self._announced: dict[int, tuple[bytes, bytes, StageRecord]] = {}  # by stage: digest, encoding and record
 
     @classmethod
     async def open(cls, archive: Archive, store: Store, report_error: Callable[[str], None]) -> "LogReplica":
@@ -270,32 +280,28 @@ class LogReplica:
     def entry_count(self) -> int:
         return self.state.entry_count if self.state else 0
 
+    def add_record(self, data: bytes) -> None:
+        """Keep a stage's latest record ahead of its step, which then needs no download and no decoding."""
+        digest = hash_bytes(data)
+        if all(digest != other for other, _, _ in self._announced.values()):
+            record = decode_record(data)
+            self._announced[record.stage_index] = digest, data, record
+
+    async def add_entry(self, position: LogPosition, data: bytes) -> bool:
+        """Add an entry that the store has after position. Return False if this copy lacks that position."""
+        async with self._lock:
+            if position == self.position:
+                await self._apply_entries([data])
+            return position.entry_count < self.entry_count
+
     async def extend(self, start: int, encoded_entries: Sequence[bytes]) -> None:
         """Add entries that the store has from index start, skipping those already applied.
 
         Their source must have verified that they follow this copy's position at start.
         """
         async with self._lock:
-            encoded_entries = encoded_entries[self.entry_count - start :]
-            if not encoded_entries:
-                return
-            new_entries = await archive_entries(self._store, self.archive, self.entry_count, encoded_entries)
-            for data, entry in zip(encoded_entries, new_entries, strict=True):
-                is_step = isinstance(entry, StepSaved)
-                records = await self.archive.run_in_thread(read_records, self.archive, entry) if is_step else []
-                if isinstance(entry, RunFinished):
-                    await self._replay.settle_in_parts()
-                self.state, self.position = self._replay.begin_entry(entry, records), self.position.add_entry(data)
-                try:
-                    check_wire_version(self.state.config.membership.min_wire_version)
-                    for listener in self.listeners:
-                        listener(entry, records)
-                    if is_step:
-                        await asyncio.sleep(YIELD_S)
-                finally:
-                    self._replay.complete_entry(entry)
-                if self._replay.is_snapshot_due:
-                    await self._replay.save_snapshot_in_thread()
+            if encoded_entries := encoded_entries[self.entry_count - start :]:
+                await self._apply_entries(encoded_entries)
 
     async def run_repairs(self, damaged_keys: AbstractSet[str] = frozenset()) -> None:
         """Repair the archive from the store, and the store's damaged_keys, which may have no other copy, from it."""
@@ -306,3 +312,28 @@ class LogReplica:
                     if data := await self.archive.run_in_thread(read_stored_object, self.archive, key):
                         await self._store.put(key, data)
                 await repair_archive(self._store, self.archive)
+
+    async def _apply_entries(self, encoded_entries: Sequence[bytes]) -> None:
+        blobs = {digest: data for digest, data, _ in self._announced.values()}
+        new_entries = await archive_entries(self._store, self.archive, self.entry_count, encoded_entries, blobs)
+        for data, entry in zip(encoded_entries, new_entries, strict=True):
+            records = await self._load_records(entry) if isinstance(entry, StepSaved) else []
+            if isinstance(entry, RunFinished):
+                await self._replay.settle_in_parts()
+            self.state, self.position = self._replay.begin_entry(entry, records), self.position.add_entry(data)
+            try:
+                check_wire_version(self.state.config.membership.min_wire_version)
+                for listener in self.listeners:
+                    listener(entry, records)
+                if records:
+                    await asyncio.sleep(YIELD_S)
+            finally:
+                self._replay.complete_entry(entry)
+            if self._replay.is_snapshot_due:
+                await self._replay.save_snapshot_in_thread()
+
+    async def _load_records(self, entry: StepSaved) -> list[StageRecord]:
+        records = {digest: record for digest, _, record in self._announced.values()}
+        if missing := [digest for digest in entry.record_digests if digest not in records]:
+            records |= await self.archive.run_in_thread(lambda: {k: _read_record(self.archive, k) for k in missing})
+        return [records[digest] for digest in entry.record_digests]

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.leader.commit_rule import can_commit
 from swarmpipe.coordinator.leader.join_rules import names_other_account
+from swarmpipe.coordinator.leader.pending_audits import PendingAudits
 from swarmpipe.coordinator.leader.placement import count_hosts, place_joiner
 from swarmpipe.coordinator.leader.rebalancing import Rebalancer
 from swarmpipe.optimization.schedule import get_rate_factor, get_warmup_factor
@@ -15,7 +16,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.session_messages import JoinRequest
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import Flag, NodeRecord, Proposal
-from swarmpipe.runlog.messages import RecordAudits, StagePrepared, StageStatus
+from swarmpipe.runlog.messages import StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
 
 MAX_POOL_SIZE = 50_000  # batches that a supervisor leases at once
@@ -40,12 +41,10 @@ class Leader:
     def __init__(self, state: RunState, statuses: Mapping[int, StageStatus], now: float) -> None:
         self.state = state
         self.pending_flags: dict[int, Flag] = {}
-        self.pending_audits: dict[int, RecordAudits] = {}  # by stage index, oldest first
+        self.pending_audits = PendingAudits(state)
         self._statuses = statuses
         self._prepared: dict[int, StagePrepared] = {}  # by stage index; each has a record
         self._arrival_times: dict[int, float] = {}  # of those messages
-        self._audits_entry_count = state.entry_count  # a RecordAudits of an earlier state is obsolete
-        self._checked_entry_counts: dict[int, int] = {}  # by stage: after its latest AuditsRecorded
         self._cutoff_time = now
         self._commit_times: deque[float] = deque(maxlen=state.config.pipeline.max_staleness)
         self._finish_time = now
@@ -59,16 +58,11 @@ class Leader:
             self._prepared[message.stage_index], self._arrival_times[message.stage_index] = message, now
 
     def handle_entry(self, entry: entries.Entry, now: float) -> None:
-        # Passes count once, so only a supervisor that has seen every entry with them knows which ones the log lacks.
-        if isinstance(entry, entries.StepSaved) or self.state.has_training_ended:
-            self._audits_entry_count = self.state.entry_count
+        self.pending_audits.handle_entry(entry, now)
         if isinstance(entry, entries.RolesAssigned):  # Senders may be deposed now, and the others repeat messages.
-            self._prepared, self.pending_audits = {}, {}
+            self._prepared = {}
         if self.state.pause_entry_count == self.state.entry_count:  # The supervisors move their cutoffs.
             self._prepared = {}
-        if isinstance(entry, entries.AuditsRecorded):
-            self.pending_audits.pop(entry.stage_index, None)
-            self._checked_entry_counts[entry.stage_index] = self.state.entry_count
         if isinstance(entry, entries.StepSaved):
             self._prepared = {}
             self._commit_times.append(now)
@@ -82,11 +76,8 @@ class Leader:
             return verdicts, []
         if proposal := self._propose_step(now, unix_time):
             return proposal
-        for message in self.pending_audits.values():
-            if self._audits_entry_count <= message.entry_count <= self.state.entry_count:
-                return message.entry, []
-        if end := self._propose_end(now):
-            return end, []
+        if outcome := self.pending_audits.propose_entry(now) or self._propose_end(now):
+            return outcome, []
         if now < self._placement_time or self.state.has_training_ended:
             return None
         interval_s = PLACEMENT_INTERVAL_STEPS * self.state.step_interval_s if self.state.is_started else 0.1
@@ -140,7 +131,7 @@ class Leader:
         """A requested finish forgoes its last step if that step has no work or cannot be saved."""
         state = self.state
         if state.has_training_ended:
-            counts = self._checked_entry_counts  # An earlier status may precede a check that has opened since.
+            counts = self.pending_audits.entry_counts  # An earlier status may precede a check that has opened since.
             statuses = [status for key, status in self._statuses.items() if status.entry_count >= counts.get(key, 0)]
             is_settled = sum(status.is_settled for status in statuses) == len(state.stages)
             is_due = state.phase == "settling" and is_settled and state.is_step_evaluated

@@ -160,8 +160,9 @@ class LeaderService:
 
     def handle_audits(self, sender_id: int, message: RecordAudits) -> None:
         """Workers keep only the evidence that their current supervisor lists, so another's outcomes prove nothing."""
-        if self.leader and self._state.is_supervisor(sender_id, message.entry.stage_index):
-            self.leader.pending_audits[message.entry.stage_index] = message
+        (stage_index,) = message.entry.event_counts
+        if self.leader and self._state.is_supervisor(sender_id, stage_index):
+            self.leader.pending_audits.add_message(stage_index, message)
             self._wakeup.set()
 
     async def lease_batches(self, message: LeaseBatches) -> BatchLease:

@@ -3,16 +3,14 @@
 from collections.abc import Callable
 
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
+from swarmpipe.coordinator.leader.pending_audits import URGENT_INTERVAL_S, get_audit_interval_s
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog.credit import TRAINING_ENDED_REASON
-from swarmpipe.runlog.entries import AuditsRecorded, CheckClosed, CheckEvent, CheckProgress
+from swarmpipe.runlog.entries import AuditsRecorded, CheckClosed, CheckEvent
 from swarmpipe.runlog.messages import RecordAudits
 
-SEND_INTERVAL_S = 0.2
-# Checks share an entry for this long, which bounds the log's growth while every node is new.
-MIN_CHECK_DELAY_S = 1.0
-CHECK_DELAY_STEPS = 1 / 32
+SEND_COUNT = 4  # in the interval between two routine entries
 MAX_PASS_DELAY_STEPS = 2  # If no step is saved for this many intervals, passes get entries of their own.
 
 
@@ -23,28 +21,24 @@ class OutcomeRecorder:
         self._stage = stage
         self._audits = audits
         self._count_unsaved_hops = count_unsaved_hops
-        self._send_time = stage.now
-        self._logged_time = stage.now  # The log had every open check at this time.
+        self._scan_time = self._send_time = stage.now
         self._saved_step, self._save_time = stage.state.step, stage.now
 
     def tick(self) -> None:
         stage, state = self._stage, self._stage.state
-        if stage.now < self._send_time + SEND_INTERVAL_S:
+        if stage.now < self._scan_time + URGENT_INTERVAL_S:
             return
-        self._send_time, outcomes = stage.now, self._audits.get_outcomes()
+        self._scan_time, outcomes = stage.now, self._audits.get_outcomes()
         hop_counts = self._count_unsaved_hops() if state.phase == "settling" else {}
         if state.has_training_ended:  # Penalties alone cause no entry, since a node could earn them without end.
             is_due = bool(outcomes.checks) or not self._has_logged(hop_counts)
         else:
             if state.step != self._saved_step:
                 self._saved_step, self._save_time = state.step, stage.now
-            if all(map(self._can_wait_for_step, outcomes.checks)):
-                self._logged_time = stage.now
-            delay_s = max(MIN_CHECK_DELAY_S, CHECK_DELAY_STEPS * state.step_interval_s)
-            is_urgent = outcomes.penalties or any(isinstance(event, CheckProgress) for event in outcomes.checks)
-            is_due = bool(is_urgent) or stage.now >= self._logged_time + delay_s
-        if is_due:
-            entry = AuditsRecorded(stage.stage_index, outcomes, hop_counts)
+            is_due = bool(outcomes.penalties) or not all(map(self._can_wait_for_step, outcomes.checks))
+        if is_due and stage.now >= self._send_time + get_audit_interval_s(state, outcomes) / SEND_COUNT:
+            self._send_time = stage.now
+            entry = AuditsRecorded.create(stage.stage_index, outcomes, unsaved_hop_counts=hop_counts)
             stage.send(FIRST_COORDINATOR_ID + state.leader_index, RecordAudits(entry, state.entry_count))
 
     def is_settled(self) -> bool:

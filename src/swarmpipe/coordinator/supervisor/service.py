@@ -28,6 +28,7 @@ from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.audit_messages import AuditReport, ProxyFetch, ReceiptsConsumed
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS, Contact
+from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.referee_messages import CandidateStatus, RefereeStarted
@@ -37,6 +38,7 @@ from swarmpipe.replication.download import BASE_TIMEOUT_S, get_max_reply_size
 from swarmpipe.replication.joiner_budget import FEW_REPLICA_COUNT
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import AccessEntry
+from swarmpipe.runlog.announcements import RecordAnnounced
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import (
     AnnouncePresence,
@@ -46,7 +48,7 @@ from swarmpipe.runlog.messages import (
     StagePrepared,
     StageStatus,
 )
-from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
@@ -56,6 +58,7 @@ from swarmpipe.transport.relay import ReachabilityProber
 from swarmpipe.transport.relay_messages import ProbeWorkerPort
 
 TICK_INTERVAL_S = 0.02
+TICK_INTERVAL_PER_MEMBER_S = 0.0001  # During a round, a tick reads every member.
 STALL_THRESHOLD_S = 0.5
 LEASE_TIMEOUT_S = 2.0
 MAX_SOURCE_COUNT = 144  # A joiner uses up to 128 at a time, and the others replace those that fail.
@@ -66,7 +69,7 @@ class SupervisorService:
     def __init__(
         self,
         lab: LabDirectory,
-        state: RunState,
+        replica: LogReplica,
         endpoint: Endpoint,
         mixture: Mixture,
         statuses: dict[int, StageStatus],
@@ -80,7 +83,9 @@ class SupervisorService:
         self._description = lab.description
         self._node_id = lab.credentials.peer.node_id
         self._secret = lab.load_secret()
-        self._state = state
+        assert replica.state is not None
+        self._replica, self._state = replica, (state := replica.state)
+        self._announced_records: dict[int, entries.StageRecord] = {}  # by stage index
         self._endpoint = endpoint
         self._mixture = mixture
         self._statuses = statuses
@@ -117,7 +122,8 @@ class SupervisorService:
     async def run(self) -> None:
         tick_time = time.monotonic()
         while True:
-            await asyncio.sleep(TICK_INTERVAL_S)
+            member_count = max((len(item.stage.members) for item in self.supervisors.values()), default=0)
+            await asyncio.sleep(max(TICK_INTERVAL_S, TICK_INTERVAL_PER_MEMBER_S * member_count))
             stall_s, tick_time = time.monotonic() - tick_time, time.monotonic()
             for supervisor in list(self.supervisors.values()):
                 if stall_s > STALL_THRESHOLD_S:  # heartbeats could not be heard meanwhile
@@ -227,6 +233,18 @@ class SupervisorService:
             self._get_supervisor(message.stage_index).audits.handle(node_id, message)
         elif isinstance(message, StageStatus):
             self._store_status(node_id, message)
+        if isinstance(message, StagePrepared) and message.record:
+            self._announce_record(message.record)
+
+    def _announce_record(self, record: entries.StageRecord) -> None:
+        """Otherwise every process would download all records through a coordinator after the commit."""
+        if record is not self._announced_records.get(record.stage_index):
+            self._announced_records[record.stage_index], message = record, RecordAnnounced(encode(record))
+            contacts = self._state.list_supervisor_contacts(self._description.coordinators).values()
+            for contact in (*contacts, *self.referees.monitor.list_available()):
+                if connection := self._endpoint.get_connection(contact.node_id):
+                    connection.send(message, Priority.BULK)
+            self._replica.add_record(message.data)
 
     def _publish_status(self, status: StageStatus) -> None:
         if status.stage_index == 0:

@@ -53,6 +53,7 @@ SILENCE_FRACTION = 0.5  # of heartbeat_timeout_s
 FIRST_CUTOFF_WAIT_STEPS = 20
 MIN_LATE_INTERVAL_STEPS = 0.5  # The cutoff after a late one leaves the replicas this long for new updates.
 RECENT_STEP_COUNT = 2
+ADVANCE_COUNT = 16  # of a round, while each replica sends one message; advancing it reads all replicas and tiles
 MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with a few contributors is repeated without them
 
 ROUND_MESSAGE_TYPES = (
@@ -105,6 +106,7 @@ class Supervisor:
         self._min_next_cutoff_time = 0.0
         self._status_time = self._liveness_time = self._audit_time = self._commit_time = 0.0
         self._is_roster_changed = False
+        self._unread_count = 0  # of the round's messages since it was advanced
         self._wiring = StageWiring(stage)
         self._failure = ""
         self._failed_contributors: list[set[int]] = []  # by failed round since the latest saved step
@@ -233,7 +235,7 @@ class Supervisor:
             self.audits.on_training_ended()
         if isinstance(entry, entries.StepSaved) and entry.step in state.rollbacks:
             self._training_loss.clear()
-        if isinstance(entry, entries.AuditsRecorded) and entry.stage_index == stage.stage_index:
+        if isinstance(entry, entries.AuditsRecorded) and stage.stage_index in entry.event_counts:
             self.audits.on_outcomes_recorded(entry.audits)
         if isinstance(entry, entries.RolesAssigned):
             self._record_send_time = 0.0
@@ -381,7 +383,9 @@ class Supervisor:
             current.resend_documents(node_id)
         else:
             current.handle_storage(node_id, message)
-        self._advance_round(current)
+        self._unread_count += 1
+        if self._unread_count * ADVANCE_COUNT >= len(current.replicas):  # Otherwise the next tick does it.
+            self._advance_round(current)
 
     def _list_replicas(self) -> list[Member]:
         stage = self.stage
@@ -480,7 +484,7 @@ class Supervisor:
         self.audits.follow_replays(self.round.replays)
 
     def _advance_round(self, current: Round) -> None:
-        stage = self.stage
+        stage, self._unread_count = self.stage, 0
         current.advance_phase()
         if isinstance(current.phase, Failed):
             self._failure = current.phase.reason

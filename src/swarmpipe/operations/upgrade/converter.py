@@ -122,7 +122,8 @@ class LogConverter:
             case "AuditsRecorded":
                 audits = msgspec.convert(fields["audits"], ledger.outcomes_type)
                 ledger.apply_outcomes(fields["stage_index"], audits)
-                fields["audits"] = _convert_outcomes(audits)
+                fields["audits"] = outcomes = _convert_outcomes(audits)
+                fields["event_counts"] = {fields["stage_index"]: len(outcomes.checks)}
             case "NodesFlagged":
                 fields["flags"] = [self._convert_flag(*flag) for flag in fields["flags"]]
                 fields["unix_time"] = fields.get("unix_time") or (
@@ -158,7 +159,7 @@ class LogConverter:
         checks = self._ledger.iterate_open_checks() if can_replay and self.state.phase != "finished" else ()
         for stage_index, events in convert_checks(checks).items():
             for part in _split_items(events):
-                yield entries.AuditsRecorded(stage_index, entries.AuditOutcomes(part))
+                yield entries.AuditsRecorded.create(stage_index, entries.AuditOutcomes(part))
 
     def _apply_entry(self, entry: Entry) -> tuple[bytes, list[bytes]]:
         data, records = encode(entry), self._records if isinstance(entry, entries.StepSaved) else []

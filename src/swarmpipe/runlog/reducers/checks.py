@@ -1,5 +1,6 @@
 """Applies the results of checks: penalties, convictions, flags and appeals."""
 
+import itertools
 from collections.abc import Sequence
 
 import msgspec
@@ -19,7 +20,9 @@ def reduce_checks(state: RunState, entry: entries.Entry, records: Sequence[Stage
             _apply_flags(state, entry.late_flags, entry.unix_time, is_late=True)
         case entries.AuditsRecorded():
             _apply_penalties(state, entry.audits)
-            state.ledger.apply_outcomes(state.step, entry.stage_index, entry.audits)
+            events = iter(entry.audits.checks)
+            for stage_index, count in entry.event_counts.items():
+                state.ledger.apply_checks(state.step, stage_index, itertools.islice(events, count))
             state.ledger.apply_unsaved_hops(entry.unsaved_hop_counts)
         case entries.NodesFlagged():
             unix_time = entry.unix_time or (state.last_saved.unix_time if state.last_saved else 0.0)

@@ -21,6 +21,13 @@ from swarmpipe.coordinator.leader.election import (
 from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.reachability import Assignment, ReachabilityMonitor
 from swarmpipe.coordinator.leader.service import LeaderService
+from swarmpipe.coordinator.log_watch import (
+    ANNOUNCE_INTERVAL_S,
+    MIN_SILENCE_S,
+    QUORUM_TIMEOUT_S,
+    LogWatch,
+    count_silent_polls,
+)
 from swarmpipe.coordinator.receipt_check import ReceiptCheck
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor.service import SupervisorService
@@ -39,7 +46,7 @@ from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
-from swarmpipe.runtime.tasks import TaskSet, complete_despite_cancellation
+from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_log import EtcdLog, EtcdTls
 from swarmpipe.storage.files import lock_directory
@@ -54,11 +61,7 @@ from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
 
 LOG_FILE_NAME = "log.sqlite"
-ANNOUNCE_INTERVAL_S = 0.4
 JOIN_RETRY_DELAY_S = 0.15
-QUORUM_TIMEOUT_S = 6.0  # longer than an election in etcd
-MIN_SILENCE_S = 2.5  # after which the log's heartbeats drop a coordinator
-SILENCE_FRACTION = 0.625  # of heartbeat_timeout_s, like a worker's wait for its supervisor
 MAX_CURRENT_LOG_AGE_S = 2.0
 FIRST_ELECTION_WAIT_S = 5.0
 MAX_CONNECTIONS = 50_000
@@ -86,11 +89,6 @@ def open_log(settings: CoordinatorSettings, lab: LabDirectory) -> OrderedLog:
     if (count := len(lab.description.coordinators)) > 1:
         raise UserError(f"a run with {count} coordinators keeps its log in etcd, but no etcd endpoint is configured")
     return SqliteLog(settings.directory / LOG_FILE_NAME)
-
-
-def count_silent_polls(state: RunState) -> int:
-    """Return the polls after which a silent process loses its roles. Applying a large step blocks it for seconds."""
-    return int(max(MIN_SILENCE_S, SILENCE_FRACTION * state.config.membership.heartbeat_timeout_s) / ANNOUNCE_INTERVAL_S)
 
 
 class Coordinator:
@@ -280,7 +278,7 @@ class Coordinator:
         is_current = (log_age_s := time.monotonic() - self.log_read_time) <= MAX_CURRENT_LOG_AGE_S
         if is_current or start == self.replica.entry_count:
             if message.is_linearizable:
-                await complete_despite_cancellation(self.log.catch_up())
+                await self.log.catch_up()
             elif not is_current:
                 raise UnavailableError(f"coordinator {self.index} has not read the log for {log_age_s:.0f} s")
             is_current = True
@@ -329,18 +327,15 @@ class Coordinator:
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
 
     async def _announce_presence(self, supervisors: SupervisorService) -> None:
-        """A blocked archive raises no error, so this also notices a log that is neither read nor applied.
-
-        It counts iterations instead of seconds, so that a pause of the whole process is not mistaken for that.
-        """
-        progress, stalled_count = (0.0, 0), 0
+        """A blocked archive raises no error, so this also notices a log that is neither read nor applied."""
+        watch = LogWatch(self.state)
         while True:
-            previous, progress = progress, (self.log_read_time, self.replica.entry_count)
-            stalled_count = stalled_count + 1 if progress == previous else 0
-            if stalled_count * ANNOUNCE_INTERVAL_S > QUORUM_TIMEOUT_S and len(self.lab.description.coordinators) > 1:
-                self._set_log_error(self.log_error or f"no read or write finished in {QUORUM_TIMEOUT_S:g} s")
+            watch.record_poll(self.log_read_time, self.replica.entry_count)
+            is_alone = len(self.lab.description.coordinators) == 1
+            if not (watch.may_serve or is_alone):
+                self._set_log_error(self.log_error or f"no read reached the log's end in {QUORUM_TIMEOUT_S:g} s")
                 supervisors.set_serving(False)
-            if not self.log_error:
+            if not self.log_error and (watch.is_current or is_alone):
                 presence = supervisors.announce_presence(self.links)
                 self._reachability.record_redirects(presence.redirects, time.monotonic())
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)

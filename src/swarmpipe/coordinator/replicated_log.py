@@ -17,7 +17,7 @@ from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.runtime.tasks import Notifier, complete_despite_cancellation
+from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.log import CompactedError, OrderedLog
 from swarmpipe.store.base import Store
 from swarmpipe.store.gateway import LAB_ROLES
@@ -52,7 +52,7 @@ class ReplicatedLog:
         self._stored_count = 0  # of the entries that are known to be in the store, and to have passed the fence
         self._hints = Notifier()
         self._append_lock = asyncio.Lock()
-        self._hinted_read = CoalescedCall(self.catch_up)  # A read for each hint would add to a slow process's load.
+        self._read = CoalescedCall(self._read_log)  # A read for each caller would add to a slow process's load.
         self._compacted_index = 0
 
     async def join(self) -> None:
@@ -92,7 +92,7 @@ class ReplicatedLog:
     async def require_position(self, position: LogPosition, holder: str) -> None:
         """Raise DivergedLogError unless the log includes the history of another process's archive."""
         if position.entry_count > self.replica.entry_count:
-            await complete_despite_cancellation(self.catch_up())
+            await self.catch_up()
         archive = self.replica.archive
         if position != self.replica.position and not await archive.run_in_thread(archive.contains_position, position):
             raise DivergedLogError(
@@ -103,6 +103,9 @@ class ReplicatedLog:
 
     async def catch_up(self) -> None:
         """Apply every entry that was committed before this call. Raises DivergedLogError if the log lost one."""
+        await self._read.request_call()
+
+    async def _read_log(self) -> None:
         if self._is_fenced:
             raise stored_log.FencedError(self.store_error)
         while True:
@@ -223,13 +226,13 @@ class ReplicatedLog:
 
     async def _handle_count(self, connection: Connection, message: CountEntries) -> int:
         if message.needs_quorum or self._is_fenced:
-            await complete_despite_cancellation(self.catch_up())
+            await self.catch_up()
         return self.replica.entry_count
 
     async def _handle_hint(self, connection: Connection, message: LogAdvanced) -> None:
         self._record_stored_count(message.entry_count)
         with contextlib.suppress(UnavailableError):  # the periodic read reports the failure
-            await self._hinted_read.request_call()
+            await self.catch_up()
 
 
 def _advance_position(position: LogPosition, encoded_entries: Sequence[bytes]) -> LogPosition:

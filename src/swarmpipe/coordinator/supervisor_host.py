@@ -7,14 +7,8 @@ import time
 from collections.abc import Sequence
 
 from swarmpipe.coordinator.leader.link_table import LinkTable
-from swarmpipe.coordinator.process import (
-    ANNOUNCE_INTERVAL_S,
-    MAX_CONNECTIONS,
-    QUORUM_TIMEOUT_S,
-    YOUNG_COLLECTION_THRESHOLD,
-    CoordinatorSettings,
-    count_silent_polls,
-)
+from swarmpipe.coordinator.log_watch import ANNOUNCE_INTERVAL_S, QUORUM_TIMEOUT_S, LogWatch, count_silent_polls
+from swarmpipe.coordinator.process import MAX_CONNECTIONS, YOUNG_COLLECTION_THRESHOLD, CoordinatorSettings
 from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture
@@ -98,13 +92,11 @@ class SupervisorHost:
         self._endpoint.register(
             AnnouncePresence, lambda c, m: links.record_presence(m, c.peer.generation, time.monotonic()), COORDINATORS
         )
-        read_time, stalled_count = 0.0, 0
+        watch = LogWatch(state)
         while True:
-            # It counts iterations, because a slow process reads the log late although the coordinators answer.
-            previous_time, read_time = read_time, self._follower.read_time
-            stalled_count = stalled_count + 1 if read_time == previous_time else 0
-            supervisors.set_serving(is_serving := stalled_count * ANNOUNCE_INTERVAL_S < QUORUM_TIMEOUT_S)
-            if is_serving:
+            watch.record_poll(self._follower.read_time, self._follower.announced_count)
+            supervisors.set_serving(watch.may_serve)
+            if watch.is_current:
                 links.record_poll(state.list_supervisor_contacts(self.lab.description.coordinators).values())
                 supervisors.announce_presence(links)
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)

@@ -89,6 +89,8 @@ def _get_phase_index(phases: Sequence[DataPhase], batch_id: int) -> int:
 
 def get_dataset_index(phases: Sequence[DataPhase], batch_id: int) -> int:
     phase = phases[_get_phase_index(phases, batch_id)]
+    if len(phase.datasets) == 1:
+        return 0
     counts, later_counts = _count_batches(phase, batch_id), _count_batches(phase, batch_id + 1)
     return next(index for index, count in enumerate(counts) if later_counts[index] > count)
 

@@ -33,7 +33,6 @@ from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.runlog.entries import KeysRetired
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.port_probe import probe_port
 from swarmpipe.transport.endpoint import Connection
@@ -47,7 +46,6 @@ class OperatorService:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
         self.status = StatusService(coordinator)
-        self._log_read = CoalescedCall(lambda: coordinator.log.catch_up())  # Anonymous requests cause it too.
         coordinator.on_start.append(self._start)
         # Until the start, this raises the reason for which the coordinator waits.
         coordinator.on_listen.append(
@@ -78,7 +76,7 @@ class OperatorService:
     async def _catch_up(self) -> bool:
         """Return whether the state now holds every committed entry. A frozen or isolated coordinator lacks some."""
         try:
-            await asyncio.wait_for(self._log_read.request_call(), CATCH_UP_TIMEOUT_S)
+            await asyncio.wait_for(self._coordinator.log.catch_up(), CATCH_UP_TIMEOUT_S)
         except (UnavailableError, OSError):  # TimeoutError is an OSError.
             return False
         return True

@@ -17,7 +17,7 @@ from swarmpipe.runlog.lab_directories import get_referee_name
 from swarmpipe.runlog.messages import GetDiskSpace
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.runtime.tasks import TaskSet, complete_despite_cancellation
+from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.store.messages import GetStoreFault
 from swarmpipe.transport.endpoint import Connection
@@ -60,7 +60,7 @@ class StatusService:
         return self._coordinator.state.lab_settings or self._coordinator.lab.description.settings
 
     async def _read_lab_settings(self) -> LabSettings:
-        await complete_despite_cancellation(self._coordinator.log.catch_up())
+        await self._coordinator.log.catch_up()
         return self.get_lab_settings()
 
     async def _poll_lab(self) -> None:

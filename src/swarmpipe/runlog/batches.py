@@ -33,13 +33,13 @@ class BatchTable(msgspec.Struct):
 
     def find_conflict(self, stage_index: int, batch_ids: list[int], planned_ids: set[int]) -> RefusalReason | None:
         """Return why the stage may not save batch_ids in a step that already holds planned_ids."""
-        for batch_id in batch_ids:
-            mask = self.stage_masks.get(batch_id)
-            if mask is None:
-                return "unleased_batch"
-            if mask >> stage_index & 1 or batch_id in planned_ids:
+        masks, unique_ids = set(map(self.stage_masks.get, batch_ids)), set(batch_ids)
+        if len(unique_ids) < len(batch_ids) or not unique_ids.isdisjoint(planned_ids):
+            return "duplicate_batch"
+        for mask in masks:
+            if mask and mask >> stage_index & 1:
                 return "duplicate_batch"
-        return "duplicate_batch" if len(set(batch_ids)) < len(batch_ids) else None
+        return "unleased_batch" if None in masks else None
 
     def mark_saved(self, stage_index: int, batch_ids: Iterable[int]) -> None:
         bit = 1 << stage_index

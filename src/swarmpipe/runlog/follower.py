@@ -29,6 +29,7 @@ class LogFollower:
         self._interval_s = interval_s
         self._max_age_s = max_age_s
         self.read_time = -math.inf  # of the latest request that confirmed the end of the log
+        self.announced_count = 0  # of the entries up to the latest one that the leader has sent
         self._hints = {contact.node_id: asyncio.Event() for contact in coordinators}
 
     @property
@@ -59,6 +60,7 @@ class LogFollower:
         await tasks.run()
 
     async def _handle_entry(self, connection: Connection, message: EntryAnnounced) -> None:
+        self.announced_count = message.position.entry_count + 1
         with contextlib.suppress(UnavailableError, OSError):  # The next read reports the failure.
             if not await complete_despite_cancellation(self._replica.add_entry(message.position, message.data)):
                 self.request_read(connection.peer.node_id)
@@ -69,7 +71,7 @@ class LogFollower:
         hint = self._hints[coordinator.node_id]
         while True:
             hint.clear()
-            position, request_time = self._replica.position, time.monotonic()
+            position, request_time = await self._replica.get_final_position(), time.monotonic()
             try:
                 page = await fetch_page(self._endpoint, coordinator, ReadCurrentLog(position, not self.is_current))
                 if page.rejection:

@@ -31,7 +31,7 @@ REPAIR_INTERVAL_S = 1.0
 YIELD_S = 0.001  # Other tasks run for this long between the parts of a step, which take 0.1 s each at 4,000 workers.
 SETTLEMENT_NODE_COUNT = 500  # in each part of RunFinished
 SNAPSHOT_ENTRIES = 1000
-SNAPSHOT_UPDATES = 50_000  # saved local updates, which take about 0.3 s to replay
+SNAPSHOT_UPDATES = 200_000  # saved local updates, which take 5 s to replay; a snapshot of 10,000 workers takes 0.5 s
 
 Listener = Callable[[Entry, Sequence[StageRecord]], None]
 
@@ -279,6 +279,11 @@ class LogReplica:
     @property
     def entry_count(self) -> int:
         return self.state.entry_count if self.state else 0
+
+    async def get_final_position(self) -> LogPosition:
+        """Wait for the entries that are being added, so that a request does not download them again."""
+        async with self._lock:
+            return self.position
 
     def add_record(self, data: bytes) -> None:
         """Keep a stage's latest record ahead of its step, which then needs no download and no decoding."""

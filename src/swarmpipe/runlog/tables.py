@@ -26,6 +26,12 @@ class Table(MutableMapping[K, V]):
             self._values[key] = self.read_value(key)
         return self._values[key]
 
+    def get(self, key: K, default: Any = None) -> Any:
+        """This is several times as fast as Mapping.get, above all for a missing key."""
+        if (value := self._values.get(key)) is not None:
+            return value
+        return self[key] if key in self._rows else default
+
     def __setitem__(self, key: K, value: V) -> None:
         self._value_type = type(value)
         self._values[key] = value

@@ -46,7 +46,6 @@ from swarmpipe.runlog.messages import (
 from swarmpipe.runlog.referees import find_referee_rejection, list_referees
 from swarmpipe.runlog.replica import create_rollback
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet, complete_despite_cancellation, map_concurrently
@@ -91,7 +90,6 @@ class LeaderService:
         self._pending_joins: dict[bytes, JoinRequest] = {}
         self._recent_saves: deque[tuple[entries.StepSaved, float]] = deque(maxlen=state.config.pipeline.max_staleness)
         self._invite_change_counts: Counter[int] = Counter()  # by node id
-        self._join_log_read = CoalescedCall(log.catch_up)
         self._selector = BatchSelector(state.batches, state.data_phases)
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
@@ -263,7 +261,7 @@ class LeaderService:
             self._wakeup.set()
             await self._changes.wait_until(is_decided, REQUEST_TIMEOUT_S)
         if find_rejection():
-            await self._join_log_read.request_call()  # a deposed leader must not refuse an invite that it has not seen
+            await self._log.catch_up()  # a deposed leader must not refuse an invite that it has not seen
             self._get_leader()
             if rejection := find_rejection():
                 return JoinReply(rejection)
@@ -347,7 +345,7 @@ class LeaderService:
                 return entry, []
             return (entries.CommandRefused(message.command_id, rejection), []) if message.is_repeated else None
 
-        await complete_despite_cancellation(self._log.catch_up())  # a deposed leader must not refuse the command
+        await self._log.catch_up()  # a deposed leader must not refuse the command
         self._get_leader()
         if is_decided():
             return OperateReply(rejection)

@@ -12,6 +12,7 @@ class RecentSenders:
         self._stage = stage
         self._statuses = statuses
         self._read_statuses: dict[int, StageStatus] = {}
+        self._rosters: dict[int, tuple[int, set[int]]] = {}  # by stage: the step and the working ids of that status
         self._steps: dict[int, dict[int, int]] = {}  # By stage and node id, this is the latest step with its wiring.
 
     def contains_path(self, node_ids: Iterable[int]) -> bool:
@@ -26,6 +27,9 @@ class RecentSenders:
             if status is not self._read_statuses.get(index):
                 self._read_statuses[index] = status
                 working_ids = {item.contact.node_id for item in status.replicas if item.condition == "working"}
+                if (step, working_ids) == self._rosters.get(index):
+                    continue
+                self._rosters[index] = step, set(working_ids)
                 steps = {node_id: item for node_id, item in self._steps.get(index, {}).items() if item >= oldest_step}
                 working_ids -= list_unwired_ids(self._stage, working_ids)
                 self._steps[index] = steps | dict.fromkeys(working_ids, step)

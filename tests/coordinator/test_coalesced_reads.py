@@ -3,6 +3,7 @@
 import asyncio
 from unittest import mock
 
+from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.operations.messages import DescribeRun
 from swarmpipe.operations.service import OperatorService
 
@@ -13,13 +14,15 @@ def test_concurrent_requests_share_a_read_that_began_after_them():
     async def run_case():
         has_begun, may_finish = asyncio.Event(), asyncio.Event()
 
-        async def catch_up():
+        async def read_log(*_):
             nonlocal read_count
             read_count += 1
             has_begun.set()
             await may_finish.wait()
+            return []
 
-        coordinator.log.catch_up, coordinator.state.invites = catch_up, {}
+        coordinator.state.invites = {}
+        coordinator.log = ReplicatedLog(mock.Mock(read=read_log), *[mock.MagicMock()] * 4)
         service = OperatorService(coordinator)
         requests = [asyncio.create_task(service._describe_run(None, DescribeRun(bytes(16))))]
         await has_begun.wait()

@@ -1,7 +1,7 @@
 """The mapping for those parts of a run's state that grow with every node or account ever admitted."""
 
 from collections.abc import Iterator, KeysView, MutableMapping
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from swarmpipe.protocol.encoding import decode, encode
 
@@ -26,11 +26,12 @@ class Table(MutableMapping[K, V]):
             self._values[key] = self.read_value(key)
         return self._values[key]
 
-    def get(self, key: K, default: Any = None) -> Any:
-        """This is several times as fast as Mapping.get, above all for a missing key."""
-        if (value := self._values.get(key)) is not None:
-            return value
-        return self[key] if key in self._rows else default
+    if not TYPE_CHECKING:  # It has the overloads of Mapping.get, and is several times as fast.
+
+        def get(self, key, default=None):
+            if (value := self._values.get(key)) is not None:
+                return value
+            return self[key] if key in self._rows else default
 
     def __setitem__(self, key: K, value: V) -> None:
         self._value_type = type(value)

@@ -7,8 +7,8 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.messages import RecordAudits
 from swarmpipe.runlog.state import RunState
-from swarmpipe.storage.log import MAX_ENTRY_BYTES
 
+MAX_MERGED_BYTES = 1_000_000  # within the limit of an entry
 URGENT_INTERVAL_S = 0.2
 MIN_ROUTINE_INTERVAL_S = 1.0
 ROUTINE_INTERVAL_STEPS = 1 / 32
@@ -54,9 +54,9 @@ class PendingAudits:
         """Outcomes that fill half of an entry do not wait."""
         items = [item for item in self._messages.values() if item[0].entry_count <= self._state.entry_count]
         sizes = list(itertools.accumulate(size for _, size in items))
-        parts = [items[index][0].entry for index, size in enumerate(sizes) if size <= MAX_ENTRY_BYTES or not index]
+        parts = [items[index][0].entry for index, size in enumerate(sizes) if size <= MAX_MERGED_BYTES or not index]
         is_due = any(now >= self._entry_time + get_audit_interval_s(self._state, part.audits) for part in parts)
-        if not (is_due or max(sizes, default=0) > MAX_ENTRY_BYTES // 2):
+        if not (is_due or max(sizes, default=0) > MAX_MERGED_BYTES // 2):
             return None
         return entries.AuditsRecorded(
             {index: count for part in parts for index, count in part.event_counts.items()},

@@ -85,3 +85,12 @@ def open_archive(path):
 def read_entries(archive_path):
     with closing(open_archive(archive_path)) as connection:
         return [data for (data,) in connection.execute("SELECT data FROM entries ORDER BY entry_index")]
+
+
+def find_object(run_directory, pattern):
+    """Return an intact object from any copy of the store, or None."""
+    for objects_directory in run_directory.glob("lab/*/store/objects"):
+        for path in objects_directory.glob(pattern):
+            if (data := read_object(objects_directory, path)) is not None:
+                return data
+    return None

@@ -24,7 +24,7 @@ class PlantedRun:
         self.check, self.log = copy.deepcopy(check), check.log
         self.observations, self.rows = self.check.observations, self.check.hop_rows
         self.entries = list(map(decode, max(check.archives.values(), key=len)))
-        self.check.archives = {}
+        self.check.archives, self.check.directory = {}, check.directory / "no store"
         self.steps = [entry for entry in self.entries if entry["type"] == "StepSaved"]
         self.flagged_id = min(self.log.flag_steps, key=self.log.flag_steps.get)
         # an honest update with a passed check and final credit, after the first flag

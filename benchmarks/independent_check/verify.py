@@ -15,10 +15,11 @@ import subprocess
 import sys
 import tempfile
 from contextlib import ExitStack, closing
+from itertools import count, takewhile
 from pathlib import Path
 
 from benchmarks.independent_check.client_rules import ClientRules
-from benchmarks.independent_check.formats import open_archive, read_entries
+from benchmarks.independent_check.formats import find_object, open_archive, read_entries
 from benchmarks.independent_check.ledger_rules import LedgerRules
 from benchmarks.independent_check.log_rules import LogRules
 from benchmarks.independent_check.observations import Findings, Observations
@@ -54,19 +55,27 @@ class RunCheck:
         self.observations = Observations(summaries or [MachineSummary(directory).encode_summary()])
         paths = sorted(directory.glob("lab/*/archive.sqlite"))
         self.archives = {path.parent.name: read_entries(path) for path in paths}
-        self.records = {}
+        self.directory, self.records = directory, {}
         with ExitStack() as stack:
             for path in paths:
                 connection = stack.enter_context(closing(open_archive(path)))
                 self.records.update(connection.execute("SELECT digest, data FROM blobs"))
+
+    def read_record(self, digest):
+        return self.records.get(digest) or find_object(self.directory, f"records/{digest.hex()[:2]}/{digest.hex()}")
+
+    def iterate_unapplied_entries(self, start):
+        """A run can stop between the store's write and the archives'. The exported ledger includes such entries."""
+        entries = (find_object(self.directory, f"log/{index // 1000:07}/{index:010}-*") for index in count(start))
+        return takewhile(bool, entries)
 
     def judge_run(self):
         observations, findings = self.observations, Findings()
         entries = max(self.archives.values(), key=len)
         for name, other in self.archives.items():
             findings.require(entries[: len(other)] == other, "promise 5: two archives differ", name)
-        self.log = log = LogRules(observations, findings, self.records.__getitem__)
-        log.check_entries(entries)
+        self.log = log = LogRules(observations, findings, self.read_record)
+        log.check_entries([*entries, *self.iterate_unapplied_entries(len(entries))])
         StorageRules(observations, findings, log).check_run(entries)
         self.ledger, balances = LedgerRules(observations, findings, log), list(self.balances)
         self.ledger.check_hops(iter(self.hop_rows))
@@ -79,8 +88,8 @@ class RunCheck:
         log, observations = self.log, self.observations
         state = "finished" if "RunFinished" in log.entry_types else "not finished"
         print(f"{log.step} steps, {state}; {len(log.flags)} flags; one batch in {observations.period} was traced.")
-        for name, count in sorted((+findings.counts).items()):
-            print(f"{count:>12,}  {name}")
+        for name, value in sorted((+findings.counts).items()):
+            print(f"{value:>12,}  {name}")
         print(f"\n{'Credit for hops':<26}", *(f"{column:>14}" for column in CREDIT_COLUMNS), f"{'flagged':>8}")
         for strategy, credits in sorted(self.ledger.credits.items(), key=lambda item: item[0] or ""):
             flag_count = sum(observations.get_strategy(node_id) == strategy for node_id in log.flags)
@@ -89,8 +98,8 @@ class RunCheck:
         total, forged = (sum(row[key] for row in self.ledger.credits.values()) for key in ("final", "forged final"))
         print(f"Undetected forgeries earned {forged:,.0f} of {total:,.0f} final credits for hops.")
         print(f"\nViolations: {findings.violation_counts.total()}")
-        for rule, count in findings.violation_counts.items():
-            print(f"{count:>12,}  {rule}", *(f"\n{'':14}{details}" for details in findings.examples[rule]))
+        for rule, value in findings.violation_counts.items():
+            print(f"{value:>12,}  {rule}", *(f"\n{'':14}{details}" for details in findings.examples[rule]))
 
 
 def main():

@@ -57,6 +57,7 @@ def test_bridged_partition_delays_no_save_longer_than_a_complete_one(tmp_path):
         first, second = case.list_workers(0), case.list_workers(1)
         case.faults.cut_links(first[:3] + second[:3], first[3:6] + second[3:6])
         assert measure_max_save_gap_s(case, 120.0) <= 18.0
+    assert case.state.step >= 2 + 120 / 6  # Only the first round waits for its timeout of 6 s.
 
 
 def test_partition_with_a_small_side_delays_no_save_beyond_57_seconds(tmp_path):

@@ -83,7 +83,9 @@ class Averager:
         prover = Prover(context, plan, create_own_sketches, self.select_sketches)
         aggregator = Aggregator(context, plan, sender, self.states, prover, self.compute_sum, self.compute_aggregate)
         self.round = driver = RoundDriver(context, plan, aggregator, sender, self._store_if_current)
-        if (previous := self._previous_round) and get_repetition_id(previous.plan.round_id) == plan.round_id:
+        if previous := self._previous_round:
+            driver.machine.inherit_unreachable(previous.machine)
+        if previous and get_repetition_id(previous.plan.round_id) == plan.round_id:
             driver.reuse_contributions(previous)
         else:
             tiles = self.tiles[plan.step % len(self.tiles) :] + self.tiles[: plan.step % len(self.tiles)]

@@ -108,8 +108,16 @@ class RoundMachine:
         self._published_indices: set[int] = set()
         self._validities: dict[int, bool] = {}  # by tile index
         self._lost_ids: set[int] = set()
+        # No input of these has arrived since a round that awaited one. A phase's pace is that of the others.
+        self._unreachable_ids: set[int] = set()
+        self._sender_ids: set[int] = set()  # An input of these has arrived in this round, on time or late.
         groups = list_publication_groups(plan.replicas)
         self._group = next((group for group in groups if any(item.node_id == node_id for item in group)), ())
+
+    def inherit_unreachable(self, previous: "RoundMachine") -> None:
+        awaited_ids = previous.plan.contributors.keys() if previous.own_indices else ()
+        replica_ids = {contact.node_id for contact in self.plan.replicas}
+        self._unreachable_ids = (previous._unreachable_ids.union(awaited_ids) - previous._sender_ids) & replica_ids
 
     def reuse_inputs(self, first: "RoundMachine") -> None:
         """Take the inputs of the round that this one repeats, except those of contributors whose updates changed."""
@@ -120,6 +128,7 @@ class RoundMachine:
                 if contributors.get(node_id) == first.plan.contributors[node_id]:
                     phase.inputs[index][node_id] = item
                     phase.awaited_ids[index].remove(node_id)
+                    self._sender_ids.add(node_id)
                     phase.input_bytes += self._input_sizes[index]
         phase.own_input_bytes = phase.input_bytes
         if all(self.inputs.values()):  # The few contributors that send again must not set the pace.
@@ -132,6 +141,8 @@ class RoundMachine:
             raise ProtocolError(f"tile {tile_index} has another aggregator in the admission plan")
         item = AggregateInput(statement, [hop_count for _, hop_count in admitted], payload)
         validate_contribution(self._layout.config, self._layout.tiles[tile_index], self.plan.round_id, admitted, item)
+        self._sender_ids.add(node_id)
+        self._unreachable_ids.discard(node_id)
         if not isinstance(phase := self.phase, Gathering) or tile_index not in phase.inputs:
             raise UnavailableError(f"tile {tile_index} is closed")
         is_new = phase.inputs[tile_index].setdefault(node_id, item) is item
@@ -222,7 +233,10 @@ class RoundMachine:
                 phase.unvalidated[index] = payload
 
     def _advance_gathering(self, phase: Gathering, now: float) -> list[Effect]:
-        awaited_bytes = sum(len(ids) * self._input_sizes[index] for index, ids in phase.awaited_ids.items())
+        awaited_bytes = sum(
+            (len(ids) - len(ids & self._unreachable_ids)) * self._input_sizes[index]
+            for index, ids in phase.awaited_ids.items()
+        )
         phase.deadline.record_progress(now, phase.input_bytes, awaited_bytes, phase.own_input_bytes)
         effects: list[Effect] = []
         for position, index in enumerate(self.own_indices):

@@ -141,7 +141,6 @@ class Replica:
         self.open_count, self.slice_count = self.open_count - 1, self.slice_count + CHUNK_COUNT
         self.swarm.hop_counts[self.name] += 1
         if sender := hop.previous:
-            sender.successor.own_open_count -= 1
             sender.replica.router.record_gradient(sender.successor, self.clock.now - sender.send_time)
         else:
             self.swarm.round_trips.append(self.clock.now - hop.start_time)

@@ -16,7 +16,7 @@ SENDER_IDS, RECEIVER_IDS = [100, 101, 102], [200, 201, 202, 203]
 class WiredStage:
     def __init__(self, directory):
         network, self.messages = Network(directory, [3, 4], 1), {}
-        self.network = network
+        self.network, self.hop_failures = network, []
         self.context, self.receiver_context = network.contexts
         self.context.send = self.messages.__setitem__
         for member in self.context.members.values():
@@ -26,7 +26,7 @@ class WiredStage:
         self.list_successor_ids()
 
     def list_successor_ids(self):
-        self.wiring.refresh(StageStatus(1, self.replicas, "", 0.0, 0.0), set())
+        self.wiring.refresh(StageStatus(1, self.replicas, "", 0.0, 0.0, hop_failures=self.hop_failures), set())
         return sorted(contact.node_id for contact in self.messages[100].successors)
 
 
@@ -88,3 +88,37 @@ def test_permit_is_renewed_before_it_expires(stage):
     state.last_saved = msgspec.structs.replace(state.last_saved, step=PERMIT_LIFETIME_STEPS // 2)
     stage.list_successor_ids()
     assert stage.messages[100].permit.read(WiringPermit).step == state.step
+
+
+def get_share(stage, receiver_id):
+    stage.list_successor_ids()
+    wiring = stage.messages[100]
+    return dict(zip((contact.node_id for contact in wiring.successors), wiring.shares, strict=True))[receiver_id]
+
+
+def report_failures(stage, successor_id):
+    """Every sender reports two batches. Return the batch ids."""
+    batch_ids = []
+    for sender_id in SENDER_IDS:
+        failures = [messages.HopFailure(2 * sender_id + index, 0, successor_id) for index in (0, 1)]
+        stage.wiring.handle_report(sender_id, messages.PipelineReport(failures=failures))
+        batch_ids += [failure.batch_id for failure in failures]
+    stage.context.now += stage.context.config.membership.heartbeat_timeout_s / 2
+    return batch_ids
+
+
+def test_receiver_loses_its_share_within_a_step_and_regains_it_once_it_reports_the_same_batches(stage):
+    batch_ids = report_failures(stage, 201)
+    assert get_share(stage, 201) < 0.02
+    stage.hop_failures = [(201, batch_id) for batch_id in batch_ids]
+    assert get_share(stage, 201) == pytest.approx(0.25)
+
+
+def test_node_that_blames_its_successors_loses_its_share_and_they_keep_theirs(stage):
+    failures = [messages.HopFailure(index, 0, RECEIVER_IDS[index % 4]) for index in range(8)]
+    stage.wiring.handle_report(101, messages.PipelineReport(failures=failures))
+    stage.context.now += stage.context.config.membership.heartbeat_timeout_s / 2
+    assert get_share(stage, 201) == pytest.approx(0.25)
+    weight = stage.context.offenses.sending_weights[101]
+    stage.replicas[1] = msgspec.structs.replace(stage.replicas[1], sending_weight=weight)
+    assert get_share(stage, 201) < 0.01

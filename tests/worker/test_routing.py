@@ -55,31 +55,28 @@ def test_false_load_report_attracts_a_bounded_share():
     for _ in range(600):
         successor = router.choose_successor(0.0, ())
         node_id = successor.contact.node_id
-        counts[node_id] = successor.own_open_count = counts[node_id] + 1
+        counts[node_id] += 1
+        router.record_assignment(successor)
         ack = ForwardAck(True, 6 * counts[node_id], 1.0) if node_id else ForwardAck(True, 0, 1e-6)
         router.record_ack(successor, ack, 0.0, 0.0)
     assert counts[0] <= 2 * 100 + 2
 
 
-def test_successor_that_aborts_microbatches_is_avoided_until_its_record_decays():
-    router = create_router(2)
+def test_small_share_gets_no_traffic_from_busy_successors():
+    router = create_router(3)
+    router.set_successors([item.contact for item in router.successors.values()], [0.4995, 0.4995, 0.001])
     for node_id in (0, 1):
-        router.record_load(router.successors[node_id], ForwardAck(True, node_id, 1.0), 300.0)
-    for _ in range(8):
-        router.record_loss(router.successors[0], elapsed_s=0.01)
-    assert router.choose_successor(300.0, ()) is router.successors[1]
-    for now in (1.0, 300.0):
-        router.recover_successors(now, 1.0)
-    assert router.choose_successor(300.0, ()) is router.successors[0]
+        router.record_load(router.successors[node_id], ForwardAck(False, 24, 1.0), 0.0)
+    assert sum(router.choose_successor(0.1, ()) is not None for _ in range(1000)) <= 10
 
 
-def test_successor_with_late_gradients_keeps_its_share_unless_it_has_a_queue():
-    router = create_router(2)
-    router.record_load(router.successors[1], ForwardAck(True, 5, 1.0), 0.0)
-    router.record_loss(router.successors[0], elapsed_s=3.0)
-    for wait_s, expected_id in ((0.0, 0), (10.0, 1)):
-        router.record_load(router.successors[0], ForwardAck(True, 3 * 4, 1.0, wait_s), 0.0)
-        assert router.choose_successor(0.0, ()) is router.successors[expected_id]
+def test_failed_successor_gets_no_microbatch_until_it_answers_a_query():
+    router = create_router(1)
+    router.record_failure(successor := router.successors[0], 0.0)
+    assert (router.list_unreachable(1.0), router.list_unreachable(100.0)) == ([], [successor])
+    assert router.choose_successor(100.0, ()) is None
+    router.record_load(successor, ForwardAck(True, 0, 1.0), 100.0)
+    assert router.choose_successor(100.0, ()) is successor
 
 
 def test_round_trip_stays_positive():
@@ -104,6 +101,7 @@ def test_fast_successor_gets_its_confirmed_share_and_a_false_report_twice_its_ow
     for _ in range(3400):
         successor = router.choose_successor(0.0, ())
         node_id = successor.contact.node_id
-        counts[node_id] = successor.own_open_count = counts[node_id] + 1
+        counts[node_id] += 1
+        router.record_assignment(successor)
         router.record_ack(successor, ForwardAck(True, counts[node_id], service_times[node_id]), 0.0, 0.0)
     assert counts[0] > 2850 and counts[4] <= 202 and all(counts[node_id] > 90 for node_id in (1, 2, 3))

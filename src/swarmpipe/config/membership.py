@@ -8,6 +8,7 @@ from msgspec import Meta
 from swarmpipe.config.types import Count, Index
 
 MIN_HOLDER_COUNT = 3
+HEARTBEATS_PER_TIMEOUT = 4
 
 
 class MembershipConfig(msgspec.Struct, frozen=True, kw_only=True):

@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from typing import Literal, cast
 
+from swarmpipe.coordinator.delivery_table import DeliveryTable
 from swarmpipe.coordinator.outcome_table import OutcomeTable, Pair
 from swarmpipe.runlog.entries import Duty, OutcomeScore, Penalty
 from swarmpipe.runlog.penalties import PenaltyHistory, PenaltyTable
@@ -65,6 +66,8 @@ class OffenseTracker:
     def __init__(self, state: RunState, emit: Callable[..., None], stage_index: int) -> None:
         self.unsaved: list[Penalty] = []
         self.scores = state.stages[stage_index].scores  # Each record includes them, so that they outlast a failover.
+        self.sender_deliveries, self.receiver_deliveries = DeliveryTable(), DeliveryTable()
+        self.sending_weights: dict[int, float] = {}  # the latest result of sender_deliveries, by member id
         self._state = state
         self._emit = emit
         self._unsaved_table = PenaltyTable()
@@ -98,7 +101,9 @@ class OffenseTracker:
 
     def record_edge(self, sender_id: int, receiver_id: int, has_failed: bool) -> None:
         """Count a microbatch for both ends of an edge. A node that this log lacks so far is skipped."""
-        if sender_id in self._state.nodes and receiver_id in self._state.nodes:
+        if (sender := self._state.nodes.get(sender_id)) and (receiver := self._state.nodes.get(receiver_id)):
+            self.sender_deliveries.add_outcome(sender_id, receiver.account, has_failed)
+            self.receiver_deliveries.add_outcome(receiver_id, sender.account, has_failed)
             self.record_outcome("sending", sender_id, has_failed, receiver_id)
             self.record_outcome("receiving", receiver_id, has_failed, sender_id)
 
@@ -107,6 +112,8 @@ class OffenseTracker:
 
     def handle_step_saved(self) -> None:
         state, self.scores = self._state, []
+        self.sender_deliveries.close_step()
+        self.receiver_deliveries.close_step()
         for activity, table in self._outcomes.items():
             table.close_step(state.step)
             for node_id, score in table.compute_scores(lambda partner_id: state.nodes[partner_id].account).items():

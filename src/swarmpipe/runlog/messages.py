@@ -62,6 +62,7 @@ class ReplicaStatus(Message, frozen=True):
     is_drained: bool = False
     is_paused: bool = False  # It accepted no work when it last held the latest step, whatever its condition is.
     release: str = ""  # as the worker reports it
+    sending_weight: float = 1.0  # a factor of capacity, below 1 while microbatches fail on its outgoing edges
 
 
 class StageTraffic(Message, frozen=True):

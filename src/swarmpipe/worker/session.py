@@ -13,6 +13,7 @@ from typing import TypeVar
 
 import msgspec
 
+from swarmpipe.config.membership import HEARTBEATS_PER_TIMEOUT
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.session_messages import Heartbeat, Register, RegisterReply, Welcome
@@ -29,7 +30,6 @@ from swarmpipe.transport.relay_messages import ObservedAddress, ProbeWorkerPort
 T = TypeVar("T")
 
 HEARTBEAT_INTERVAL_S = 1.0  # Only a shorter step lowers it, since heartbeats are much of a supervisor's load.
-HEARTBEATS_PER_TIMEOUT = 4
 HEARTBEATS_PER_STEP = 10
 CALL_TIMEOUT_S = 5.0
 HEARTBEAT_TIMEOUT_FRACTION = 0.625  # of heartbeat_timeout_s, so that a worker repeats it before its session expires

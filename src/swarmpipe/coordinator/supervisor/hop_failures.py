@@ -9,6 +9,7 @@ from collections import Counter, deque
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
+from swarmpipe.config.membership import HEARTBEATS_PER_TIMEOUT
 from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.session_messages import MAX_REPORTED_FAILURES, HopFailure
 
@@ -51,6 +52,20 @@ class HopFailures:
                 reports.popleft()
             if not reports:
                 del self._reports[node_id]
+
+    def list_pending_edges(self, downstream_failures: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+        """Return the edges that evaluate_reports would count, of the reports that are older than a heartbeat."""
+        stage, downstream = self._stage, set(downstream_failures)
+        max_arrival_time = stage.now - stage.config.membership.heartbeat_timeout_s / HEARTBEATS_PER_TIMEOUT
+        return [
+            (node_id, report.failure.successor_id)
+            for node_id, reports in self._reports.items()
+            for report in reports
+            if not report.is_evaluated
+            and report.arrival_time <= max_arrival_time
+            and (report.failure.successor_id, report.failure.batch_id) not in downstream
+            and report.failure.successor_id in stage.state.nodes
+        ]
 
     def list_failures(self, wiring: Mapping[int, Collection[int]]) -> list[tuple[int, int]]:
         """Return the node id and the batch id of each recent failure that lies beyond this stage's replicas.

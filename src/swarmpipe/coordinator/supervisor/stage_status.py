@@ -60,6 +60,7 @@ def describe_replicas(
             member.is_drained,
             member.is_paused,
             release=member.release,
+            sending_weight=stage.offenses.sending_weights.get(member.node_id, 1.0),
         )
         for member in members
     ]

@@ -23,6 +23,7 @@ from swarmpipe.runtime.errors import ProtocolError
 
 MAX_BARRED_SHARE = 0.5  # of a stage
 MAX_RESTART_COUNT = 3  # This many restarts within one step can prevent its save, so they count at once.
+THROTTLED_WEIGHT = 0.25  # An event reports each crossing of this weight.
 WIRING_LIFETIME_STEPS = 10  # on average, a replica has one successor resampled in this many steps
 MAX_SHARE_CHANGE = 0.15  # A replica gets its shares again once this part of its microbatches should go elsewhere.
 
@@ -37,6 +38,7 @@ class StageWiring:
         self._sample_time = stage.now
         self._receiver_status: StageStatus | None = None
         self._failures = HopFailures(stage)
+        self._throttled_ids: set[int] = set()  # of the receivers
         self._session_ids: set[int] = set()  # These nodes have had a session with this supervisor.
         self._restart_counts: Counter[int] = Counter()  # These are the further sessions since the latest saved step.
 
@@ -121,14 +123,39 @@ class StageWiring:
             self._successors |= {node_id: [] for node_id in stage.state.drain_end_steps if node_id in stage.members}
         self._permit_steps = {node_id: self._permit_steps.get(node_id, 0) for node_id in self._successors}
         edges = {node_id: [item.node_id for item in contacts] for node_id, contacts in self._successors.items()}
+        self._weigh_capacities(status, capacities)
         shares = compute_shares(edges, sender_capacities | capacities)
         self._shares = {node_id: self._shares.get(node_id, []) for node_id in self._successors}
         for node_id, contacts in self._successors.items():
-            change = sum(abs(new - old) for new, old in zip(shares[node_id], self._shares[node_id], strict=False)) / 2
             is_expiring = stage.state.step >= self._permit_steps[node_id] + PERMIT_LIFETIME_STEPS // 2
-            if contacts != previous.get(node_id) or is_expiring or change > MAX_SHARE_CHANGE:
+            if contacts != previous.get(node_id) or is_expiring or _has_changed(self._shares[node_id], shares[node_id]):
                 self._shares[node_id] = shares[node_id]
                 self.resend_successors(node_id)
+
+    def _weigh_capacities(self, status: StageStatus, capacities: dict[int, float]) -> None:
+        """A receiver can drop a microbatch in silence, or report it against its own successor. Both count."""
+        stage, edges = self._stage, self._failures.list_pending_edges(status.hop_failures)
+        nodes, offenses = stage.state.nodes, stage.offenses
+        pending = ((sender_id, nodes[receiver_id].account) for sender_id, receiver_id in edges)
+        offenses.sending_weights = offenses.sender_deliveries.compute_weights(stage.members, pending)
+        self._throttled_ids &= capacities.keys()
+        pending = ((receiver_id, nodes[sender_id].account) for sender_id, receiver_id in edges)
+        weights = offenses.receiver_deliveries.compute_weights(capacities, pending)
+        for replica in status.replicas:
+            if (node_id := replica.contact.node_id) in capacities:
+                capacities[node_id] *= (weight := min(weights[node_id], replica.sending_weight))
+                self._report_weight(node_id, weight)
+
+    def _report_weight(self, node_id: int, weight: float) -> None:
+        if (weight < THROTTLED_WEIGHT) != (node_id in self._throttled_ids):
+            self._throttled_ids ^= {node_id}
+            self._stage.emit("weight_changed", receiver_id=node_id, weight=round(weight, 4))
+
+
+def _has_changed(previous: list[float], shares: list[float]) -> bool:
+    pairs = list(zip(previous, shares, strict=False))
+    has_doubled = any(max(pair) > 2 * min(pair) for pair in pairs)
+    return has_doubled or sum(abs(new - old) for old, new in pairs) / 2 > MAX_SHARE_CHANGE
 
 
 def _get_relative_capacities(status: StageStatus | None, node_ids: Collection[int]) -> dict[int, float]:

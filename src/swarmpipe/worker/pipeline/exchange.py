@@ -111,7 +111,7 @@ class Exchange:
             if successor.contact.node_id == sender_id and not open_hop.is_repaired:
                 round_trip_s, self._router.timeout_count = self._state.now - open_hop.send_time, 0
                 if is_harmful or self._is_late(open_hop):
-                    self._record_loss(open_hop, successor)
+                    self._report_failure(open_hop, successor)
                     self._router.round_trip.add(max(round_trip_s, self._router.round_trip.value))
                 else:
                     self._router.record_gradient(successor, round_trip_s)
@@ -144,7 +144,7 @@ class Exchange:
             elif open_hop.phase is Phase.ROUTING:
                 state.drop_hop(open_hop, "no_substitute" if open_hop.is_repaired else "no_successor", is_lost=True)
             elif open_hop.phase is Phase.AWAITING:
-                self._record_loss(open_hop, open_hop.successors[-1])
+                self._report_failure(open_hop, open_hop.successors[-1])
                 self._router.timeout_count += 1
                 state.drop_hop(open_hop, "gradient_timeout", is_lost=True)
 
@@ -187,7 +187,8 @@ class Exchange:
     def _list_outdated(self) -> list[Successor]:
         """With a short heartbeat_timeout_s, the supervisor unwires a silent successor as soon, and no hop waits."""
         is_needed = self._state.config.membership.heartbeat_timeout_s > 2 * MIN_TIMEOUT_S
-        return self._router.list_outdated(self._state.now) if is_needed else []
+        outdated = self._router.list_outdated(self._state.now) if is_needed else []
+        return outdated + self._router.list_unreachable(self._state.now)
 
     def _query_successors(self, successors: list[Successor]) -> None:
         state = self._state
@@ -286,7 +287,7 @@ class Exchange:
         if reply.is_accepted:
             self._await_gradient(open_hop)
         else:
-            open_hop.successors.pop().own_open_count -= 1
+            open_hop.successors.pop()
             open_hop.queue_s += state.now - send_time
             self._queue_for_routing(open_hop)
 
@@ -331,7 +332,7 @@ class Exchange:
 
     def _drop_aborted_hop(self, open_hop: OpenHop, abort: Abort) -> None:
         state, successor = self._state, open_hop.successors[-1]
-        self._record_loss(open_hop, successor)
+        self._report_failure(open_hop, successor)
         may_return = len(open_hop.successors) > 1 and state.replica.will_be_fresh(open_hop.hop.version)
         if abort.is_failure or open_hop.is_repaired or not may_return:  # through an earlier attempt
             state.drop_hop(open_hop, "lost_downstream" if abort.is_failure else "dropped_downstream", abort.is_failure)
@@ -345,10 +346,6 @@ class Exchange:
         round_trip_s = view.round_trip_s or self._router.round_trip.value
         delay_s = self._state.now - open_hop.send_time - round_trip_s
         return delay_s > LATE_FRACTION * (round_trip_s + view.step_interval_s)
-
-    def _record_loss(self, open_hop: OpenHop, successor: Successor) -> None:
-        self._router.record_loss(successor, self._state.now - open_hop.send_time)
-        self._report_failure(open_hop, successor)
 
     def _report_failure(self, open_hop: OpenHop, successor: Successor) -> None:
         if not open_hop.is_reported and len(self._failures) < MAX_REPORTED_FAILURES:

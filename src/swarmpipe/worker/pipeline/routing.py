@@ -1,5 +1,7 @@
 """Load-aware choice among a replica's successors. No I/O, clock or global randomness."""
 
+import bisect
+import itertools
 import math
 import random
 import statistics
@@ -20,9 +22,9 @@ MAX_AVOID_S = 60.0
 UNREPORTED_WEIGHT = 6
 OWN_WEIGHT = 1.0
 OPEN_WEIGHT = 2.0
-MAX_SHARE_RATIO = 2.0  # of its share, for a successor whose observed round trip does not confirm its reports
-MAX_HOLDING_RATIO = 8.0
-RECOVERY_STEPS = 4  # or round trips if those are longer; a successor's delay and holding_ratio decay in this time
+MAX_SHARE_RATIO = 2.0  # A successor gets at most this many times its share, whatever load it reports.
+MAX_CREDIT = 2.0  # microbatches; it bounds a burst beyond MAX_SHARE_RATIO
+RECOVERY_STEPS = 4  # or round trips if those are longer; a successor's delay decays in this time
 REPORT_LIFETIME_STEPS = 10  # or round trips; one slow pass would otherwise keep a successor idle, and so unmeasured
 
 
@@ -30,7 +32,7 @@ REPORT_LIFETIME_STEPS = 10  # or round trips; one slow pass would otherwise keep
 class Successor:
     contact: Contact
     latency: MovingAverage  # from sending to the acknowledgement
-    share: float = 1.0  # of this replica's microbatches, as the supervisor expects it from confirmed capacities
+    share: float = 1.0  # of this replica's microbatches, from the capacities and deliveries that supervisors confirm
     send_times: list[float] = field(default_factory=list)  # of the unacknowledged microbatches
     open_count: int = 0  # as it reported, like service_s
     service_s: float = 0.0
@@ -39,10 +41,9 @@ class Successor:
     ack_time: float = 0.0  # of its latest microbatch
     is_unused: bool = False  # It has had no microbatch for so long that its service_s is ignored.
     is_queried: bool = False  # a GetLoad is unanswered
-    own_open_count: int = 0  # this replica's microbatches that have not returned from it
+    is_unreachable: bool = False  # It has failed, and must answer a GetLoad before its next microbatch.
+    credit: float = MAX_CREDIT  # microbatches that its share still allows
     delay: MovingAverage = field(default_factory=lambda: MovingAverage(0.0, 0.2))  # its round trips minus the mean
-    # How long microbatches stay open there, in mean round trips. A gradient that is neither late nor lost counts as 1.
-    holding_ratio: MovingAverage = field(default_factory=lambda: MovingAverage(1.0, 0.2))
     failure_count: int = 0
     avoid_until: float = 0.0
 
@@ -50,13 +51,9 @@ class Successor:
     def timeout_s(self) -> float:
         return max(MIN_TIMEOUT_S, 5 * self.latency.value)
 
-    def count_open_hops(self, reported_count: float) -> float:
-        """Omit the microbatches that are open only because their gradients are late or lost."""
-        return max(reported_count, self.own_open_count) / max(1.0, self.holding_ratio.value)
-
     def is_available(self, now: float) -> bool:
         """An overdue acknowledgement stops traffic at once, long before the call's timeout."""
-        if self.is_queried and self.is_outdated(now):
+        if self.is_unreachable or (self.is_queried and self.is_outdated(now)):
             return False
         if self.send_times and now - self.send_times[0] > 0.5 + 2.5 * self.latency.value:
             return False
@@ -69,8 +66,8 @@ class Successor:
 class Router:
     """Equalizes open microbatches times service time, which is a successor's utilization plus its queue.
 
-    Those two are the successor's own word. Observed round trips bound what a false report can attract. A lost or late
-    gradient does not count against a successor, because any later node can cause it: the supervisor locates it.
+    Those two are the successor's own word, so its share bounds what they can attract. A lost or late gradient does not
+    count against a successor, because any later node can cause it: the supervisor locates it, and lowers a share.
     """
 
     def __init__(self, generator: random.Random, initial_latency_s: float, initial_round_trip_s: float) -> None:
@@ -90,22 +87,43 @@ class Router:
         for index, contact in enumerate(contacts):
             successor = previous.get(contact.node_id)
             if successor is None or successor.contact != contact:
-                successor = Successor(contact, DurationAverage(self._initial_latency_s, 0.2))
-            successor.share = shares[index] if shares else 1 / len(contacts)
+                successor = Successor(contact, DurationAverage(self._initial_latency_s, 0.2), 1 / len(contacts))
+            share = shares[index] if shares else 1 / len(contacts)
+            successor.credit, successor.share = successor.credit * min(1.0, share / successor.share), share
             self.successors[contact.node_id] = successor
 
     def list_outdated(self, now: float) -> list[Successor]:
         return [item for item in self.successors.values() if item.is_outdated(now) and item.is_available(now)]
 
+    def list_unreachable(self, now: float) -> list[Successor]:
+        return [item for item in self.successors.values() if item.is_unreachable and now >= item.avoid_until]
+
     def sample_successors(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
-        candidates = self._list_candidates(now, excluded_ids)
-        return sorted(candidates, key=lambda item: self._random.expovariate(item.share))[:CHOICE_COUNT]
+        """Draw CHOICE_COUNT evenly spaced points among the shares, and return the available successors at those.
+
+        A busy successor keeps its share in the draw. A small share would otherwise get whatever the others cannot take.
+        """
+        successors = [
+            item for key, item in self.successors.items() if key not in excluded_ids and not item.is_unreachable
+        ]
+        if not successors:
+            return []
+        self._random.shuffle(successors)
+        bounds, offset = list(itertools.accumulate(item.share for item in successors)), self._random.random()
+        points = ((offset + index) / CHOICE_COUNT * bounds[-1] for index in range(CHOICE_COUNT))
+        drawn = dict.fromkeys(successors[bisect.bisect_left(bounds, point)] for point in points)
+        return [item for item in [item for item in drawn if item.credit >= 1] or drawn if item.is_available(now)]
 
     def choose_successor(
         self, now: float, excluded_ids: Collection[int], queried: Collection[Successor] = ()
     ) -> Successor | None:
         """queried is the result of sample_successors, if those were asked for their load."""
-        if not (candidates := self._list_candidates(now, excluded_ids)):
+        candidates = [
+            item
+            for key, item in self.successors.items()
+            if item in queried and key not in excluded_ids and item.is_available(now)
+        ]
+        if not (candidates := candidates or self.sample_successors(now, excluded_ids)):
             return None
         reported = [successor.service_s for successor in self.successors.values() if successor.service_s]
         typical_service_s = statistics.median(reported) if reported else 1.0
@@ -118,28 +136,30 @@ class Router:
         def estimate_delay(successor: Successor) -> float:
             """The wait and the pass now, plus the backward passes that its open microbatches will bring."""
             pass_s = get_service_s(successor) / 4
-            pass_count = OWN_WEIGHT + OPEN_WEIGHT * successor.count_open_hops(successor.open_count) / mean_open_count
+            pass_count = OWN_WEIGHT + OPEN_WEIGHT * successor.open_count / mean_open_count
             delay_s = successor.wait_s + pass_count * pass_s + successor.is_queried * typical_service_s
             return delay_s * self._get_penalty(successor)
 
         if queried:
-            return min([item for item in candidates if item in queried] or candidates, key=estimate_delay)
+            return min(candidates, key=estimate_delay)
 
         def estimate_load(successor: Successor) -> float:
             service_s = get_service_s(successor)
             reported_count = successor.open_count * math.exp((successor.report_time - now) / self.round_trip.value)
-            count = successor.count_open_hops(reported_count) + UNREPORTED_WEIGHT * len(successor.send_times) + 1
+            count = reported_count + UNREPORTED_WEIGHT * len(successor.send_times) + 1
             return max(count * service_s, successor.wait_s) * self._get_penalty(successor)
 
-        return min(self.sample_successors(now, excluded_ids), key=estimate_load)
+        return min(candidates, key=estimate_load)
 
     def record_assignment(self, successor: Successor) -> None:
-        successor.own_open_count += 1
+        for item in self.successors.values():
+            item.credit = min(MAX_CREDIT, item.credit + MAX_SHARE_RATIO * item.share)
+        successor.credit = max(0.0, successor.credit - 1)
         successor.wait_s += successor.service_s / 4
 
     def record_load(self, successor: Successor, ack: ForwardAck, now: float) -> None:
         successor.open_count, successor.wait_s, successor.report_time = ack.open_count, ack.wait_s, now
-        successor.service_s = 0.0 if successor.is_unused else ack.service_s
+        successor.service_s, successor.is_unreachable = 0.0 if successor.is_unused else ack.service_s, False
         if not ack.is_accepted:
             successor.avoid_until = now + max(0.3, 4 * min(ack.service_s, successor.latency.value))
 
@@ -153,13 +173,7 @@ class Router:
         if self.round_trip.sample_count:
             successor.delay.add(round_trip_s - self.round_trip.value)
         self.round_trip.add(max(round_trip_s, MIN_ROUND_TRIP_S))
-        successor.holding_ratio.add(1.0)
         successor.failure_count = 0
-
-    def record_loss(self, successor: Successor, elapsed_s: float) -> None:
-        """A microbatch was dropped or delayed at or beyond successor."""
-        ratio = elapsed_s / self.round_trip.value
-        successor.holding_ratio.add(min(max(ratio, 1 / MAX_HOLDING_RATIO), MAX_HOLDING_RATIO))
 
     def clear_failures(self) -> None:
         """After an outage of this node's own link, its failed sends say nothing about the successors."""
@@ -168,7 +182,7 @@ class Router:
 
     def record_failure(self, successor: Successor, now: float) -> None:
         """The successor itself failed to answer. Failures of concurrent microbatches count once."""
-        self.record_loss(successor, elapsed_s=0.0)
+        successor.is_unreachable = True
         if now >= successor.avoid_until:
             successor.failure_count += 1
             successor.avoid_until = now + min(MAX_AVOID_S, 2.0 ** min(successor.failure_count + 1, 10))
@@ -188,17 +202,8 @@ class Router:
                 successor.service_s = 0.0
             if now - successor.report_time > REPORT_LIFETIME_STEPS * interval_s:
                 successor.wait_s = 0.0  # Only a microbatch would bring a newer report.
-            successor.holding_ratio.value = 1 + retention * (successor.holding_ratio.value - 1)
             successor.delay.value *= retention
 
-    def _list_candidates(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
-        successors = self.successors.values()
-        available = [item for item in successors if item.is_available(now) and item.contact.node_id not in excluded_ids]
-        limit = MAX_SHARE_RATIO * sum(item.own_open_count for item in successors)
-        within_limit = [item for item in available if item.count_open_hops(0) <= 1 + item.share * limit]
-        return [item for item in available if item in within_limit or item.delay.value < 0] or available
-
     def _get_penalty(self, successor: Successor) -> float:
-        """A successor that is unreachable, or aborts microbatches at once, would otherwise seem idle."""
         delay_ratio = 1 + max(0.0, successor.delay.value) / self.round_trip.value
-        return delay_ratio**2 / min(1.0, successor.holding_ratio.value)
+        return delay_ratio**2

@@ -16,6 +16,7 @@ from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import Router
 from swarmpipe.worker.pipeline.statistics import HopStatistics
 
+OVERDUE_RATIO = 1.5  # A microbatch is probably lost after this many round trips.
 MAX_LAG_STEPS = 0.5  # A correct replica may need this long, and two round trips, to load a saved step.
 
 
@@ -121,9 +122,15 @@ class PipelineState:
         else:
             self.queued_hops.discard(open_hop)
 
+    def count_current_hops(self) -> int:
+        """Overdue hops are no load. If they counted, later stages could starve this replica by delaying them."""
+        min_send_time = self.now - OVERDUE_RATIO * (self.replica.view.round_trip_s or math.inf)
+        hops = self.open_hops.values()
+        return sum(item.phase is not Phase.AWAITING or item.send_time > min_send_time for item in hops)
+
     def create_ack(self, is_accepted: bool) -> ForwardAck:
         wait_s = self.estimate_wait_s() + self.replica.get_upload_backlog_s()
-        return ForwardAck(is_accepted, len(self.open_hops), self.expected_service_s, min(wait_s, 1e6))
+        return ForwardAck(is_accepted, self.count_current_hops(), self.expected_service_s, min(wait_s, 1e6))
 
     def answer_request(self, open_hop: OpenHop) -> None:
         """Acknowledge the message that brought the hop, once."""
@@ -135,8 +142,6 @@ class PipelineState:
         self.set_phase(open_hop, Phase.CLOSED)
         del self.open_hops[open_hop.batch_id]
         self.answer_request(open_hop)
-        for successor in open_hop.successors:
-            successor.own_open_count -= 1
         for listener in self.on_close:
             listener(open_hop, is_lost)
 

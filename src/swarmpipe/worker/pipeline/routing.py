@@ -7,6 +7,7 @@ import random
 import statistics
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import ForwardAck
@@ -22,8 +23,9 @@ MAX_AVOID_S = 60.0
 UNREPORTED_WEIGHT = 6
 OWN_WEIGHT = 1.0
 OPEN_WEIGHT = 2.0
-MAX_SHARE_RATIO = 2.0  # A successor gets at most this many times its share, whatever load it reports.
-MAX_CREDIT = 2.0  # microbatches; it bounds a burst beyond MAX_SHARE_RATIO
+# Beyond its share, a successor earns this many microbatches for each gradient, which can double its traffic.
+GRADIENT_CREDIT = 0.5
+MAX_CREDIT = 3.0  # microbatches
 RECOVERY_STEPS = 4  # or round trips if those are longer; a successor's delay decays in this time
 REPORT_LIFETIME_STEPS = 10  # or round trips; one slow pass would otherwise keep a successor idle, and so unmeasured
 
@@ -42,7 +44,8 @@ class Successor:
     is_unused: bool = False  # It has had no microbatch for so long that its service_s is ignored.
     is_queried: bool = False  # a GetLoad is unanswered
     is_unreachable: bool = False  # It has failed, and must answer a GetLoad before its next microbatch.
-    credit: float = MAX_CREDIT  # microbatches that its share still allows
+    credit: float = 1.0  # microbatches that its share and its gradients still allow
+    min_credit: float = 1.0  # It is random, or all predecessors would use a small share at the same time.
     delay: MovingAverage = field(default_factory=lambda: MovingAverage(0.0, 0.2))  # its round trips minus the mean
     failure_count: int = 0
     avoid_until: float = 0.0
@@ -66,8 +69,8 @@ class Successor:
 class Router:
     """Equalizes open microbatches times service time, which is a successor's utilization plus its queue.
 
-    Those two are the successor's own word, so its share bounds what they can attract. A lost or late gradient does not
-    count against a successor, because any later node can cause it: the supervisor locates it, and lowers a share.
+    Those two are the successor's own word, so they attract no more than its credit. A lost or late gradient does not
+    lower its share, because any later node can cause it: the supervisor locates it, and then lowers the right one.
     """
 
     def __init__(self, generator: random.Random, initial_latency_s: float, initial_round_trip_s: float) -> None:
@@ -112,7 +115,8 @@ class Router:
         bounds, offset = list(itertools.accumulate(item.share for item in successors)), self._random.random()
         points = ((offset + index) / CHOICE_COUNT * bounds[-1] for index in range(CHOICE_COUNT))
         drawn = dict.fromkeys(successors[bisect.bisect_left(bounds, point)] for point in points)
-        return [item for item in [item for item in drawn if item.credit >= 1] or drawn if item.is_available(now)]
+        allowed = [item for item in drawn if item.credit >= item.min_credit] or [max(drawn, key=attrgetter("credit"))]
+        return [item for item in allowed if item.is_available(now)]
 
     def choose_successor(
         self, now: float, excluded_ids: Collection[int], queried: Collection[Successor] = ()
@@ -153,8 +157,8 @@ class Router:
 
     def record_assignment(self, successor: Successor) -> None:
         for item in self.successors.values():
-            item.credit = min(MAX_CREDIT, item.credit + MAX_SHARE_RATIO * item.share)
-        successor.credit = max(0.0, successor.credit - 1)
+            item.credit = min(MAX_CREDIT, item.credit + item.share)
+        successor.credit, successor.min_credit = max(-MAX_CREDIT, successor.credit - 1), self._random.random()
         successor.wait_s += successor.service_s / 4
 
     def record_load(self, successor: Successor, ack: ForwardAck, now: float) -> None:
@@ -173,7 +177,7 @@ class Router:
         if self.round_trip.sample_count:
             successor.delay.add(round_trip_s - self.round_trip.value)
         self.round_trip.add(max(round_trip_s, MIN_ROUND_TRIP_S))
-        successor.failure_count = 0
+        successor.failure_count, successor.credit = 0, min(MAX_CREDIT, successor.credit + GRADIENT_CREDIT)
 
     def clear_failures(self) -> None:
         """After an outage of this node's own link, its failed sends say nothing about the successors."""

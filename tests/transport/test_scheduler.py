@@ -100,12 +100,13 @@ def test_control_overtakes_in_the_middle_of_a_frame(monkeypatch, is_shaped):
 
 
 # URGENT_FETCH and BULK send 1 of every 3 bytes. While AVERAGING or URGENT_FETCH waits, BULK sends 1 of 17.
+# While AVERAGING waits, URGENT_FETCH has its share of only what URGENT_TENSOR leaves.
 @pytest.mark.parametrize(
     "expected",
     [
         {"CONTROL": 1, "URGENT_TENSOR": 2.5, "BULK": 4, "TENSOR": 4, "IDLE": 5},
         {"CONTROL": 1, "URGENT_TENSOR": 2.6, "URGENT_FETCH": 3.39, "TENSOR": 4.52, "BULK": 5, "IDLE": 6},
-        {"CONTROL": 1, "URGENT_TENSOR": 2.6, "URGENT_FETCH": 4.19, "AVERAGING": 4.19, "TENSOR": 5.69, "BULK": 6},
+        {"CONTROL": 1, "URGENT_TENSOR": 2.07, "URGENT_FETCH": 4.46, "AVERAGING": 3.68, "TENSOR": 5.6, "BULK": 6},
     ],
 )
 def test_priorities_are_strict_but_fetches_and_bulk_get_a_share(monkeypatch, expected):

@@ -38,6 +38,8 @@ BULK_SHARE_DURING_AVERAGING = 1 / 16  # A step waits for tiles and their evidenc
 
 def get_share(priority: int, queues: Sequence[Sized]) -> float:
     """Return the bytes that a waiting frame of SHARING_PRIORITIES may send for each byte of a higher priority."""
+    if priority == Priority.URGENT_FETCH and queues[Priority.URGENT_TENSOR] and queues[Priority.AVERAGING]:
+        return 0.0  # Hops may take two thirds of the uplink, so a further third would leave a contribution nothing.
     is_saving = queues[Priority.AVERAGING] or queues[Priority.URGENT_FETCH]
     return BULK_SHARE_DURING_AVERAGING if is_saving and priority == Priority.BULK else SHARE
 

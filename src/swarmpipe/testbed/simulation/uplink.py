@@ -88,7 +88,7 @@ class SharedUplink(Uplink):
                 weights[priority] = SHARE
             elif queue and priority in SHARING_PRIORITIES:
                 weights[priority] = sum(weights.values()) * get_share(priority, self._queues)
-        self._rates = {priority: weight / sum(weights.values()) for priority, weight in weights.items()}
+        self._rates = {priority: weight / sum(weights.values()) for priority, weight in weights.items() if weight}
         if self._timer:
             self._timer.cancel()
         if delays := [self._queues[priority][0].remaining_s / rate for priority, rate in self._rates.items()]:

@@ -38,8 +38,13 @@ def describe_replicas(
 
     def estimate_capacity(member: Member) -> float:
         """A report of more than the median capacity counts only as far as the log confirms it."""
-        shares = member.saved_hops.value / typical_hop_count, member.latest_hop_count / latest_hop_count
-        max_ratio = max(1.0, MAX_UNCONFIRMED_RATIO * max(shares))
+        mean_share, latest_share = (
+            member.saved_hops.value / typical_hop_count,
+            member.latest_hop_count / latest_hop_count,
+        )
+        # Saved hops lag the wiring by a step, so a share that grows is extrapolated by one.
+        growth = min(MAX_UNCONFIRMED_RATIO, latest_share / mean_share) if mean_share else 1.0
+        max_ratio = max(1.0, MAX_UNCONFIRMED_RATIO * max(mean_share, latest_share * growth))
         service_s = max(member.service_s or typical_service_s, typical_service_s / max_ratio, MIN_SERVICE_S)
         return 1 / service_s if typical_service_s else 0.0
 

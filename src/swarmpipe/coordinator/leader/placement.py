@@ -11,7 +11,8 @@ from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 
-IMBALANCE_TOLERANCE = 1.05
+IMBALANCE_TOLERANCE = 1.02
+MIN_GAIN_RATIO = 1.03  # A plan that raises the weakest stage by less follows only the errors of the estimates.
 SMOOTHING_STEPS, MIN_SMOOTHING_S = 4, 40.0  # Placement averages capacities over the longer of these times.
 CONFIRMATION_STEPS = 6  # A supervisor believes the capacity of a fast newcomer after about this many saved steps.
 MIN_SPARE_MOVERS = 1.5  # A donor must exceed the tolerance by this many times the capacity that it gives up.
@@ -159,6 +160,7 @@ def place_joiner(loads: list[StageLoad]) -> int:
 def plan_moves(loads: list[StageLoad], draining_ids: Sequence[int] = ()) -> dict[int, int]:
     """Return {node id: new stage}. The replicas in draining_ids are considered first, in that order."""
     moves: dict[int, int] = {}
+    host_count, min_capacity = min(load.rank for load in loads)
     max_count = max(MAX_MOVE_COUNT, MAX_MOVE_FRACTION * sum(len(load.replicas) for load in loads))
     members = {replica.contact.node_id: (load, replica) for load in loads for replica in load.replicas}
     draining = (members[node_id] for node_id in draining_ids if node_id in members)
@@ -176,7 +178,10 @@ def plan_moves(loads: list[StageLoad], draining_ids: Sequence[int] = ()) -> dict
         donor.remove_replica(mover)
         receiver.add_arrivals(1, mover.capacity * donor.hop_cost / receiver.hop_cost)
         moves[mover.contact.node_id] = receiver.stage_index
-    return moves
+    is_needed = host_count < MIN_HOLDER_COUNT or len(moves) >= max_count
+    if is_needed or min(load.capacity for load in loads) >= MIN_GAIN_RATIO * min_capacity:
+        return moves
+    return {node_id: moves[node_id] for node_id in draining_ids if node_id in moves}
 
 
 def _iterate_movers(

@@ -18,6 +18,8 @@ from swarmpipe.runlog.state import RunState
 MIN_DRAIN_STEPS = 2  # so that a whole round runs in which other replicas take over the mover's tiles
 DRAIN_STEPS = 3  # while the mover reports unsaved work
 MAX_DRAIN_STEPS = 8  # while the movers hold every copy of an optimizer state
+# If the whole run gains this many times what the movers compute, they leave at the next commit, with unsaved hops.
+MIN_PRESSING_RATIO = 10.0
 ARRIVAL_TIMEOUT_S = 15.0
 MIN_OUTAGE_S = 10.0  # A stage that lacks hosts for this long, and for two steps, gets replicas without a drain.
 MAX_OUTAGE_DOUBLINGS = 5  # of that time, one for each move that no saved step has followed
@@ -76,10 +78,11 @@ class Rebalancer:
         if is_stopped or is_early or is_unknown or elapsed_s < state.config.membership.rebalance_after_s:
             self._outage_time = now
             return None
+        capacities = [load.capacity for load in loads]
         moves = plan_moves(loads, list(state.drain_end_steps))
         if not is_urgent:
             self._outage_time = now
-            return self._advance_drains(moves)
+            return self._advance_drains(moves, capacities, [load.capacity for load in loads])
         delay_s = max(MIN_OUTAGE_S, 2 * state.step_interval_s) * 2 ** min(self._move_count, MAX_OUTAGE_DOUBLINGS)
         if not self._move_count and any(status.isolated_count for status in self._statuses.values()):
             self._outage_time = min(self._outage_time, self._commit_time)  # A link survey reports an outage late.
@@ -106,14 +109,20 @@ class Rebalancer:
                 self._split_times.setdefault(index, now + SPLIT_STEP_COUNT * state.step_interval_s)
         return [index for index, split_time in self._split_times.items() if now > split_time]
 
-    def _advance_drains(self, moves: dict[int, int]) -> entries.NodesDraining | entries.NodesMoved | None:
+    def _advance_drains(
+        self, moves: dict[int, int], capacities: list[float], planned_capacities: list[float]
+    ) -> entries.NodesDraining | entries.NodesMoved | None:
         """A mover first drains, since it holds open microbatches of many paths. It moves only if still in the plan."""
         state, end_steps = self._state, self._state.drain_end_steps
+        gain = min(planned_capacities) - min(capacities)
+        moved_capacity = sum(max(0.0, old - new) for old, new in zip(capacities, planned_capacities, strict=True))
+        is_pressing = gain * len(capacities) > MIN_PRESSING_RATIO * moved_capacity
         drained_ids = {r.contact.node_id for status in self._statuses.values() for r in status.replicas if r.is_drained}
 
         def is_drained(node_id: int) -> bool:
             is_needed = state.stages[state.nodes[node_id].stage_index].optimizer.is_held_only_by(end_steps.keys())
-            step_count = MAX_DRAIN_STEPS if is_needed else MIN_DRAIN_STEPS if node_id in drained_ids else DRAIN_STEPS
+            step_count = 1 if is_pressing else MIN_DRAIN_STEPS if node_id in drained_ids else DRAIN_STEPS
+            step_count = MAX_DRAIN_STEPS if is_needed else step_count
             return state.step >= end_steps[node_id] - MAX_DRAIN_STEPS + step_count
 
         if drained := {n: index for n, index in moves.items() if n in end_steps and is_drained(n)}:

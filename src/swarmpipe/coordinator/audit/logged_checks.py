@@ -18,6 +18,7 @@ from swarmpipe.protocol.audit_messages import (
     AuditAssignment,
     AuditReport,
     CheckTask,
+    ContributionTask,
     Forfeit,
     ReceiptTask,
     UpdateTask,
@@ -26,7 +27,7 @@ from swarmpipe.protocol.audit_messages import (
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.protocol.work import Receipt, UpdateHeader, get_checked_steps
+from swarmpipe.protocol.work import ContributionStatement, Receipt, UpdateHeader, get_checked_steps
 from swarmpipe.runlog.credit import OpenCheck
 from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckProgress
 from swarmpipe.runtime.errors import ProtocolError
@@ -81,6 +82,11 @@ class LoggedCheck(Check):
     def evidence_id(self) -> bytes:
         """The key under which the subject must keep the evidence."""
         return self.origin.update_id or self.task.get_evidence_id()
+
+    def list_contributed_ids(self) -> list[bytes]:
+        """Return the ids of the updates that are the evidence of a contribution."""
+        is_contribution = isinstance(self.task, ContributionTask)
+        return self.task.statement.read(ContributionStatement).update_ids if is_contribution else []
 
     @property
     def is_answerable(self) -> bool:

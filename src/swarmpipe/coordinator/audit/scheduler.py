@@ -17,7 +17,6 @@ from swarmpipe.protocol.audit_messages import (
     AccusationRepeated,
     AuditReport,
     CheckForfeited,
-    ContributionTask,
     ReceiptsConsumed,
     ReceiptTask,
     RetainEvidence,
@@ -32,7 +31,6 @@ from swarmpipe.protocol.referee_messages import PathLoss, PathLosses, RiskScores
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import (
     Admission,
-    ContributionStatement,
     HopRecord,
     Receipt,
     Ticket,
@@ -371,16 +369,19 @@ class AuditScheduler:
         state, checks = self._stage.state, self._log.list_retained_checks(node_id)
         header = process.unchecked_header if (process := self._processes.get(node_id)) else None
         self._log.changed_ids.discard(node_id)
-        tasks = [check.task for check in checks if isinstance(check.task, ContributionTask)]
         message = RetainEvidence(
             state.step,
             state.get_resolved_sequence(node_id),
             [check.evidence_id for check in checks],
             self._screens.list_evidence_ids(node_id) + ([header.compute_id()] if header else []),
-            [update_id for task in tasks for update_id in task.statement.read(ContributionStatement).update_ids],
+            [update_id for check in checks for update_id in check.list_contributed_ids()],
             list(admissions),
             self._edges.list_requested_ids(node_id),
-            {check.task_id: check.evidence_id for check in self._log.list_checks(node_id) if check.is_unserved},
+            {
+                check.task_id: (check.list_contributed_ids() or [check.evidence_id])[-1]
+                for check in self._log.list_checks(node_id)
+                if check.is_unserved
+            },
             abandoned_round_ids=list(self._abandoned_round_ids),
             required_ids=[
                 check.evidence_id

@@ -82,7 +82,7 @@ class Recomputation:
             self._events.emit("recomputation_failed", update_id=bundle.key.evidence_id, reason=str(error))
         except (ProtocolError, FloatingPointError) as error:
             self._events.emit("recomputation_failed", update_id=bundle.key.evidence_id, reason=str(error))
-            bundle.recipe = b""
+            bundle.is_complete = False
         finally:
             self._evidence.heap_budget.release_bytes(bundle)
             del self._running[bundle]

@@ -71,11 +71,12 @@ The last two need a state with one copy, which a replay by the referee leaves, a
 
 | Option | Why not |
 |---|---|
-| Give such a tile no update until its holder returns | Over a tenth of the tiles lowers everyone's pay, and over half fails the round, so it needs the wait too |
 | Start from zero, keep the absent state in the log, and return to it | It never waits, but the tile has restarted all the same, and a state of four steps ago is hardly better than none |
-| **Wait for three heartbeat timeouts** | Chosen. It counts from the holder's last heartbeat, so most crashes have outlasted it at the cutoff: about 1 s a step at 4,000 workers (projected) |
+| Wait up to three heartbeat timeouts for any holder | My first version. A review showed that one colluding pair could add 45 s to every step, and that ordinary churn takes both holders of some tile in most steps of a large swarm |
+| Never wait, and give such tiles no update | After an outage that is most of the stage, which fails the round |
+| **No update for up to three steps if at most a tenth of the stage is affected, and otherwise that wait** | Chosen. 5% of the workers hold both copies of 0.25% of the states |
 
-A partition among the workers that outlasts the wait still resets the tiles whose copies are all on the other side.
+A partition among the workers that outlasts the wait still resets the tiles whose copies are all on the other side, if they are over a tenth.
 
 ## Bounds
 

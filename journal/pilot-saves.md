@@ -76,3 +76,7 @@ Those states still cross the aggregator's uplink, which is the busiest. The next
 
 The third step after a pause of 70 s took 9 to 28 s, against 3 to 9 s after the fix (simulated, 8 seeds). I suspected the window. The cause was a lease from before the pause, whose gradient's delay was counted from the commit before the pause.
 It now counts from the resumption.
+
+## Replays that expired
+
+The next section has the figures.

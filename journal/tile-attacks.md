@@ -15,7 +15,7 @@ Each cheater below is a strategy of the testbed, and `tests/testbed/test_tile_at
 | `false_hop_share` | The pace was the lower quartile of the fast uplinks, which is the minimum of three | One of five emulated replicas lengthened every save from 110 to 175 s | 110 to 120 s, with the median replica's hops |
 | `tolerated_shift` | The tolerance of 4% is a forgery that no check can find. Momentum averages the noise, and Muon normalizes a shift of rank one | After 60 steps, the cosine of a tile's total update with the chosen pattern was 0.24 to 0.41, and under 0.05 in other tiles | The tolerance is 1.5%, and the largest cosine 0.29. Real sums were rounded by 0.67% at the median, and 1.3% at most |
 | `sole_input` | A sum is true for any subset of the inputs, so an aggregator listed only its own, forged one | Three seeds: saved in three steps with an honest auditor, and then a suspension | A tile needs half the median tile's contributors |
-| `late_pass` | An assignment's timeout reveals the allowance for its download, and only an expired attempt is a failure | Emulated: one auditor lengthened every save from 80 to between 135 and 185 s, and the step from 159 to 175 and 188 s in two runs | Open. A penalty for slow passes would still allow twice the median, and could suspend honest auditors |
+| `late_pass` | An assignment's timeout reveals the allowance for its download, and only an expired attempt is a failure | Emulated: one auditor lengthened every save from 80 to between 135 and 185 s, and the step from 159 to 175 and 188 s in two runs | 105 to 135 s in four saves, and then 80: [a late pass counts as a failure](pilot-saves.md#replays-that-expired) |
 
 One more fault showed because an attack did nothing: the emulated pair never audited each other. The share of redrawn tiles was rounded down, and an emulated
 aggregator has one or two tiles, so 0 of 112 were redrawn where 12 were due. Emulated pilots had therefore omitted the bytes of the states.

@@ -17,8 +17,9 @@ from swarmpipe.config.optimizer import LENGTH_KEYS
 from swarmpipe.config.presets import PRESETS
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Count, Fraction, Index, Positive
-from swarmpipe.model.layout import count_parameters
+from swarmpipe.model.layout import count_parameters, create_layout
 from swarmpipe.model.pretrained import resolve_initial_weights
+from swarmpipe.optimization.state import get_backup_steps
 from swarmpipe.protocol.contact import MAX_SUPERVISOR_HOST_COUNT, REFEREE_IDS
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.cheaters.names import (
@@ -237,6 +238,9 @@ class Scenario(Table, frozen=True, kw_only=True):
             derived["step_interval_s"] = emulated.optimizer.step_interval_s / self.time_scale
             real = create_config(derived | self.run)
             derived["emulated_size_ratio"] = count_parameters(emulated) / count_parameters(real)
+            if derived["emulated_size_ratio"] > 1:  # A few large tiles move in one step, which all stages must share.
+                replica_count = min(self.get_replica_counts())
+                derived["state_backup_steps"] = get_backup_steps(create_layout(emulated, 1), replica_count)
         return create_config(derived | self.run)
 
 

@@ -6,7 +6,7 @@ gets a seed for its statements, and auditors only once it has committed to its p
 
 import math
 import statistics
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -17,6 +17,7 @@ from swarmpipe.coordinator.audit.check_table import Check, CheckTable, verify_at
 from swarmpipe.coordinator.audit.logged_checks import CheckLog, Origin
 from swarmpipe.coordinator.audit.peers import select_peer
 from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.optimization.proof_format import get_sum_size
 from swarmpipe.optimization.state import get_state_size
@@ -32,7 +33,7 @@ from swarmpipe.protocol.audit_messages import (
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import encode, unpack_ids
-from swarmpipe.protocol.round_schedule import GRACE_S, QUORUM_FRACTION
+from swarmpipe.protocol.round_schedule import GRACE_S, MARGIN_RATIO, MAX_AGGREGATOR_COUNT, QUORUM_FRACTION
 from swarmpipe.protocol.session_messages import ProveTiles, RoundPlan, TilesProven
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement
@@ -74,6 +75,7 @@ class Replay(Check):
         self.statements = {get_replay_id(signed): signed for signed in statements}  # without a pass, by task id
         self.transfer_s = transfer_s  # for the evidence of all the aggregator's tiles, which shares one uplink
         self.first_peer_id = 0
+        self.is_late = False  # The save has waited for it long after most others.
         if replays.auditors:  # Each replica then audits some tiles of every aggregator.
             self.max_task_count = math.inf
         self._auditor = auditor
@@ -141,7 +143,7 @@ class Replay(Check):
             has_failed = verifier_id != first_id  # If the referee has waited too, the auditor was not the cause.
             is_observed = has_failed and duration_s > _get_outlier_s(self._replays.pass_durations)
             offenses.record_outcome("keeping_tiles", self.node_id, has_failed, None if is_observed else first_id)
-            offenses.record_outcome("auditing", first_id, has_failed, self.node_id)
+            offenses.record_outcome("auditing", first_id, has_failed or self.is_late, self.node_id)
 
     def _validate_contributions(self, tile: AggregateStatement, contributions: list[Signed]) -> None:
         """Raise ProtocolError unless the pass of a tile returns each sampled statement that the aggregator consumed."""
@@ -231,7 +233,6 @@ class TileReplays:
             if self.replicas.get(member.node_id) is member
             and not any(check.state == "held" for check in self.table.list_checks(member.node_id))
         }
-        state_sizes: Counter[Member | None] = Counter()  # by auditor
         groups: defaultdict[Member | None, list[Signed]] = defaultdict(list)
         for signed in statements:
             tile = stage.layout.tiles[signed.read(AggregateStatement).tile_index]
@@ -239,21 +240,29 @@ class TileReplays:
             if auditor not in groups and not (auditor in available and select_peer(stage, subject, [auditor], "tile")):
                 auditor = None
             groups[auditor].append(signed)
-            input_bytes = len(self.plan.contributors) * get_tile_contribution_size(stage.config, tile)
-            byte_count += get_sum_size(tile) + input_bytes // OPENED_PERIOD if signed in self.proofs else input_bytes
-            state_sizes[auditor] += get_state_size(tile)
+            moves_state = auditor is None and bool(self.plan.tiles[tile.index].parent_root)
+            byte_count += self._count_upload_bytes(tile, signed in self.proofs, moves_state)
         sampled = self.log.sampler.sample_contributions(statements)
         task = TileTask(stage.stage_index, statements[0], self.plan.contributors, sampled_contributors=sampled)
-        byte_count += state_sizes.pop(None, 0)
-        # A referee would also download the states that an auditor holds, so that auditor is worth as long a wait.
-        replays = [
-            Replay(self, task, group, auditor, (byte_count + state_sizes[auditor]) / self.upload_rate)
-            for auditor, group in groups.items()
-        ]
+        replays = [Replay(self, task, group, peer, byte_count / self.upload_rate) for peer, group in groups.items()]
         self._replays[subject.node_id] = replays
         for replay in replays:
             self.table.add_check(replay)
         self.table.start_attempts(subject.node_id)
+
+    def _count_upload_bytes(self, tile: Tile, has_proof: bool, moves_state: bool) -> float:
+        """Return what an aggregator uploads before a tile can pass, in units of the tile's contribution.
+
+        An uplink reports its rate in those units, which differ from its bytes in an emulation.
+        """
+        config, input_count = self.stage.config.optimizer, len(self.plan.contributors)
+        receiver_count = min(MAX_AGGREGATOR_COUNT, len(self.plan.replicas)) * QUORUM_FRACTION
+        bit_count = receiver_count * config.published_bits + moves_state * 8 * get_state_size(tile) / tile.size
+        if has_proof:
+            input_count, bit_count = input_count // OPENED_PERIOD, bit_count + 8 * get_sum_size(tile) / tile.size
+        return (input_count + bit_count / config.contribution_bits) * get_tile_contribution_size(
+            self.stage.config, tile
+        )
 
     def cancel_replays(self) -> None:
         for replays in self._replays.values():
@@ -292,7 +301,9 @@ class TileReplays:
         for node_id in sorted(unproven_ids):
             if node_id not in self.replicas or stage.now >= self._challenges[node_id].start_s + GRACE_S + proof_s:
                 self.report_omission(node_id)
+        late_s = statistics.median(self.pass_durations or [math.inf]) + max(GRACE_S, (MARGIN_RATIO - 1) * round_s)
         for replay in pending:
+            replay.is_late |= are_few and stage.now > replay.start_s + late_s
             # The median attempt includes its download, so only its computation adds to transfer_s.
             computing_s = min(pass_s, OUTLIER_RATIO * GRACE_S) if are_few else pass_s
             excess_s = stage.now - replay.start_s - max(pass_s, replay.transfer_s + computing_s)

@@ -1,14 +1,14 @@
 """Assignment of tiles to aggregators, and the custody of each tile's optimizer state.
 
 A state is on the tile's aggregator and on its auditor, which computed it too. Any other aggregator fetches it. The
-supervisor names the parent state, so an aggregator can neither reset it nor choose an older one. It gives up a state
-only after a bounded wait for a holder that is absent, or a bounded number of fetches from one that is present.
+supervisor names the parent state, so an aggregator can neither reset it nor choose an older one. A tile whose only
+state is unavailable keeps it for a few steps without an update. If many are, the round waits briefly instead.
 """
 
 import itertools
 import statistics
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from swarmpipe.config.uplinks import MIN_AGGREGATOR_RATIO
@@ -28,6 +28,7 @@ MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate 
 OTHER_CONNECTION_COUNT = 40  # of an aggregator: to the lab, the neighbouring stages and joiners
 MAX_SOURCE_COUNT = 2  # of a fetched state
 MAX_FETCH_COUNT = 3  # steps in which a tile's only state does not arrive, before the tile restarts from zero
+MAX_ABSENT_SHARE = 0.1  # of the parameters. Churn and colluders hold less, so only an outage makes a round wait.
 RETURN_TIMEOUT_HEARTBEATS = 3  # in units of heartbeat_timeout_s; a worker repeats its registration at least every 8 s
 
 
@@ -35,7 +36,7 @@ RETURN_TIMEOUT_HEARTBEATS = 3  # in units of heartbeat_timeout_s; a worker repea
 class TileAssignment:
     owner: Member
     parent_root: bytes = b""  # none if the state starts from zero
-    sources: Sequence[Member] = ()  # They serve the parent state, unless owner holds it.
+    source_ids: Sequence[int] = ()  # They serve the parent state, unless owner holds it.
     auditor: Member | None = None  # It holds the parent state. None draws one. The plan reveals neither.
 
 
@@ -105,23 +106,18 @@ class TileCustody:
             self._connected_ids = {member.node_id for member in self.first_aggregators}
 
     def awaits_holders(self, replicas: Sequence[Member], cutoff_time: float) -> bool:
-        """Return whether a round should wait, since no replica has a tile's latest state and a holder may return.
+        """Return whether a round should wait, since many of the latest states are only on nodes that may return.
 
-        The timeout counts from the holder's last heartbeat, or from the return of most replicas after an outage.
+        The timeout counts from their last heartbeat, or from the return of most replicas after an outage.
         """
-        stage, state, present_ids = self._stage, self._stage.state, {member.node_id for member in replicas}
-        held_roots = set().union(*(member.state_roots for member in replicas))
-        tiles = [tile for tile in state.stages[stage.stage_index].optimizer.tiles if tile.state_root not in held_roots]
-        absent_ids = {key for tile in tiles for key in (tile.state_holder_id, tile.backup_holder_id)} - present_ids
-        members = self._former_members | stage.members
-        heard_times = [
-            min(cutoff_time, members[node_id].heard_time) if node_id in members else 0.0
-            for node_id in absent_ids
-            if node_id and not state.get_rejection(node_id) and state.nodes[node_id].stage_index == stage.stage_index
-        ]
-        if not heard_times or state.rollback:
+        stage, held_roots = self._stage, set().union(*(member.state_roots for member in replicas))
+        absent = _find_absent_holders(stage, replicas, lambda record: record.state_root not in held_roots)
+        if stage.state.rollback or _are_few_tiles(stage, absent):
             return False
-        start_time = max(*heard_times, statistics.median_low(member.join_time for member in replicas))
+        members = self._former_members | stage.members
+        heard_times = (members[key].heard_time for node_ids in absent.values() for key in node_ids if key in members)
+        heard_time = min(cutoff_time, max(heard_times, default=0.0))
+        start_time = max(heard_time, statistics.median_low(member.join_time for member in replicas))
         return stage.now < start_time + RETURN_TIMEOUT_HEARTBEATS * stage.config.membership.heartbeat_timeout_s
 
     def assign_tiles(
@@ -136,20 +132,19 @@ class TileCustody:
         incumbent_ids.update(member.node_id for member in first_owners)
         self._connected_ids, self.first_aggregators = set(), []  # so that a repeated round can try other aggregators
         candidates = select_aggregators(stage, allowed, incumbent_ids)
-        # Failed fetches can fail a whole round, and training must not wait for several of those.
-        increment = MAX_FETCH_COUNT if self._step == stage.state.step else 1
+        if not first_owners:
+            self._count_failed_fetches()
         self._step, self._former_members = stage.state.step, dict(stage.members)
-        self._fetch_counts = {  # Such a tile goes to a holder that may aggregate, if it has one.
-            index: self._fetch_counts.get(index, 0) + increment
-            for index, item in enumerate(() if first_owners else self._assignments)
-            if item.sources and item.parent_root not in item.owner.state_roots
-        }
         all_holders, allowed_holders = index_state_holders(replicas), index_state_holders(allowed)
         parents, allowed_set = [], set(allowed)
         for tile, record in zip(stage.layout.tiles, previous, strict=True):
             fetch_count = self._fetch_counts.get(tile.index, 0)
             indices = [allowed_holders] * (fetch_count > 0) + [all_holders] * (fetch_count < MAX_FETCH_COUNT)
             parents.append(_select_parent_state(record, get_state_size(tile), indices))
+        absent = _find_absent_holders(
+            stage, replicas, lambda record: all_holders.keys().isdisjoint(record.list_roots())
+        )
+        absent = absent if _are_few_tiles(stage, absent) else {}
         choices = [[*first_owners[index : index + 1], *holders] for index, (_, holders) in enumerate(parents)]
         owners, backup_steps = _balance_tiles(stage, choices, candidates), get_backup_steps(stage.layout, len(allowed))
         movable_count, self._assignments = stage.layout.parameter_count / backup_steps, []
@@ -164,13 +159,43 @@ class TileCustody:
             # Only the log's holders count, since a partner could claim to hold every state.
             auditors = (item for item in others if item.node_id in (record.backup_holder_id, record.state_holder_id))
             auditor = min(auditors, key=lambda item: item.node_id != record.backup_holder_id, default=None)
-            sources = () if owner in holders else others[:MAX_SOURCE_COUNT]
-            self._assignments.append(TileAssignment(owner, root, sources, auditor))
+            source_ids = [] if owner in holders else [item.node_id for item in others[:MAX_SOURCE_COUNT]]
+            if tile.index in absent and self._fetch_counts.get(tile.index, 0) < MAX_FETCH_COUNT:
+                root, source_ids = record.state_root, absent[tile.index]  # The fetch fails, which keeps the state.
+            self._assignments.append(TileAssignment(owner, root, source_ids, auditor))
         return _redraw_auditors(stage, self._assignments, backup_steps)
+
+    def _count_failed_fetches(self) -> None:
+        """Such a tile goes to a holder that may aggregate. Training never waits for several rounds that they fail."""
+        increment = MAX_FETCH_COUNT if self._step == self._stage.state.step else 1
+        self._fetch_counts = {
+            index: self._fetch_counts.get(index, 0) + increment
+            for index, item in enumerate(self._assignments)
+            if item.source_ids and item.parent_root not in item.owner.state_roots
+        }
 
     def record_aggregators(self, members: Iterable[Member]) -> None:
         """These have aggregated the latest saved step."""
         self._connected_ids.update(member.node_id for member in members)
+
+
+def _find_absent_holders(
+    stage: StageContext, replicas: Sequence[Member], is_missing: Callable[[TileRecord], bool]
+) -> dict[int, list[int]]:
+    """Return by the index of each missing tile the holders in the log that may return, if it has any."""
+    state, present_ids = stage.state, {0, *(member.node_id for member in replicas)}
+    absent: defaultdict[int, list[int]] = defaultdict(list)
+    for index, record in enumerate(state.stages[stage.stage_index].optimizer.tiles):
+        for node_id in sorted({record.state_holder_id, record.backup_holder_id} - present_ids):
+            is_in_stage = not state.get_rejection(node_id) and state.nodes[node_id].stage_index == stage.stage_index
+            if is_in_stage and is_missing(record):
+                absent[index].append(node_id)
+    return absent
+
+
+def _are_few_tiles(stage: StageContext, tile_indices: Iterable[int]) -> bool:
+    size = sum(stage.layout.tiles[index].size for index in tile_indices)
+    return size <= MAX_ABSENT_SHARE * stage.layout.parameter_count
 
 
 def _redraw_auditors(stage: StageContext, assignments: list[TileAssignment], backup_steps: int) -> list[TileAssignment]:

@@ -170,8 +170,8 @@ class Round:
         for index, assignment in enumerate(self.assignments):
             if assignment.owner is not member or index in statements:
                 continue
-            if assignment.sources:  # They may have withheld the parent state.
-                self.stage.offenses.record_outcome("aggregating", node_id, True, assignment.sources[0].node_id)
+            if assignment.source_ids:  # They may have withheld the parent state.
+                self.stage.offenses.record_outcome("aggregating", node_id, True, assignment.source_ids[0])
             else:
                 member.state_roots.discard(assignment.parent_root)
                 self.stage.offenses.suspend_node("aggregating", node_id, f"it left out tile {index}")
@@ -248,7 +248,7 @@ class Round:
         included_ids: dict[int, list[set[int]]] = {}  # by aggregator: the contributors of each of its tiles
         absent_ids = self._list_aggregators_without(self.statements)
         for index, duty in enumerate(self.plan.tiles):
-            if duty.aggregator_id not in absent_ids:
+            if duty.aggregator_id not in absent_ids and (index in self._reported or not duty.source_ids):
                 packed_ids = self._reported[index].contributor_ids if index in self._reported else b""
                 included_ids.setdefault(duty.aggregator_id, []).append(set(unpack_ids(packed_ids)))
         slow_ids = self._list_slow_contributors()

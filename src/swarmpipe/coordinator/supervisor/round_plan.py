@@ -102,7 +102,7 @@ def create_plan(
             TileDuty(
                 item.owner.node_id,
                 item.parent_root,
-                [member.node_id for member in item.sources],
+                list(item.source_ids),
                 item.owner in first_owners[index : index + 1],
             )
             for index, item in enumerate(assignments)

@@ -1,17 +1,13 @@
-"""An attempt at a tile has the time that its replacement would need, and only an expired one counts as a failure."""
+"""An auditor that passes each tile just before its attempt expires delays a few saves, and then loses that duty."""
 
 import statistics
-
-import pytest
 
 from swarmpipe.testbed.scenario import CheaterGroup, EmulationTable, Scenario, SwarmTable
 from swarmpipe.testbed.simulation.settings import SimulationSettings
 from tests.testbed.trust_cases import Case
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a pass shortly before the expiry has no penalty")
-def test_auditor_that_passes_each_tile_late_does_not_lengthen_most_saves_by_a_quarter(tmp_path):
+def test_auditor_that_passes_each_tile_late_doubles_no_save_and_lengthens_at_most_four(tmp_path):
     scenario = Scenario(
         seed=1,
         duration_s=1000,
@@ -26,7 +22,8 @@ def test_auditor_that_passes_each_tile_late_does_not_lengthen_most_saves_by_a_qu
         case.wait_for_steps(7)
     events = [event for event in case.list_events("round_prepared") if event["step"]]
     honest_s, delayed_s = (
-        statistics.median(event["lab_stored_s"] for event in events if event["stage_index"] == index)
-        for index in (0, 1)
+        [item["lab_stored_s"] for item in events if item["stage_index"] == index] for index in (0, 1)
     )
-    assert delayed_s < 1.25 * honest_s
+    assert max(delayed_s) < 2 * statistics.median(honest_s)
+    assert max(delayed_s[4:]) < 1.25 * statistics.median(honest_s)
+    assert [event["offender_id"] for event in case.list_events("offense_recorded")] == case.list_cheater_ids()

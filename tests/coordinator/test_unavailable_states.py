@@ -1,4 +1,4 @@
-"""A suspension takes a replica's duties, and not the optimizer states that only it holds."""
+"""Neither a suspension nor a short absence of a replica loses the optimizer states that only it holds."""
 
 import pytest
 
@@ -11,7 +11,7 @@ HOLDER_ID = 100
 @pytest.fixture
 def stage():
     """HOLDER_ID has the only copies of its tiles' states, as after a replay by the referee."""
-    stage = ScriptedStage()
+    stage = ScriptedStage(member_count=16)
     tiles = stage.save_steps(4)[-1].tiles
     roots = {root for tile in tiles if tile.aggregator_id == HOLDER_ID for root in tile.list_roots()}
     for member in list(stage.members.values())[1:]:
@@ -40,3 +40,17 @@ def test_state_of_a_suspended_holder_is_given_up_only_after_several_failed_fetch
     del stage.members[HOLDER_ID].serves_state
     assert all(tile.aggregator_id for tile in stage.save_steps()[0].tiles)
     assert bool(get_lineage(stage).reset_count) == (failure_count == MAX_FETCH_COUNT)
+
+
+@pytest.mark.parametrize("step_count", [MAX_FETCH_COUNT, MAX_FETCH_COUNT + 1])
+def test_few_states_of_an_absent_holder_delay_no_round_and_are_kept_for_some_steps(stage, step_count):
+    stage.supervisor.remove_member(HOLDER_ID, "disconnected")
+    stage.members[HOLDER_ID].serves_state = lambda root: False
+    for _ in range(step_count):
+        assert stage.prepare_record(timeout_s=1.0)
+        stage.commit_record()
+    stage.members[HOLDER_ID].register()
+    del stage.members[HOLDER_ID].serves_state
+    assert all(tile.aggregator_id for tile in stage.save_steps()[0].tiles)
+    assert bool(get_lineage(stage).reset_count) == (step_count > MAX_FETCH_COUNT)
+    assert not stage.list_offenses()

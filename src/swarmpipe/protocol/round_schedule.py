@@ -9,6 +9,7 @@ from swarmpipe.protocol.contact import Contact
 GRACE_S = 0.5  # added to each deadline: a new connection and one message, at a round trip of 200 ms
 QUORUM_FRACTION = 0.6  # of a phase's messages; the pace of fewer says too little, and cheaters could influence it
 MARGIN_RATIO = 1.2  # of a deadline to the projected duration of its phase
+SKETCH_WAIT_SHARE = 1 / 3  # of a contribution's time; the longest wait of a proof for a minority's sketches
 # Every replica has a connection to each aggregator. This leaves 40 for its other peers behind a router that allows 200.
 MAX_AGGREGATOR_COUNT = 160
 MIN_SEED_COUNT = 3

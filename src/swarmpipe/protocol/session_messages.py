@@ -308,6 +308,7 @@ class TilesProven(Message, frozen=True):
     round_id: Digest
     proofs: list[Signed]  # a ProofStatement for each reported statement that has a sum_root, in the same order
     false_sketch: Signed | None = None  # a contributor's statement that the sender has found false
+    opened_count: int = 0  # the most inputs that one proof opens, for which an auditor gets more time
 
 
 class RoundResult(Message, frozen=True):

@@ -239,7 +239,7 @@ class Scenario(Table, frozen=True, kw_only=True):
             real = create_config(derived | self.run)
             derived["emulated_size_ratio"] = count_parameters(emulated) / count_parameters(real)
             if derived["emulated_size_ratio"] > 1:  # A few large tiles move in one step, which all stages must share.
-                replica_count = min(self.get_replica_counts())
+                replica_count = max(self.get_replica_counts())
                 derived["state_backup_steps"] = get_backup_steps(create_layout(emulated, 1), replica_count)
         return create_config(derived | self.run)
 

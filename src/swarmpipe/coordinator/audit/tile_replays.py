@@ -33,7 +33,7 @@ from swarmpipe.protocol.audit_messages import (
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import encode, unpack_ids
-from swarmpipe.protocol.round_schedule import GRACE_S, MARGIN_RATIO, MAX_AGGREGATOR_COUNT, QUORUM_FRACTION
+from swarmpipe.protocol.round_schedule import GRACE_S, MARGIN_RATIO, QUORUM_FRACTION, SKETCH_WAIT_SHARE
 from swarmpipe.protocol.session_messages import ProveTiles, RoundPlan, TilesProven
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement
@@ -42,8 +42,7 @@ from swarmpipe.verification.round_rules import is_planned, read_proof
 
 MIN_OUTLIER_COUNT = 2  # of replays
 OUTLIER_RATIO = 2  # of an overdue attempt or proof to the median one
-OPENED_SHARE = 1 / 3  # of its inputs; a proof may wait for missing sketches as long as their upload takes
-OPENED_PERIOD = 20  # An attempt has the time to download one in this many inputs.
+OPENED_PERIOD = 20  # An attempt has the time to download at most one in this many inputs.
 MAX_OMISSION_CHECK_COUNT = 32  # An aggregator of `20b` has about 20 redrawn tiles.
 REFEREE_GRACE_S = 3 * GRACE_S  # A slow attempt costs less than an omitted tile.
 
@@ -198,7 +197,7 @@ class TileReplays:
 
     def start_replay(self, subject: Member, statements: Sequence[Signed]) -> None:
         if not statements[0].read(AggregateStatement).sum_root:
-            return self._assign_auditors(subject, statements)
+            return self._assign_auditors(subject, statements, len(self.plan.contributors))
         seed = self.stage.secret.derive("sketches", hash_bytes(encode(statements)))
         self._challenges[subject.node_id], self._replays[subject.node_id] = (
             Challenge(statements, seed, self.stage.now),
@@ -222,10 +221,11 @@ class TileReplays:
             self.log.open_check(Origin(ContributionTask(self.stage.stage_index, message.false_sketch)))
         self._proof_durations.append(self.stage.now - self._challenges.pop(node_id).start_s)
         self.proofs.update(zip(challenge.statements, message.proofs, strict=True))
-        self._assign_auditors(self.replicas[node_id], challenge.statements)
+        opened_count = max(0, min(message.opened_count, len(self.plan.contributors) // OPENED_PERIOD))
+        self._assign_auditors(self.replicas[node_id], challenge.statements, opened_count)
         return list(challenge.statements)
 
-    def _assign_auditors(self, subject: Member, statements: Sequence[Signed]) -> None:
+    def _assign_auditors(self, subject: Member, statements: Sequence[Signed], input_count: int) -> None:
         stage, byte_count = self.stage, 0
         available = {  # A node with a held check has nothing more to lose by a false pass.
             member
@@ -241,7 +241,7 @@ class TileReplays:
                 auditor = None
             groups[auditor].append(signed)
             moves_state = auditor is None and bool(self.plan.tiles[tile.index].parent_root)
-            byte_count += self._count_upload_bytes(tile, signed in self.proofs, moves_state)
+            byte_count += self._count_upload_bytes(tile, input_count, moves_state)
         sampled = self.log.sampler.sample_contributions(statements)
         task = TileTask(stage.stage_index, statements[0], self.plan.contributors, sampled_contributors=sampled)
         replays = [Replay(self, task, group, peer, byte_count / self.upload_rate) for peer, group in groups.items()]
@@ -250,19 +250,17 @@ class TileReplays:
             self.table.add_check(replay)
         self.table.start_attempts(subject.node_id)
 
-    def _count_upload_bytes(self, tile: Tile, has_proof: bool, moves_state: bool) -> float:
-        """Return what an aggregator uploads before a tile can pass, in units of the tile's contribution.
+    def _count_upload_bytes(self, tile: Tile, input_count: int, moves_state: bool) -> float:
+        """Return what an aggregator uploads before a tile can pass: its evidence, and publications beside it.
 
-        An uplink reports its rate in those units, which differ from its bytes in an emulation.
+        An uplink's rate is reported for contributions, so an emulation needs each size as a multiple of theirs.
         """
-        config, input_count = self.stage.config.optimizer, len(self.plan.contributors)
-        receiver_count = min(MAX_AGGREGATOR_COUNT, len(self.plan.replicas)) * QUORUM_FRACTION
-        bit_count = receiver_count * config.published_bits + moves_state * 8 * get_state_size(tile) / tile.size
-        if has_proof:
-            input_count, bit_count = input_count // OPENED_PERIOD, bit_count + 8 * get_sum_size(tile) / tile.size
-        return (input_count + bit_count / config.contribution_bits) * get_tile_contribution_size(
-            self.stage.config, tile
-        )
+        config, state_bytes = self.stage.config, moves_state * get_state_size(tile)
+        other_bits = 8 * (state_bytes + self.plan.is_sketched * get_sum_size(tile)) / tile.size
+        evidence_bits = other_bits + input_count * config.optimizer.contribution_bits
+        published_bits = QUORUM_FRACTION * len(self.plan.replicas) * config.optimizer.published_bits
+        bit_count = evidence_bits + min(evidence_bits, published_bits)
+        return bit_count / config.optimizer.contribution_bits * get_tile_contribution_size(config, tile)
 
     def cancel_replays(self) -> None:
         for replays in self._replays.values():
@@ -295,7 +293,7 @@ class TileReplays:
         connected_ids = {member.node_id for member in connected}
         pass_s = proof_s = timeout_s
         if are_few:
-            opening_s = OPENED_SHARE * self.plan.schedule.contribution_s
+            opening_s = SKETCH_WAIT_SHARE * self.plan.schedule.contribution_s
             pass_s = min(max(GRACE_S, round_s), _get_outlier_s(self.pass_durations))
             proof_s = min(round_s, _get_outlier_s(self._proof_durations) + opening_s)
         for node_id in sorted(unproven_ids):

@@ -12,7 +12,7 @@ from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import RequestSketches, Sketches
-from swarmpipe.protocol.round_schedule import GRACE_S
+from swarmpipe.protocol.round_schedule import GRACE_S, SKETCH_WAIT_SHARE
 from swarmpipe.protocol.session_messages import RoundPlan, TilesProven
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, ContributionStatement, ProofStatement
@@ -86,18 +86,23 @@ class Prover:
             false_sketches += false_entries
         await context.evidence.sync_bundles()  # No crash excuses the evidence of a proven tile.
         if all(map(context.evidence.is_synced, evidence_ids)):
-            context.session.send(TilesProven(plan.round_id, proofs, random.choice(false_sketches or [None])))
+            opened_count = max(entries.count(None) for entries, _ in selections)
+            context.session.send(
+                TilesProven(plan.round_id, proofs, random.choice(false_sketches or [None]), opened_count)
+            )
 
     async def _collect_sketches(self, contributor_ids: set[int], seed: bytes) -> None:
         """Wait for the missing sketches no longer than the upload of their inputs would take."""
         contacts = [contact for contact in self._plan.replicas if contact.node_id in contributor_ids]
         tasks = [asyncio.create_task(self._request_sketches(contact, seed)) for contact in contacts]
-        input_s, end_time = self._plan.schedule.contribution_s / len(contacts), math.inf
+        input_share, end_time = self._own_tile_count / len(self._plan.tiles), math.inf  # of a contribution
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(None) as timeout:
                     for done_count, completion in enumerate(asyncio.as_completed(tasks)):
-                        wait_s = GRACE_S + input_s * (len(tasks) - done_count)
+                        max_share = max(SKETCH_WAIT_SHARE, 1 - done_count / len(tasks))
+                        share = min(max_share, input_share * (len(tasks) - done_count))
+                        wait_s = GRACE_S + share * self._plan.schedule.contribution_s
                         timeout.reschedule(end_time := min(end_time, asyncio.get_running_loop().time() + wait_s))
                         await completion
         finally:

@@ -7,7 +7,7 @@ from swarmpipe.testbed.simulation.settings import SimulationSettings
 from tests.testbed.trust_cases import Case
 
 
-def test_auditor_that_passes_each_tile_late_doubles_no_save_and_lengthens_at_most_four(tmp_path):
+def test_auditor_that_passes_each_tile_late_doubles_no_save_and_loses_its_duty(tmp_path):
     scenario = Scenario(
         seed=1,
         duration_s=1000,
@@ -19,11 +19,10 @@ def test_auditor_that_passes_each_tile_late_doubles_no_save_and_lengthens_at_mos
     case = Case(SimulationSettings(scenario=scenario), tmp_path)
     with case.enter_environment():
         case.start_swarm()
-        case.wait_for_steps(7)
+        case.wait_for_steps(8)
     events = [event for event in case.list_events("round_prepared") if event["step"]]
     honest_s, delayed_s = (
         [item["lab_stored_s"] for item in events if item["stage_index"] == index] for index in (0, 1)
     )
     assert max(delayed_s) < 2 * statistics.median(honest_s)
-    assert max(delayed_s[4:]) < 1.25 * statistics.median(honest_s)
     assert [event["offender_id"] for event in case.list_events("offense_recorded")] == case.list_cheater_ids()

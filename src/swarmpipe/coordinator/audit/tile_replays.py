@@ -226,7 +226,7 @@ class TileReplays:
         return list(challenge.statements)
 
     def _assign_auditors(self, subject: Member, statements: Sequence[Signed], input_count: int) -> None:
-        stage, byte_count = self.stage, 0
+        stage, byte_count = self.stage, 0.0
         available = {  # A node with a held check has nothing more to lose by a false pass.
             member
             for member in set(self.auditors.values())

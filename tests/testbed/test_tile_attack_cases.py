@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmpipe.coordinator.leader.commit_rule import can_commit
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.testbed.cheaters.standing_auditors import DecoyWithdrawal
 from tests.testbed.test_tile_replay_cases import RARE_SAMPLES, SKETCHES
@@ -13,6 +14,10 @@ STANDING_AUDITORS = RARE_SAMPLES | {"tile_rows": 8, "state_backup_steps": 4, "le
 def test_honest_aggregator_serves_its_second_proof_of_the_same_inputs(tmp_path, monkeypatch):
     """The evidence of the first round is still stored during the repetition, as it is while a tile is checked."""
     monkeypatch.setattr("swarmpipe.coordinator.audit.scheduler.MAX_ABANDONED_ROUNDS", 0)
+    monkeypatch.setattr(  # The flag must precede the commit, or nothing is repeated.
+        "swarmpipe.coordinator.leader.decisions.can_commit",
+        lambda state, prepared: can_commit(state, prepared) and (state.step < 0 or bool(state.flags)),
+    )
     repetition_count = 0
     for seed in range(1, 4):
         (directory := tmp_path / str(seed)).mkdir()

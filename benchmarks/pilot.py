@@ -7,6 +7,7 @@ run it too. Times are emulated seconds. Each phase is its median over all stages
 """
 
 import argparse
+import functools
 import json
 import re
 import shutil
@@ -74,9 +75,9 @@ def count_hops_by_uplink(directory, scenario_path):
     return {upload_mbps: round(statistics.fmean(items)) for upload_mbps, items in sorted(groups.items())}
 
 
-def run_case(argument, duration_s):
+def run_case(argument, duration_s, output_directory):
     case, _, cores = argument.partition(":")
-    directory = Path(tempfile.mkdtemp())
+    directory = Path(tempfile.mkdtemp(prefix=f"{case}-", dir=output_directory))
     command = ["taskset", "-c", cores, sys.executable, "-m", "swarmpipe", "local"]
     if case != "demo":
         (directory / "scenario.toml").write_text(text := create_scenario_text(case, duration_s))
@@ -90,13 +91,15 @@ def run_case(argument, duration_s):
         "tokens_per_s": round(report["goodput_tokens_per_s"]),
         "loss": round(report["heldout_loss"][-1]["loss"], 3),
         "unpaid": round(report["honest_unpaid_fraction"], 3),
+        "state_resets": report.get("optimizer_state_reset_count"),
         "violations": len(report["promise_violations"]),
     }
     if case != "demo":
         result |= summarize_events(directory / "run", tomllib.loads(text)["emulation"]["time_scale"])
     if case == "thin":
         result["hops"] = count_hops_by_uplink(directory / "run", directory / "scenario.toml")
-    shutil.rmtree(directory)
+    if output_directory is None:
+        shutil.rmtree(directory)
     return f"{case} {json.dumps(result, separators=(',', ':'))}"
 
 
@@ -104,9 +107,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="+", metavar="CASE:CORES", help=f"CASE is demo, {', '.join(CASES)}")
     parser.add_argument("--duration-s", type=float, default=200)
+    parser.add_argument("--output-directory", help="an existing one that keeps the runs, for benchmarks.time_table")
     arguments = parser.parse_args()
+    run = functools.partial(run_case, duration_s=arguments.duration_s, output_directory=arguments.output_directory)
     with ThreadPoolExecutor() as executor:
-        for line in executor.map(run_case, arguments.cases, [arguments.duration_s] * len(arguments.cases)):
+        for line in executor.map(run, arguments.cases):
             print(line, flush=True)
 
 

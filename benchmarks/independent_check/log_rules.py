@@ -19,6 +19,10 @@ from benchmarks.independent_check.formats import (
 )
 
 MIN_DELIVERED_SHARE, FULLY_PAID_RATIO = 0.5, 0.9
+# A change of these discards the work in flight when the next step is saved.
+PASS_KEYS = {"step_interval_s", "sequence_length", "microbatch_size", "arithmetic", "gradient_dither"}
+PASS_KEYS |= {"min_wire_version", "sequence_chunk_count", "weight_gradient_slice_count"}
+PASS_KEYS |= {"max_open_pass_count", "kept_activation_mib"}
 SavedStage = namedtuple("SavedStage", "update_root root holder_ids")
 
 
@@ -52,10 +56,10 @@ class LogRules:
         self.updates, self.forged_hops = [], {}  # forged_hops has the forged value, by batch id and stage index
         self.flags, self.flag_steps, self.flagged_ids, self.overturned_ids = {}, {}, set(), set()
         self.convicted_ids, self.checks, self.audit_amounts = set(), {}, defaultdict(int)
-        self.penalties, self.max_price = set(), 0
+        self.penalties = set()
         self.state_sources = {b"": frozenset()}  # the contributors and aggregators in each optimizer state
         self.rollback_step, self.min_version, self.is_log_complete = None, 0, True
-        self.lineages = {}
+        self.lineages, self.discards_work = {}, False
 
     def check_entries(self, entries):
         for self.entry_index, entry in enumerate(map(decode, entries)):
@@ -67,7 +71,7 @@ class LogRules:
             case "RunCreated":
                 self.max_staleness, self.stage_count = entry["config"]["max_staleness"], entry["config"]["stage_count"]
             case "SettingsChanged":
-                self.max_staleness = entry["values"].get("max_staleness", self.max_staleness)
+                self.discards_work |= not PASS_KEYS.isdisjoint(entry["values"])
             case "NodesAdmitted":  # A testbed node's account is its name.
                 for node_id, _, account, *_ in entry["nodes"]:
                     self.observations.names.setdefault(node_id, account)
@@ -147,7 +151,8 @@ class LogRules:
         self.counts["steps with late flags"] += bool(late_ids)
         if self.rollback_step is not None:
             self.counts["rollbacks"] += 1
-            self.rollback_step, self.min_version = None, step
+        if self.rollback_step is not None or self.discards_work:
+            self.rollback_step, self.discards_work, self.min_version = None, False, step
 
     def check_exclusion(self, record, contributor_ids, previous_sources):
         subject, tiles = (record.step, record.stage), [create_tuple(Tile, values) for values in record.tiles]

@@ -50,8 +50,9 @@ class RunCheck:
     """Reading and judging are separate, so that a test can plant a violation between them."""
 
     def __init__(self, directory, summaries=()):
-        self.hop_rows = csv.reader(export_ledger(directory, "--hops"))
-        self.balances = map(json.loads, export_ledger(directory, "--format", "jsonl"))
+        source = directory / "bucket" if (directory / "bucket").exists() else directory  # lab.py leaves a backup.
+        self.hop_rows = csv.reader(export_ledger(source, "--hops"))
+        self.balances = map(json.loads, export_ledger(source, "--format", "jsonl"))
         self.observations = Observations(summaries or [MachineSummary(directory).encode_summary()])
         paths = sorted(directory.glob("lab/*/archive.sqlite"))
         self.archives = {path.parent.name: read_entries(path) for path in paths}

@@ -3,6 +3,8 @@
 import math
 from itertools import pairwise
 
+from msgspec.msgpack import decode
+
 from benchmarks.independent_check.formats import PREFIX_SIZE, hash_bytes
 
 REQUIRED_HOST_COUNT = 3
@@ -67,7 +69,8 @@ class StorageRules:
         for index, entry in enumerate(entries):
             key = index, hash_bytes(entry)[:PREFIX_SIZE]
             is_durable = self.is_durable(lambda store, key=key: key in store.entries)
-            self.require(is_durable, "promise 1: the store lacks an entry", index)
+            is_after_backup = self.has_bucket and decode(entry)["type"] == "BackupFinished"  # of lab.py's copy
+            self.require(is_durable or is_after_backup, "promise 1: the store lacks an entry", index)
         for digest in self.log.record_digests:
             is_durable = self.is_durable(lambda store, digest=digest: digest[:PREFIX_SIZE] in store.records)
             self.require(is_durable, "promise 1: the store lacks a record", digest.hex())

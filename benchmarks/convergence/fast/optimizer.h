@@ -53,7 +53,8 @@ struct Tile {
     Kind kind;
     int start, row_count, column_count;
     float rate_ratio;
-    int step_count = 0;
+    bool is_expert = false;
+    int step_count = 0, moment_count = 0;  // since the last discard, and in the second moments
     std::vector<Matrix> momenta, slow_momenta;  // by cohort
     Matrix residual;
     Preconditioner inputs, outputs;
@@ -63,20 +64,28 @@ struct Tile {
         if (momenta.empty()) return;
         if (!(s.kept_state & KEEPS_MOMENTUM)) momenta[cohort].scale(0), slow_momenta[cohort].scale(0);
         if (!(s.kept_state & KEEPS_RESIDUAL)) residual.scale(0);
-        if (!(s.kept_state & KEEPS_SECOND_MOMENTS << kind)) step_count = 0, inputs = outputs = {};
+        step_count = 0;
+        if (!(s.kept_state & KEEPS_SECOND_MOMENTS << kind)) moment_count = 0, inputs = outputs = {};
     }
 
-    Matrix compute_direction(const Settings &s, const std::vector<Matrix> &gradients) {
+    Matrix compute_direction(const Settings &s, const std::vector<Matrix> &gradients, float rate_factor) {
+        const float momentum = kind != BLOCK && s.vocabulary_momentum ? s.vocabulary_momentum : s.momentum;
+        const float weight = (kind != BLOCK && s.vocabulary_gradient_weight ? s.vocabulary_gradient_weight : s.gradient_weight) * std::lerp(s.final_weight_ratio, 1.0f, rate_factor);
         Matrix gradient(row_count, column_count), direction = gradient;
         if (momenta.empty()) momenta = slow_momenta = std::vector(s.cohort_count, residual = gradient), mean_squares.resize(kind == GAIN ? column_count : row_count);
         FOR(cohort, s.cohort_count) {
             gradient.add(gradients[cohort], 1);
-            direction.add(momenta[cohort].scale(s.momentum).add(gradients[cohort], 1 - s.momentum), 1 - s.gradient_weight);
+            direction.add(momenta[cohort].scale(momentum).add(gradients[cohort], 1 - momentum), 1 - weight);
             if (s.slow_weight) direction.add(slow_momenta[cohort].scale(s.slow_momentum).add(gradients[cohort], 1 - s.slow_momentum), s.slow_weight);
         }
-        direction.add(gradient, s.gradient_weight);
-        const float share = std::max(1 - s.second_moment_decay, 1 / (++step_count + (kind == BLOCK ? s.prior_steps : 0)));
+        const float share = std::max(1 - s.second_moment_decay, 1 / (++moment_count + (kind == BLOCK ? s.prior_steps : 0)));
+        if (kind == BLOCK || (kind == HEAD && s.preconditions_head)) {
+            inputs.add_gradient(gradient, share);
+            FOR(i, s.momentum_root_count) direction = inputs.apply_inverse_fourth_root(direction);
+        }
+        direction.add(gradient, weight);
         if (kind != BLOCK) {
+            if (kind == HEAD && s.preconditions_head) direction = inputs.apply_inverse_fourth_root(direction), gradient = inputs.apply_inverse_fourth_root(gradient);
             const int size = row_count * column_count / mean_squares.size();
             float mean = 0;
             FOR(group, mean_squares.size()) {
@@ -92,16 +101,17 @@ struct Tile {
             }
             return direction;
         }
-        inputs.add_gradient(gradient, share);
         direction = orthogonalize_matrix(inputs.apply_inverse_fourth_root(direction));
         if (s.preconditions_all_outputs || 4 * row_count <= column_count)
             outputs.add_gradient(gradient.transpose(), share), direction = outputs.apply_inverse_fourth_root(direction.transpose()).transpose();
-        return inputs.apply_inverse_fourth_root(direction).scale_to_rms(1);
+        FOR(i, s.final_root_count) direction = inputs.apply_inverse_fourth_root(direction);
+        FOR(i, direction.values.size()) direction.values[i] *= direction.values[i] * gradient.values[i] < 0 ? s.opposed_factor : 1;
+        return direction.scale_to_rms(1);
     }
 
-    Matrix publish_update(const Settings &s, const std::vector<Matrix> &gradients) {
-        Matrix direction = compute_direction(s, gradients);
-        direction.scale(std::min(1.0f, (float)step_count / s.restart_warmup_steps));
+    Matrix publish_update(const Settings &s, const std::vector<Matrix> &gradients, float rate_factor) {
+        Matrix direction = compute_direction(s, gradients, rate_factor);
+        direction.scale(std::min(1.0f, (float)++step_count / s.restart_warmup_steps));
         const float bits = kind == EMBEDDING || kind == HEAD ? s.published_vocabulary_bits : s.published_bits, limit = bits < 1 ? 3.6f : 2.4f;
         Matrix published = residual.add(direction, 1);
         published.add(direction, s.lookahead).clip_rms(limit).scale(bits < 1 ? 0.396f : bits == 1 ? 0.637f : bits == 2 ? 0.883f : bits == 4 ? 0.99f : 1);

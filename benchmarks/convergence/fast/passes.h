@@ -81,14 +81,14 @@ struct Linear {
         (is_stored_transposed ? transposed : weights).pack<LEFT, false>(parameters + start, rows, columns);
         (is_stored_transposed ? weights : transposed).pack<LEFT, true>(parameters + start, rows, columns);
     }
-    void run_forward(const float *inputs, float *outputs, bool accumulates = false) const {
-        multiply_operands(weights, right.pack<RIGHT, false>(inputs, column_count, T), outputs, accumulates);
+    void run_forward(const float *inputs, float *outputs, bool accumulates = false, int count = T) const {
+        multiply_operands(weights, right.pack<RIGHT, false>(inputs, column_count, count), outputs, accumulates);
     }
-    void run_backward(const float *inputs, const float *gradient, float *accumulator, float *result, bool accumulates = false) const {
-        if (is_stored_transposed) left.pack<LEFT, false>(inputs, column_count, T), right.pack<RIGHT, true>(gradient, row_count, T);
-        else left.pack<LEFT, false>(gradient, row_count, T), right.pack<RIGHT, true>(inputs, column_count, T);
+    void run_backward(const float *inputs, const float *gradient, float *accumulator, float *result, bool accumulates = false, int count = T) const {
+        if (is_stored_transposed) left.pack<LEFT, false>(inputs, column_count, count), right.pack<RIGHT, true>(gradient, row_count, count);
+        else left.pack<LEFT, false>(gradient, row_count, count), right.pack<RIGHT, true>(inputs, column_count, count);
         multiply_operands(left, right, accumulator + start, true);
-        multiply_operands(transposed, right.pack<RIGHT, false>(gradient, row_count, T), result, accumulates);
+        multiply_operands(transposed, right.pack<RIGHT, false>(gradient, row_count, count), result, accumulates);
     }
 };
 
@@ -101,10 +101,59 @@ struct Trace {
           inverses((2 + 2 * s.width / HEAD_WIDTH) * T), routes(s.get_router_rows() * T), shares(routes) {}
 };
 
-// The inactive experts are computed too, and multiplied with zero.
+// The tokens of one expert, as the columns of arrays that are padded with zeros to a multiple of 32.
+struct Selection {
+    __mmask16 masks[T / 16];
+    int starts[T / 16], count = 0;
+
+    explicit Selection(const float *shares) {
+        FOR(part, T / 16) masks[part] = _mm512_cmp_ps_mask(_mm512_loadu_ps(shares + 16 * part), _mm512_setzero_ps(), _CMP_GT_OQ), starts[part] = count, count += __builtin_popcount(masks[part]);
+        count = (count + 31) / 32 * 32;
+    }
+    float *gather_columns(const float *values, int row_count, Floats &result) const {
+        result.assign(row_count * count + 16, 0);
+        FOR(row, row_count) FOR(part, T / 16) _mm512_storeu_ps(&result[row * count + starts[part]], _mm512_maskz_compress_ps(masks[part], _mm512_loadu_ps(values + row * T + 16 * part)));
+        return &result[0];
+    }
+    void add_columns(const float *values, int row_count, float *result) const {
+        FOR(row, row_count) FOR(part, T / 16) ((__m512 *)(result + row * T))[part] += _mm512_maskz_expand_ps(masks[part], _mm512_loadu_ps(values + row * count + starts[part]));
+    }
+};
+
+// It runs only on its tokens, and keeps no trace.
+struct Expert {
+    Linear gate, up, down;
+
+    // Adds to `result` the outputs, or with `gradient` the gradient of the inputs.
+    void run_pass(const float *all_inputs, const float *all_shares, float *result, const float *gradient = nullptr, float *accumulator = nullptr, float *share_gradient = nullptr) const {
+        const Selection selection(all_shares);
+        const int count = selection.count, width = gate.column_count, size = gate.row_count * count;
+        if (!count) return;
+        thread_local Floats inputs, shares, gates, ups, hidden, outputs, sums;
+        for (Floats *values : {&gates, &ups, &hidden, &outputs}) values->resize(std::max(width, gate.row_count) * T + 16);
+        selection.gather_columns(all_inputs, width, inputs), selection.gather_columns(all_shares, 1, shares);
+        gate.run_forward(&inputs[0], &gates[0], false, count), multiply_operands(up.weights, Linear::right, &ups[0]);
+        auto get_vector = [](Floats &values, int index) -> __m512 & { return *(__m512 *)&values[index]; };
+        auto compute_sigmoid = [](__m512 value) { return _mm512_rcp14_ps(1.0f + compute_exponential(-value)); };
+        for (int i = 0; i < size; i += 16) get_vector(hidden, i) = get_vector(gates, i) * compute_sigmoid(get_vector(gates, i)) * get_vector(ups, i) * get_vector(shares, i % count);
+        if (!gradient) return down.run_forward(&hidden[0], &outputs[0], false, count), selection.add_columns(&outputs[0], width, result);
+        down.run_backward(&hidden[0], selection.gather_columns(gradient, width, outputs), accumulator, &hidden[0], false, count);
+        sums.assign(count + 16, 0);
+        for (int i = 0; i < size; i += 16) {
+            __m512 input = get_vector(gates, i), sigmoid = compute_sigmoid(input), value = get_vector(hidden, i) * sigmoid;
+            get_vector(sums, i % count) += value * input * get_vector(ups, i), value *= get_vector(shares, i % count);
+            get_vector(gates, i) = value * get_vector(ups, i) * (1.0f + input * (1.0f - sigmoid)), get_vector(ups, i) = value * input;
+        }
+        gate.run_backward(&inputs[0], &gates[0], accumulator, &outputs[0], false, count), up.run_backward(&inputs[0], &ups[0], accumulator, &outputs[0], true, count);
+        selection.add_columns(&outputs[0], width, result), selection.add_columns(&sums[0], 1, share_gradient);
+    }
+};
+
+// Unless their width is a multiple of 32, the inactive experts are computed too, and multiplied with zero.
 struct Block {
     const Settings &s;
     Linear projection, output, gate_up, down, router;
+    std::vector<Expert> experts = std::vector<Expert>(s.expert_count && s.get_expert_width() % 32 == 0 ? s.expert_count : 0);
     int gain_start = 0;
     Floats gains;  // of the two norms, the queries and the keys
 
@@ -113,9 +162,14 @@ struct Block {
         const int width = s.width, hidden_width = s.feed_forward_width;
         projection.load_weights(parameters, start, 3 * width, width), start += 3 * width * width;
         output.load_weights(parameters, start, width, width), start += width * width;
-        gate_up.load_weights(parameters, start, 2 * hidden_width, width), start += 2 * hidden_width * width;
+        FOR(i, experts.size()) {
+            const int count = s.get_expert_width(), first = start + i * count * width, size = hidden_width * width;
+            experts[i].gate.load_weights(parameters, first, count, width), experts[i].up.load_weights(parameters, first + size, count, width);
+            experts[i].down.is_stored_transposed = true, experts[i].down.load_weights(parameters, first + 2 * size, width, count);
+        }
         down.is_stored_transposed = s.transposes_down;
-        down.load_weights(parameters, start, width, hidden_width), start += hidden_width * width;
+        if (experts.empty()) gate_up.load_weights(parameters, start, 2 * hidden_width, width), down.load_weights(parameters, start + 2 * hidden_width * width, width, hidden_width);
+        start += 3 * hidden_width * width;
         router.load_weights(parameters, start, s.get_router_rows(), width), gain_start = start += s.get_router_rows() * width;
         gains.assign(parameters + start, parameters + start + 2 * width + 2 * HEAD_WIDTH);
         return start + gains.size();
@@ -140,8 +194,11 @@ struct Block {
         trace.residual = trace.inputs;
         output.run_forward(&trace.attended[0], &trace.residual[0], true);
         normalize_features(&trace.residual[0], &gains[width], width, &trace.normed_residual[0], &trace.inverses[T]);
-        gate_up.run_forward(&trace.normed_residual[0], &trace.gates[0]);
         if (s.expert_count) route_tokens(trace);
+        if (outputs) memcpy(outputs, &trace.residual[0], 4 * width * T);
+        if (outputs) FOR(i, experts.size()) experts[i].run_pass(&trace.normed_residual[0], &trace.shares[i * T], outputs);
+        if (!experts.empty()) return;
+        gate_up.run_forward(&trace.normed_residual[0], &trace.gates[0]);
         const __m512 *gates = (__m512 *)&trace.gates[0], *ups = gates + s.feed_forward_width * T / 16;
         FOR(row, s.feed_forward_width) {
             const __m512 *shares = s.expert_count ? (__m512 *)&trace.shares[row / s.get_expert_width() * T] : nullptr;
@@ -151,9 +208,7 @@ struct Block {
                 ((__m512 *)&trace.hidden[0])[i] = shares ? value * shares[part] : value;
             }
         }
-        if (!outputs) return;
-        memcpy(outputs, &trace.residual[0], 4 * width * T);
-        down.run_forward(&trace.hidden[0], outputs, true);
+        if (outputs) down.run_forward(&trace.hidden[0], outputs, true);
     }
 
     // Sets `routes` to the softmax over all experts, and `shares` to that over the selected ones, times expert_output_scale.
@@ -194,10 +249,12 @@ struct Block {
         const int width = s.width, head_count = width / HEAD_WIDTH, size = HEAD_WIDTH * T;
         Operand &left = Linear::left, &right = Linear::right;
         float *gain_gradient = accumulator + gain_start, *normed = &scratch.normed[0], *routes = &scratch.routes[0];
-        down.run_backward(&trace.hidden[0], gradient, accumulator, &trace.hidden[0]);
+        if (experts.empty()) down.run_backward(&trace.hidden[0], gradient, accumulator, &trace.hidden[0]);
+        else std::fill_n(normed, width * T, 0);
         std::fill(scratch.routes.begin(), scratch.routes.end(), 0);
         __m512 *gates = (__m512 *)&trace.gates[0], *ups = gates + s.feed_forward_width * T / 16;
-        FOR(row, s.feed_forward_width) {
+        FOR(i, experts.size()) experts[i].run_pass(&trace.normed_residual[0], &trace.shares[i * T], normed, gradient, accumulator, routes + i * T);
+        if (experts.empty()) FOR(row, s.feed_forward_width) {
             const int offset = s.expert_count ? row / s.get_expert_width() * T : 0;
             FOR(part, T / 16) {
                 const int i = row * T / 16 + part;
@@ -206,7 +263,7 @@ struct Block {
                 gates[i] = value * ups[i] * (1.0f + gate * (1.0f - sigmoid)), ups[i] = value * gate;
             }
         }
-        gate_up.run_backward(&trace.normed_residual[0], &trace.gates[0], accumulator, normed);
+        if (experts.empty()) gate_up.run_backward(&trace.normed_residual[0], &trace.gates[0], accumulator, normed);
         if (s.expert_count) differentiate_routes(trace, routes), router.run_backward(&trace.normed_residual[0], routes, accumulator, normed, true);
         differentiate_norm<true>(&trace.residual[0], &gains[width], width, &trace.inverses[T], normed, gain_gradient + width, gradient);
         output.run_backward(&trace.attended[0], gradient, accumulator, normed);
@@ -246,14 +303,15 @@ struct Head {
     }
 
     // Returns the mean loss. With an accumulator, it replaces `values` by their gradient.
-    float compute_loss(float *values, const uint16_t *targets, float *accumulator) const {
+    float compute_loss(float *values, const uint16_t *targets, float *accumulator, int patch_size = 1) const {
         thread_local Floats normed(s.width * T), logits(s.vocabulary_size * T);
         float inverses[T], totals[T], loss = 0;
         normalize_features(values, &gains[0], s.width, &normed[0], inverses);
         linear.run_forward(&normed[0], &logits[0]);
-        FOR(t, T) loss -= logits[targets[t] * T + t];
+        FOR(t, T) FOR(i, patch_size) loss -= logits[targets[t * patch_size + i] * T + t] / patch_size;
         apply_softmax(&logits[0], s.vocabulary_size, 1, false, totals);
-        FOR(t, T) loss += totals[t], logits[targets[t] * T + t] -= 1;
+        FOR(t, T) loss += totals[t];
+        FOR(t, T) FOR(i, patch_size) logits[targets[t * patch_size + i] * T + t] -= 1.0f / patch_size;
         if (accumulator) {
             linear.run_backward(&normed[0], &logits[0], accumulator, &normed[0]);
             differentiate_norm<false>(values, &gains[0], s.width, inverses, &normed[0], accumulator + linear.start - s.width, values);

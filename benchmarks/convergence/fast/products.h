@@ -1,4 +1,4 @@
-// bfloat16 products with AMX, on operands that are packed into tiles of 16 rows or columns and a depth of 32.
+// bfloat16 products with AMX or AVX-512, on operands that are packed into tiles of 16 rows or columns and a depth of 32.
 #pragma once
 #include <immintrin.h>
 #include <sys/syscall.h>
@@ -28,10 +28,12 @@ template <class T> struct AlignedAllocator {
 using Floats = std::vector<float, AlignedAllocator<float>>;
 
 inline void configure_thread() {
+#ifdef __AMX_BF16__
     if (syscall(SYS_arch_prctl, 0x1023, 18)) throw std::runtime_error("the kernel refused the AMX state");
     alignas(64) volatile uint8_t config[64] = {1};
     FOR(tile, 8) { config[16 + 2 * tile] = 64; config[48 + tile] = 16; }
     _tile_loadconfig((const void *)config);
+#endif
     _mm_setcsr(_mm_getcsr() | 0x8040);  // denormal values become zero
 }
 
@@ -91,12 +93,14 @@ inline void multiply_operands(const Operand &left, const Operand &right, float *
     for (int row = 0; row < left.length; row += 32)
         for (int column = triangle == UPPER_RESULT ? row : 0; column < count; column += 32) {
             float *top = result + row * count + column, *bottom = top + 16 * count;
+            const int first = triangle == LOWER_RIGHT ? column : 0, stop = triangle == UPPER_RIGHT ? column + 32 : left.depth;
+#ifdef __AMX_BF16__
             if (accumulates) {
                 _tile_loadd(0, top, stride); _tile_loadd(1, top + 16, stride); _tile_loadd(2, bottom, stride); _tile_loadd(3, bottom + 16, stride);
             } else {
                 _tile_zero(0); _tile_zero(1); _tile_zero(2); _tile_zero(3);
             }
-            for (int level = triangle == LOWER_RIGHT ? column : 0; level < (triangle == UPPER_RIGHT ? column + 32 : left.depth); level += 32) {
+            for (int level = first; level < stop; level += 32) {
                 _tile_loadd(4, left.words.data() + left.get_offset(row, level), 64);
                 _tile_loadd(6, right.words.data() + right.get_offset(column, level), 64);
                 _tile_dpbf16ps(0, 4, 6);
@@ -107,6 +111,25 @@ inline void multiply_operands(const Operand &left, const Operand &right, float *
                 _tile_dpbf16ps(3, 5, 7);
             }
             _tile_stored(0, top, stride); _tile_stored(1, top + 16, stride); _tile_stored(2, bottom, stride); _tile_stored(3, bottom + 16, stride);
+#else
+            FOR(part, 4) {
+                __m512 sums[8][2];
+                float *target = top + 8 * part * count;
+                const float *rows = left.words.data() + left.get_offset(row + 8 * part, first) + part % 2 * 128;
+                const float *low = right.words.data() + right.get_offset(column, first), *high = right.words.data() + right.get_offset(column + 16, first);
+#pragma GCC unroll 16
+                FOR(i, 16) sums[i / 2][i % 2] = accumulates ? _mm512_loadu_ps(target + i / 2 * count + i % 2 * 16) : _mm512_setzero_ps();
+                for (int level = first; level < stop; level += 32, rows += 256)
+#pragma GCC unroll 2
+                    for (int pair = 0; pair < 16; pair++, low += 16, high += 16) {
+                        const __m512bh columns[] = {(__m512bh)_mm512_load_ps(low), (__m512bh)_mm512_load_ps(high)};
+#pragma GCC unroll 16
+                        FOR(i, 16) sums[i / 2][i % 2] = _mm512_dpbf16_ps(sums[i / 2][i % 2], (__m512bh)_mm512_set1_ps(rows[i / 2 * 16 + pair]), columns[i % 2]);
+                    }
+#pragma GCC unroll 16
+                FOR(i, 16) _mm512_storeu_ps(target + i / 2 * count + i % 2 * 16, sums[i / 2][i % 2]);
+            }
+#endif
         }
     asm volatile("" ::: "memory");
 }

@@ -63,6 +63,17 @@ STUDY_DEFAULTS: dict[str, Any] = {
     "prior_steps": 0,  # A new preconditioner starts as the identity, with the weight of this many steps.
     "slow_momentum": 0.99,
     "slow_weight": 0,
+    "momentum_root_count": 0,  # further applications of the input preconditioner, to the momentum alone
+    "final_root_count": 1,  # its applications after the orthogonalization
+    "opposed_factor": 1,  # for the values of a step whose sign differs from that of the newest gradient
+    "weight_decay_exponent": 0,  # The weight decay follows this power of the rate factor.
+    "final_weight_ratio": 1,  # gradient_weight follows the rate factor down to this share of itself.
+    "preconditions_head": False,
+    "vocabulary_momentum": 0,  # 0 selects the value of the blocks, here and in the next two keys.
+    "vocabulary_gradient_weight": 0,
+    "expert_contribution_bits": 0,
+    "patch_size": 1,  # A position has this many tokens in the first patch_fraction of the steps.
+    "patch_fraction": 0,
     "expert_rate_ratio": 1,
     "router_rate_ratio": 1,
     "initial_router_scale": 0.65,
@@ -144,9 +155,12 @@ def run_experiment(changes: dict[str, Any], data_directory: Path) -> dict[str, A
     dataset, corpus = Dataset.open(str(corpus_directory)), load_corpus(corpus_directory)
     settings = resolve_settings(changes, dataset.vocabulary_size)
     token_count = settings["total_steps"] * settings["step_tokens"]
-    if token_count >= len(corpus) - SEQUENCE_LENGTH:
+    token_count += int(token_count * settings["patch_fraction"]) * (settings["patch_size"] - 1)
+    span = SEQUENCE_LENGTH * settings["patch_size"]  # Every sequence starts at a multiple of it.
+    if settings["total_steps"] * settings["step_tokens"] * settings["patch_size"] >= len(corpus) - 2 * span:
         raise ValueError(f"token_count={token_count} would repeat some of the corpus's {len(corpus)} tokens")
-    indices = np.random.default_rng(settings["seed"]).permutation((len(corpus) - 1) // SEQUENCE_LENGTH).astype(np.int32)
+    sequence_count = (len(corpus) - settings["patch_size"]) // span
+    indices = np.random.default_rng(settings["seed"]).permutation(sequence_count).astype(np.int32)
     heldout_config = create_config({"model": "tiny", "stage_count": 2})
     heldout = dataset.read_heldout(heldout_config, "report", HELDOUT_SEQUENCE_COUNT).astype(np.uint16)
     header = (Path(__file__).parent / "settings.h").read_text()

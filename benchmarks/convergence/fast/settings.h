@@ -26,6 +26,9 @@ struct Settings {
     SETTING(int, restart_warmup_steps); SETTING(int, kept_state); SETTING(float, slow_momentum); SETTING(float, slow_weight);
     SETTING(float, head_floor); SETTING(float, embedding_floor); SETTING(float, prior_steps);
     SETTING(float, gain_rate_ratio); SETTING(float, embedding_decay_ratio); SETTING(float, gain_decay_ratio); SETTING(float, head_decay_ratio);
+    SETTING(int, momentum_root_count); SETTING(int, final_root_count); SETTING(float, opposed_factor); SETTING(float, weight_decay_exponent);
+    SETTING(float, final_weight_ratio); SETTING(float, vocabulary_momentum); SETTING(float, vocabulary_gradient_weight); SETTING(bool, preconditions_head);
+    SETTING(float, expert_contribution_bits); SETTING(int, patch_size); SETTING(float, patch_fraction);
 
     int get_router_rows() const { return (expert_count + 31) / 32 * 32; }
     int get_expert_width() const { return feed_forward_width / expert_count; }

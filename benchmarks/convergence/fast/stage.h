@@ -25,19 +25,21 @@ struct Executor {
         if (is_last) head.load_weights(parameters, start);
     }
 
-    void run_forward(const float *inputs, const uint16_t *tokens, float *outputs) const {
+    void run_forward(const float *inputs, const uint16_t *tokens, float *outputs, int patch_size = 1) const {
         auto &traces = get_traces(s);
-        if (is_first) FOR(t, T) FOR(row, s.width) traces[0].inputs[row * T + t] = embedding[tokens[t] * s.width + row];
+        const float scale = 1 / sqrtf(patch_size);
+        if (is_first) FOR(i, patch_size) FOR(t, T) FOR(row, s.width)
+            traces[0].inputs[row * T + t] = (i ? traces[0].inputs[row * T + t] : 0) + scale * embedding[tokens[t * patch_size + i] * s.width + row];
         else memcpy(&traces[0].inputs[0], inputs, 4 * s.width * T);
         FOR(i, blocks.size()) blocks[i].run_forward(traces[i], i + 1 < (int)blocks.size() ? &traces[i + 1].inputs[0] : outputs);
     }
 
-    float run_backward(const float *inputs, const uint16_t *tokens, float *gradient, float *accumulator) const {
+    float run_backward(const float *inputs, const uint16_t *tokens, float *gradient, float *accumulator, int patch_size) const {
         auto &traces = get_traces(s);
-        run_forward(inputs, tokens, is_last ? gradient : nullptr);
-        const float loss = is_last ? head.compute_loss(gradient, tokens + 1, accumulator) : 0;
+        run_forward(inputs, tokens, is_last ? gradient : nullptr, patch_size);
+        const float loss = is_last ? head.compute_loss(gradient, tokens + patch_size, accumulator, patch_size) : 0;
         for (int i = blocks.size() - 1; i >= 0; i--) blocks[i].run_backward(traces[i], gradient, accumulator, traces.back());
-        if (is_first) FOR(t, T) FOR(row, s.width) accumulator[tokens[t] * s.width + row] += gradient[row * T + t];
+        if (is_first) FOR(i, patch_size) FOR(t, T) FOR(row, s.width) accumulator[tokens[t * patch_size + i] * s.width + row] += gradient[row * T + t];
         return loss;
     }
 };
@@ -78,10 +80,12 @@ struct Stage {
             FOR(i, 2) add_matrix(BLOCK, width, width, s.query_key_rate_ratio, 1);
             add_matrix(BLOCK, width, width, 1, s.initial_input_scale);
             add_matrix(BLOCK, width, width, s.residual_rate_ratio, s.initial_residual_scale);
+            const size_t first_expert_tile = tiles.size();
             FOR(i, 2) add_matrix(BLOCK, hidden_width, width, expert_ratio, s.initial_input_scale);
             const float active_width = s.expert_count ? s.active_expert_count * s.get_expert_width() : hidden_width;
             const int column_count = s.transposes_down ? width : hidden_width;
             add_matrix(BLOCK, width * hidden_width / column_count, column_count, s.residual_rate_ratio * expert_ratio, s.initial_residual_scale * sqrtf(column_count / active_width));
+            for (size_t i = first_expert_tile; i < tiles.size(); i++) tiles[i].is_expert = true;
             if (s.expert_count) add_matrix(BLOCK, s.expert_count, width, s.router_rate_ratio, s.initial_router_scale);
             saved.resize(saved.size() + (s.get_router_rows() - s.expert_count) * width);
             for (int count : {width, width, HEAD_WIDTH, HEAD_WIDTH}) add_matrix(GAIN, 1, count, s.gain_rate_ratio, 0);
@@ -152,22 +156,23 @@ struct Stage {
                     if (update.step == next_step) add_scaled(total[0], &update.values[tile.start], weight = sqrtf(update.hop_count), total.values.size());
                 if (!weight) continue;
                 if (!s.whiten_contributions) quantize_rows(total[0], tile.row_count, tile.column_count, s.contribution_bits);
-                else if (tile.kind == BLOCK && tile.row_count <= tile.column_count) total = quantize_components(total, s.contribution_bits);
+                else if (tile.kind == BLOCK && tile.row_count <= tile.column_count) total = quantize_components(total, tile.is_expert && s.expert_contribution_bits ? s.expert_contribution_bits : s.contribution_bits);
                 else quantize_rows(total[0], tile.row_count, tile.column_count, std::max(4.0f, s.contribution_bits));
                 gradients[i % s.cohort_count].add(total, 1);
             }
-            published[next_step].push_back(tile.publish_update(s, gradients));
+            published[next_step].push_back(tile.publish_update(s, gradients, s.get_rate_factor(next_step)));
         }
     }
 
     void save_step(int next_step) {
         const float rate = s.learning_rate * s.get_rate_factor(step = next_step), slope = (s.depth_rate_ratio - 1) / (s.depth_rate_ratio + 1);
+        const float decay = s.weight_decay * powf(s.get_rate_factor(step), s.weight_decay_exponent);
         const float decay_ratios[] = {1, s.embedding_decay_ratio, s.head_decay_ratio, s.gain_decay_ratio};
         FOR(i, tiles.size()) {
             const Tile &tile = tiles[i];
             const float depth_ratio = tile.kind == BLOCK ? 1 + slope * (2 * index / (s.stage_count - 1.0f) - 1) : 1;
             add_scaled(&saved[tile.start], published[step][i][0], -rate * tile.rate_ratio * depth_ratio, tile.row_count * tile.column_count);
-            scale_values(&saved[tile.start], 1 / (1 + rate * s.weight_decay * decay_ratios[tile.kind]), tile.row_count * tile.column_count);
+            scale_values(&saved[tile.start], 1 / (1 + rate * decay * decay_ratios[tile.kind]), tile.row_count * tile.column_count);
         }
         published.erase(step);
         for (Replica &replica : replicas) replica.drop_updates(step);

@@ -48,16 +48,17 @@ struct Swarm {
         const Executor &executor = stage.load_executor(replica);
         const int size = s.width * T, total_size = size * s.microbatch_size;
         const bool is_new = event.kind == FORWARD || executor.is_last;
+        const int patch_size = (int64_t)event.index * T * s.microbatch_size < s.patch_fraction * s.total_steps * s.step_tokens ? s.patch_size : 1;
         Floats &inputs = open_hops[{event.index, stage.index}];
         if (is_new && stage.index) inputs = mailboxes[stage.index].receive_message(FORWARD, event.index);
         Floats values = is_new ? Floats(total_size) : mailboxes[stage.index].receive_message(BACKWARD, event.index);
         if (!is_new && s.normalizes_hops) scale_values(&values[0], 1 / measure_rms(&values[0], total_size), total_size);
         FOR(i, s.microbatch_size) {
-            const uint16_t *tokens = corpus + (int64_t)T * sequence_indices[event.index * s.microbatch_size + i];
+            const uint16_t *tokens = corpus + (int64_t)T * s.patch_size * sequence_indices[event.index * s.microbatch_size + i];
             if (event.kind == FORWARD) {
-                executor.run_forward(inputs.data() + i * size, tokens, &values[i * size]), link.transmit_activations(&values[i * size]);
+                executor.run_forward(inputs.data() + i * size, tokens, &values[i * size], patch_size), link.transmit_activations(&values[i * size]);
             } else {
-                const float loss = executor.run_backward(inputs.data() + i * size, tokens, &values[i * size], &replica.accumulator[0]);
+                const float loss = executor.run_backward(inputs.data() + i * size, tokens, &values[i * size], &replica.accumulator[0], patch_size);
                 if (executor.is_last) losses.push_back(loss);
                 if (stage.index) link.transmit_gradient(&values[i * size], &inputs[i * size]);
             }

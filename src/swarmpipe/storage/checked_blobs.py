@@ -3,12 +3,12 @@
 import os
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import accumulate
 from pathlib import Path
 from typing import BinaryIO
 
-from swarmpipe.protocol.blobs import Blob, Chunk, get_digest
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, hash_bytes
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage import files
 from swarmpipe.storage.blob_directory import BlobDirectory, read_table, suppress_read_errors
@@ -17,6 +17,9 @@ from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, split_buffer
 
 ChunkHasher = Callable[[Chunk], bytes]
 FileVersion = tuple[int, int, int, int]  # inode, size, modification time and change time
+
+GROUP_CHUNK_COUNT = 8  # as many as a thread of model/tile_threads.py reads in a row
+MAX_GROUP_BYTES = 2 << 20
 
 
 class DamagedFileError(UnavailableError):
@@ -65,29 +68,25 @@ class CheckedBlobDirectory(BlobDirectory):
             if (table := read_table(reader.file, root)) is None:
                 return None
             chunk_sizes, digests = table
-            offsets = list(accumulate(chunk_sizes, initial=reader.file.tell()))
+            offset = reader.file.tell()
 
-            def read_chunk(index: int) -> Chunk:
-                chunk = reader.read_range(offsets[index], chunk_sizes[index])
-                if chunk is None or (hash_chunk and hash_chunk(chunk) != get_digest(digests, index)):
-                    self._check_results[root] = reader.get_version(), False
-                    raise DamagedFileError(f"chunk {index} of {self.get_path(root)} is damaged or unreadable")
-                return chunk
+            def record_damage() -> None:
+                self._check_results[root] = reader.get_version(), False
 
             if sum(chunk_sizes) <= MAX_HEAP_BYTES:
-                data = reader.read_range(offsets[0], sum(chunk_sizes))
+                data = reader.read_range(offset, sum(chunk_sizes))
                 chunks = split_buffer(data or b"", 0, chunk_sizes)
                 is_intact = data is not None and (not hash_chunk or b"".join(map(hash_chunk, chunks)) == digests)
                 self._check_results[root] = version, is_intact
                 return Blob(chunks, digests) if is_intact else None
+            groups = _ChunkGroups(reader, offset, chunk_sizes, digests, hash_chunk, record_damage)
             if hash_chunk and not (trusts_cache and self._check_results.get(root) == (version, True)):
                 try:
-                    for index in range(len(chunk_sizes)):
-                        read_chunk(index)
+                    groups.verify_all()
                 except DamagedFileError:
                     return None
                 self._check_results[root] = version, True
-            return Blob(ComputedChunks(len(chunk_sizes), read_chunk), digests)
+            return Blob(ComputedChunks(len(chunk_sizes), groups.read_chunk), digests)
         return None
 
 
@@ -107,3 +106,52 @@ class _ChunkReader:
             self.file.seek(offset)
             return data if len(data := self.file.read(byte_count)) == byte_count else None
         return None
+
+
+class _ChunkGroups:
+    """Thread-safe. Reads and verifies several small chunks at once; journal/step-costs.md.
+
+    Every read and hash releases the interpreter lock, and a load of weights needs 50,000 chunks on several threads.
+    """
+
+    def __init__(
+        self,
+        reader: _ChunkReader,
+        offset: int,
+        chunk_sizes: Sequence[int],
+        digests: bytes,
+        hash_chunk: ChunkHasher | None,
+        record_damage: Callable[[], None],
+    ) -> None:
+        self._reader, self._chunk_sizes, self._digests = reader, chunk_sizes, digests
+        self._hash_chunk, self._record_damage = hash_chunk, record_damage
+        self._offsets = list(accumulate(chunk_sizes, initial=offset))
+        is_grouped = hash_chunk and GROUP_CHUNK_COUNT * max(chunk_sizes) <= MAX_GROUP_BYTES
+        self._group_size = GROUP_CHUNK_COUNT if is_grouped else 1
+        self._group_digests: dict[int, bytes] = {}  # by the first index of each group that has been verified
+        self._unread = threading.local()  # `chunks` has the rest of the thread's last group, by index
+
+    def read_chunk(self, index: int) -> Chunk:
+        chunks: dict[int, Chunk] = getattr(self._unread, "chunks", {})
+        if index not in chunks:
+            first_index = index - index % self._group_size
+            self._unread.chunks = chunks = dict(enumerate(self._read_group(first_index), first_index))
+        return chunks.pop(index)
+
+    def verify_all(self) -> None:
+        for first_index in range(0, len(self._chunk_sizes), self._group_size):
+            self._read_group(first_index)
+
+    def _read_group(self, first_index: int) -> Sequence[Chunk]:
+        sizes = self._chunk_sizes[first_index : first_index + self._group_size]
+        if (data := self._reader.read_range(self._offsets[first_index], sum(sizes))) is not None:
+            chunks: Sequence[Chunk] = split_buffer(data, 0, sizes) if len(sizes) > 1 else [data]
+            group_digest = hash_bytes(data) if len(sizes) > 1 else None
+            if not self._hash_chunk or group_digest == self._group_digests.get(first_index, b""):
+                return chunks
+            if self._digests.startswith(b"".join(map(self._hash_chunk, chunks)), DIGEST_SIZE * first_index):
+                if group_digest:
+                    self._group_digests[first_index] = group_digest
+                return chunks
+        self._record_damage()
+        raise DamagedFileError(f"{self._reader.file.name} is damaged or unreadable from chunk {first_index} on")

@@ -169,6 +169,7 @@ class Swarm:
         service_s, link_s = len(stages) * len(profiles) / capacity, 2 * LINK_S * (len(stages) - 1)
         config = CONFIG.replace_values(critical_batch_tokens=10**9, queue_factor=arguments.queue_factor)
         window_size = get_window_size(config, capacity, service_s, link_s, TOKEN_COUNT)
+        window_size = arguments.worker_window * len(self.replicas) or window_size
         for replica in stages[0]:
             replica.window_size, replica.rate = (
                 window_size / capacity / replica.service_s,
@@ -183,6 +184,7 @@ def main():
     parser.add_argument("--stage-count", type=int, default=8)
     parser.add_argument("--replica-count", type=int, default=20)
     parser.add_argument("--queue-factor", type=float, default=1.0)
+    parser.add_argument("--worker-window", type=float, default=0, help="microbatches a worker, in place of the rule")
     parser.add_argument("--equal-shares", action="store_true", help="as in 0.5.0")
     parser.add_argument("--equal-degrees", action="store_true", help="as in 0.5.0")
     parser.add_argument("--duration-s", type=float, default=600)

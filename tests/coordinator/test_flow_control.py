@@ -65,6 +65,11 @@ def test_queues_grow_with_the_critical_batch():
     assert get_total_window(capacities, critical_batch_tokens=3000 * 128) == pytest.approx(3000)
 
 
+def test_chunks_divide_the_window_that_the_critical_batch_allows():
+    capacities, settings = [[10.0] * 100] * 24, {"sequence_chunk_count": 4, "critical_batch_tokens": 4000 * 128}
+    assert get_total_window(capacities, **settings) == pytest.approx(1000)
+
+
 def test_critical_batch_does_not_limit_a_round_trip_that_fits_in_the_minimum_step():
     capacities = [[10.0] * 100] * 24
     assert get_total_window(capacities, token_count=0, step_interval_s=60) == get_total_window(capacities)

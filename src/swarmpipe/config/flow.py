@@ -43,6 +43,7 @@ def get_window_size(
 
     capacity is that stage's, in microbatches a second. service_s and link_s are sums over the stages. Queues add
     goodput but lengthen the steps, so they are shortened if a step exceeds both its minimum and the critical batch.
+    Chunks keep a stage busy with shorter queues, so they divide that bound; journal/time-to-loss.md.
     A round trip then lasts about a step, in which the uplinks carry no hops for step_upload_s.
     The core_wait_share of those times, which replicas wait for shared cores, is such a queue too.
     """
@@ -51,4 +52,5 @@ def get_window_size(
     full_size = capacity * (path_s + queue_factor * service_s + LINK_DELAY_FACTOR * link_s)
     free_s = FREE_ROUND_TRIP_STEPS * config.optimizer.step_interval_s
     min_size = capacity * max((1 - core_wait_share) * (path_s + link_s) - step_upload_s, free_s)
-    return min(full_size, max(min_size, get_critical_batch_tokens(config, token_count) / config.microbatch_tokens))
+    critical_size = get_critical_batch_tokens(config, token_count) / config.microbatch_tokens
+    return min(full_size, max(min_size, critical_size / config.pipeline.sequence_chunk_count))

@@ -223,8 +223,8 @@ def test_overdue_replica_hands_over_the_states_that_only_it_holds(stage):
     for member in list(stage.members.values())[1:]:
         member.roots -= roots
         member.register()
-    checks = stage.supervisor.audits._log
-    checks.excluded_ids, checks.update_exclusions = {100}, lambda: None
+    checks = stage.supervisor.audits._table
+    checks.excluded_ids, checks.refresh_subject = {100}, lambda node_id: None
     assert all(work.node_id != 100 for work in save_continuous_step(stage).work)
     assert all(tile.aggregator_id != 100 for tile in save_continuous_step(stage).tiles)
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmpipe.coordinator.audit.logged_checks import MAX_BACKLOG_COUNT
+from swarmpipe.coordinator.audit.check_table import MAX_BACKLOG_COUNT
 from swarmpipe.runlog.entries import AuditsRecorded, CheckOpened
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.cheaters.withholding import PatternContribution

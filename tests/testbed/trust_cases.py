@@ -24,8 +24,8 @@ def suspend_checks():
 def remove_peers():
     """Return a context in which the referee gets every check and every screen."""
 
-    def select_tile_peer(stage, subject, peers, kind):
-        return select_peer(stage, subject, peers, kind) if kind == "tile" else 0
+    def select_tile_peer(stage, subject, peers, kind, is_excluded):
+        return select_peer(stage, subject, peers, kind, is_excluded) if kind == "tile" else 0
 
     return mock.patch("swarmpipe.coordinator.audit.check_table.select_peer", select_tile_peer)
 

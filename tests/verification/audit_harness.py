@@ -43,7 +43,7 @@ def create_submission(signer, header, grants, receipts=None, sent=None):
     chunks = [
         encode(HopRecord(grant, None, None, None, item, sent)) for grant, item in zip(grants, receipts, strict=True)
     ]
-    return SubmitUpdate(signer.sign(replace(header, hops_root=Blob(chunks).root)), chunks)
+    return SubmitUpdate(signer.sign(replace(header, hops_root=Blob(chunks).root, offset_root=b"offset")), chunks)
 
 
 class Harness:

@@ -6,11 +6,13 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.coordinator.audit.logged_checks import MAX_BACKLOG_COUNT
+from swarmpipe.coordinator.audit.check_table import MAX_BACKLOG_COUNT, REFEREE_SLOT_COUNT, ROUTE_COUNT, CheckTable
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.protocol.audit_messages import (
     ACCUSATION_STEPS,
+    MAX_EXTENSION_COUNT,
+    MAX_OPEN_TASKS,
     AuditReport,
     CheckForfeited,
     ContributionTask,
@@ -109,7 +111,9 @@ def test_convicted_node_stays_a_suspect_until_its_flag_is_logged(harness):
 
 
 def start_round(harness, contributors):
-    plan = mock.Mock(round_id=b"round", contributors=contributors, schedule=mock.Mock(timeout_s=1.0))
+    plan = mock.MagicMock(
+        is_sketched=False, round_id=b"round", contributors=contributors, schedule=mock.Mock(timeout_s=1.0)
+    )
     harness.audits.follow_replays(replays := TileReplays(harness.stage, plan, harness.stage.members, 1e6, {}))
     return replays
 
@@ -335,16 +339,16 @@ def test_no_report_of_a_peer_costs_the_subject_credit_or_duties(harness, open_ch
     assert not harness.get_credit().void and SUBJECT_ID not in harness.stage.state.penalties.nodes
 
 
-def test_dispute_is_sent_to_the_log_without_the_delay_of_a_sample(harness):
+@pytest.mark.parametrize("is_disputed", [False, True])
+def test_dispute_is_sent_to_the_log_without_the_delay_of_a_sample(harness, is_disputed):
     recorder, messages = OutcomeRecorder(harness.stage, harness.audits), []
     harness.submit()
-    for outcome in (None, "failed"):
-        if outcome:
-            harness.report(outcome)
-        harness.advance(0.25)
-        with mock.patch.object(harness.stage, "send", lambda _, message: messages.append(message)):
-            recorder.tick()
-        assert len(messages) == bool(outcome)
+    if is_disputed:
+        harness.report("failed")
+    harness.advance(0.21)
+    with mock.patch.object(harness.stage, "send", lambda _, message: messages.append(message)):
+        recorder.tick()
+    assert len(messages) == is_disputed
 
 
 @pytest.mark.parametrize(("name", "value"), [("is_isolated", True), ("is_accepting", False)])
@@ -545,9 +549,10 @@ def test_finish_waits_for_the_referee_but_not_for_an_absent_node(small_harness, 
 
 @pytest.mark.parametrize(("has_progress", "max_duration_s"), [(False, 80), (True, 150)])
 def test_node_that_stalls_every_verifier_delays_the_finish_by_a_bounded_time(harness, has_progress, max_duration_s):
-    for _ in range(20):
-        harness.submit()
-    harness.save_step()
+    for _ in range(2):  # The updates of a node with a backlog wait.
+        for _ in range(10):
+            harness.submit()
+        harness.save_step()
     apply_entry(harness.stage.state, TrainingEnded())
     reports = []
     for second in range(max_duration_s):
@@ -569,6 +574,107 @@ def test_node_with_a_backlog_gets_no_work_until_it_is_shorter(small_harness):
     assert small_harness.audits.excluded_ids == {SUBJECT_ID}
     small_harness.report("passed")
     assert not small_harness.audits.excluded_ids
+
+
+@pytest.mark.parametrize("outcome", ["deferred", None], ids=["deferred", "no report"])
+def test_backlog_of_a_busy_referee_pauses_nobody(small_harness, outcome):
+    small_harness.submit()
+    small_harness.report(outcome) if outcome else (small_harness.pop_task(), small_harness.advance(30))
+    for _ in range(2 * MAX_BACKLOG_COUNT):
+        small_harness.submit()
+        small_harness.log_openings()
+    assert not small_harness.audits.excluded_ids
+
+
+def test_referee_gets_a_bounded_number_of_checks_and_the_others_wait_in_order_and_pause_nobody():
+    harness = Harness(node_count=20, audit_rate=1.0)
+    with mock.patch("swarmpipe.coordinator.audit.check_table.select_peer", return_value=0):
+        for node_id in [*harness.signers, *[119] * 2 * MAX_BACKLOG_COUNT]:
+            harness.submit(node_id)
+            harness.log_openings()
+        subject_ids = []
+        for _ in range(20 - REFEREE_SLOT_COUNT):
+            assert harness.count_tasks() == REFEREE_SLOT_COUNT and not harness.audits.excluded_ids
+            subject_ids.append(harness.report("passed")[1].node_id)
+    assert subject_ids == sorted(subject_ids)
+
+
+def test_check_of_a_busy_peer_goes_to_an_idle_referee_and_otherwise_waits_for_that_peer():
+    harness = Harness(node_count=4, audit_rate=1.0)
+    for _ in range(MAX_OPEN_TASKS + 1):
+        harness.submit()
+    publish_tile(harness, SUBJECT_ID)
+    assignments = [harness.pop_task() for _ in range(MAX_OPEN_TASKS + 1)]
+    assert [verifier_id for verifier_id, _ in assignments] == [103] * MAX_OPEN_TASKS + [REFEREE_ID]
+    harness.advance(10)
+    assert not harness.count_tasks()
+    harness.report("deferred", assignments[0])
+    verifier_id, assignment = harness.pop_task()
+    assert verifier_id == 103 and isinstance(assignment.task, TileTask)
+
+
+def test_slow_replay_keeps_its_peer_for_a_bounded_time_and_leaves_the_subject_its_extensions(harness):
+    harness.submit()
+    assignment = harness.pop_task()
+    for _ in range(1 + MAX_EXTENSION_COUNT):
+        assert not harness.count_tasks()
+        harness.advance(assignment[1].timeout_s)
+        harness.report("deferred", assignment, has_progress=True)
+    for _ in range(1 + MAX_EXTENSION_COUNT):
+        assert not harness.audits.excluded_ids
+        assert harness.report("unanswered", has_progress=True)[0] == REFEREE_ID
+    assert harness.audits.excluded_ids == {SUBJECT_ID}
+
+
+def test_silent_subjects_take_turns_in_one_slot_of_the_referee():
+    harness, subject_ids = Harness(node_count=2, audit_rate=1.0), []
+    for node_id in harness.signers:
+        harness.submit(node_id)
+    for _ in range(ROUTE_COUNT):
+        harness.report_all("unanswered")
+        harness.advance(5)
+    for _ in range(4):
+        assert harness.count_tasks() == 1
+        assignment = harness.pop_task()
+        harness.advance(assignment[1].timeout_s + 5)
+        subject_ids.append(harness.report("unanswered", assignment)[1].node_id)
+    assert subject_ids[:2] == subject_ids[2:] and len(set(subject_ids)) == 2
+
+
+def test_auditor_that_pauses_subjects_which_then_serve_the_referee_loses_its_duty():
+    harness = Harness(node_count=12, audit_rate=1.0)
+    for _ in range(20):
+        for node_id in harness.signers:
+            harness.submit(node_id)
+            while harness.count_tasks():
+                verifier_id, assignment = harness.pop_task()
+                harness.stage.now += assignment.timeout_s * (verifier_id == 103)
+                harness.report("unanswered" if verifier_id == 103 else "passed", (verifier_id, assignment))
+        harness.save_step()
+        harness.stage.offenses.handle_step_saved()
+    assert set(harness.stage.state.penalties.nodes) == {103}
+
+
+def test_ticks_and_entries_read_no_check_of_another_subject(harness):
+    harness.submit()
+    hold_check(harness, "absence")
+    harness.submit(103)
+    harness.record_outcomes()
+    harness.audits.get_outcomes()
+    harness.advance(0)
+    with mock.patch.object(CheckTable, "list_checks", autospec=True, side_effect=CheckTable.list_checks) as list_checks:
+        harness.submit(104)
+        harness.record_outcomes()
+        harness.advance(1)
+    assert {call.args[1] for call in list_checks.call_args_list} == {104}
+
+
+def test_update_without_an_offset_root_is_rejected(harness):
+    harness.submit()
+    header = replace(harness.submission.header.read(UpdateHeader), sequence=1, offset_root=b"")
+    message = replace(harness.submission, header=harness.signers[SUBJECT_ID].sign(header))
+    with pytest.raises(ProtocolError, match="offset_root"):
+        harness.admission.handle_submission(harness.stage.members[SUBJECT_ID], message)
 
 
 @pytest.mark.parametrize("is_rate_raised", [False, True])

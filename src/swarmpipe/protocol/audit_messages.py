@@ -15,7 +15,7 @@ MAX_SAMPLED_CONTRIBUTIONS = 8  # of one checked tile
 MAX_OPEN_TASKS = 3  # of one auditor
 ACCUSATION_STEPS = 32  # No step is saved without a referee, so one has this long to fetch an accuser's copy.
 MAX_QUEUE_SHARE = 0.5  # of timeout_s. A task waits at most so long at a referee, and its timeout starts afterwards.
-MAX_EXTENSION_COUNT = 3  # An auditor continues a download after this many timeouts, each of which it reports.
+MAX_EXTENSION_COUNT = 3  # An auditor continues after this many timeouts, each of which it reports.
 
 # "unanswered": the subject was unreachable or too slow. "withheld": it replied without the data that it committed to.
 # "deferred": the verifier lacks the time, the disk space or, so far, the weights.
@@ -107,7 +107,7 @@ class Verdict(Message, frozen=True):
     errors: Annotated[dict[str, float], msgspec.Meta(max_length=32)] = {}  # of a screen, by kind
     witness: Digest = b""  # After a pass, this hashes the unquantized results, which no evidence reveals.
     contributions: Annotated[list[Signed], msgspec.Meta(max_length=MAX_SAMPLED_CONTRIBUTIONS)] = []  # of a TileTask
-    has_progress: bool = False  # With "unanswered": evidence is arriving, and the verifier resumes its download.
+    has_progress: bool = False  # The verifier continues. With "unanswered", evidence is arriving.
     sources: Annotated[list[Signed], msgspec.Meta(max_length=2)] = []  # The receipt of a ReceiptTask names these.
 
 

@@ -137,7 +137,8 @@ class _Replay:
         if self._loaded_key != (weights.key, direction):
             self._executor.load_tiles(weights.read_tile, [direction])
             self._loaded_key = weights.key, direction
-            yield None
+            if self._config.pipeline.has_long_passes:  # Each slice waits for a whole hop of a busy auditor.
+                yield None
 
     def _join_rows(self, segments: Sequence[Floats]) -> Floats:
         return np.hstack(segments).reshape(-1, self._config.model.width)

@@ -1,7 +1,7 @@
 """The verifier that auditors, the referee and evidence replay share. A verdict depends only on its arguments."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from swarmpipe.model.gpu.driver import DeviceError
 from swarmpipe.protocol.audit_messages import (
@@ -30,18 +30,37 @@ SLOW_SUBJECT_SHARE = 0.5  # If downloads took less than this share of the timeou
 
 
 async def verify_task(
-    task: Task, seed: bytes, materials: Materials, timeout_s: float | None = None, attestations: Iterable[Signed] = ()
+    task: Task,
+    seed: bytes,
+    materials: Materials,
+    timeout_s: float | None = None,
+    attestations: Iterable[Signed] = (),
+    request_extension: Callable[[], bool] = lambda: False,
 ) -> Verdict:
     """Return "failed" only for a signed statement that is provably false, or for the alarm of a screen.
 
     After a verdict with has_progress, downloads may continue until the caller cancels them or repeats this call.
+    A timeout that the verifier's own computation has caused starts again if request_extension returns True.
     """
     context = TaskContext(materials, task.node_id, seed)
     outcome: Outcome
     fetcher, initial_byte_count, keeps_downloads = materials.fetcher, materials.fetcher.byte_count, False
-    initial_wait_s = fetcher.measure_wait_s()
+    initial_wait_s, loop, timeout = fetcher.measure_wait_s(), asyncio.get_running_loop(), asyncio.timeout(None)
+    timer: asyncio.TimerHandle | None = None
+
+    def is_subject_slow() -> bool:
+        return fetcher.measure_wait_s() - initial_wait_s >= SLOW_SUBJECT_SHARE * (timeout_s or 0.0)
+
+    def handle_timeout() -> None:
+        nonlocal timer, initial_wait_s
+        if is_subject_slow() or not request_extension():
+            return timeout.reschedule(loop.time())
+        timer, initial_wait_s = loop.call_later(timeout_s or 0.0, handle_timeout), fetcher.measure_wait_s()
+        return None
+
+    timer = None if timeout_s is None else loop.call_later(timeout_s, handle_timeout)
     try:
-        async with asyncio.timeout(timeout_s):
+        async with timeout:
             await _check_task(context, task, attestations)
         return Verdict(
             "passed", "", context.errors, context.witness.digest(), context.contributions, sources=context.sources
@@ -53,14 +72,15 @@ async def verify_task(
     except UnansweredError as error:
         outcome, reason = "unanswered", str(error)
     except TimeoutError:
-        is_subject_slow = fetcher.measure_wait_s() - initial_wait_s >= SLOW_SUBJECT_SHARE * (timeout_s or 0.0)
-        outcome, reason = "unanswered" if is_subject_slow else "deferred", f"the task exceeded {timeout_s=:.3g}"
-        keeps_downloads = is_subject_slow and fetcher.byte_count > initial_byte_count
+        outcome, reason = "unanswered" if is_subject_slow() else "deferred", f"the task exceeded {timeout_s=:.3g}"
+        keeps_downloads = outcome == "unanswered" and fetcher.byte_count > initial_byte_count
     except MissingWeightsError as error:
         outcome, reason = "missing_step", str(error)
     except (UnavailableError, OSError) as error:
         outcome, reason = "deferred", str(error)
     finally:
+        if timer:
+            timer.cancel()
         if not keeps_downloads:
             fetcher.cancel_downloads()
     has_progress = outcome == "unanswered" and fetcher.byte_count > initial_byte_count

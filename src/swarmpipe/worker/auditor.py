@@ -59,6 +59,7 @@ STEP_WAIT_S = 2.0
 FLUSH_INTERVAL_S = 2.0
 MAX_REPLAYED_VALUES = 1 << 28  # in the contributions to the tiles that one assignment replays at a time
 MAX_REPLAYED_TILE_COUNT = 16
+STILL_REPLAYING = Verdict("deferred", "the replay alternates with this replica's passes", has_progress=True)
 SUM_INPUT_COUNT = 12  # A sum and a parent state have the bytes of this many contributions.
 
 
@@ -261,6 +262,12 @@ class Auditor:
             state = await states.load(request.root)
             return select_chunks(state, request) if state else await requester(request)
 
+        def request_extension(verdict: Verdict = STILL_REPLAYING) -> bool:
+            nonlocal extension_count
+            if (extension_count := extension_count - 1) >= 0:
+                context.session.send(AuditReport(assignment.task_id, assignment.stage_index, verdict))
+            return extension_count >= 0
+
         replayer_class = TileReplayer if isinstance(assignment.task, TileTask) else WorkerReplayer
         replayer = replayer_class(context, self._trainer, is_screen)
         materials = Materials(
@@ -278,15 +285,14 @@ class Auditor:
         )
         try:
             while True:
-                verdict = await verify_task(assignment.task, assignment.seed, materials, assignment.timeout_s)
+                arguments = assignment.task, assignment.seed, materials, assignment.timeout_s
+                verdict = await verify_task(*arguments, request_extension=request_extension)
                 if verdict.outcome == "failed" and not is_screen:
                     last_step = context.saved_step + ACCUSATION_STEPS
                     context.evidence.retain_accusation(assignment.task_id, materials.fetcher.list_blobs(), last_step)
                     self._has_new_pins.set()
-                if not (verdict.has_progress and extension_count):
+                if not (verdict.has_progress and request_extension(verdict)):
                     return verdict
-                extension_count -= 1
-                context.session.send(AuditReport(assignment.task_id, assignment.stage_index, verdict))
         finally:
             materials.fetcher.cancel_downloads()
 

@@ -5,7 +5,8 @@ The subclasses of Check say what is replayed and what a result means: logged_che
 
 import abc
 import contextlib
-from collections import Counter, defaultdict
+import heapq
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from typing import ClassVar, Literal
 
@@ -36,20 +37,24 @@ ROUTE_COUNT = 2  # from a referee to a worker: directly, and through the supervi
 RETRY_DELAY_S = 1.0  # from the start of a referee's attempt to the next; it doubles with each one
 MAX_RETRY_DOUBLINGS = 6
 MAX_TIMEOUT_DOUBLINGS = 2
+REFEREE_SLOT_COUNT = 6  # A stage's further checks wait here, which costs the referees nothing.
+MAX_BACKLOG_COUNT = 12  # A node with more open checks of passes gets no work, so it cannot outrun its verifiers.
 UNSERVED_OUTCOMES = ("unanswered", "withheld", "missing_step")
 NO_REPORT = Verdict("deferred", "no report")
 
 
 class Check(abc.ABC):
     kind: ClassVar[Literal["check", "screen", "tile"]]
-    max_task_count: float = MAX_OPEN_TASKS  # A peer with this many tasks of the same kind is not drawn.
+    max_task_count: float = MAX_OPEN_TASKS  # A peer runs at most this many tasks of the same kind.
+    hop_count = 0  # This is what a replay earns. Screens, tiles and contributions are duties, like aggregation.
 
     def __init__(self, task_id: bytes, task: Task, timeout_s: float, state: OpenState = INITIAL_STATE) -> None:
         self.task_id = task_id
         self.task = task
         self.timeout_s = timeout_s  # of the first attempt
         self.state = state
-        self.peer_id = 0  # of the latest attempt by a peer, until it reports
+        self.peer_id = 0  # the latest one that was drawn, until it reports
+        self.reporter_id = 0  # This peer has paused the subject by reporting that it was not served.
         self.verifier_id = 0  # of the running attempt
         self.source_id = task.node_id  # It serves the evidence in that attempt.
         self.is_proxied = False  # That attempt reaches its source through a supervisor.
@@ -58,6 +63,7 @@ class Check(abc.ABC):
         self.connected_s = 0.0  # The subject had a session at this time.
         self.failure_count = 0  # of the referee's attempts
         self.extension_count = 0  # of the timeouts during which evidence was arriving
+        self.is_deferred = False  # It has waited for the referee, whose latest attempt, if any, the lab has failed.
         self.has_fixed_peer = False  # It keeps this duty during a dispute, since only it has the parent states.
         self.is_lost = False  # The subject released the evidence in a history that a restore has lost.
 
@@ -71,6 +77,18 @@ class Check(abc.ABC):
     @property
     def pauses_subject(self) -> bool:
         return self.state in PAUSING_STATES
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the subject has served the referee on neither route."""
+        return self.state == "held" and self.failure_count >= ROUTE_COUNT
+
+    def list_barred_ids(self) -> Iterable[int]:
+        """Return the nodes that get no tasks because of this check."""
+        return [self.node_id] if self.pauses_subject else []
+
+    def excludes_peer(self, node_id: int) -> bool:
+        return False
 
     def list_task_ids(self) -> Sequence[bytes]:
         return [self.task_id]
@@ -99,30 +117,58 @@ class Check(abc.ABC):
 
 
 class CheckTable:
+    """Reviews a subject's checks only after an event or at a deadline of theirs, so open checks cost no time."""
+
     def __init__(self, stage: StageContext) -> None:
         self.checks: dict[bytes, Check] = {}  # by each of their task ids
+        self.excluded_ids: set[int] = set()  # the subjects that get no work
         self.barred_ids: set[int] = set()  # Paused nodes, and the accusers in open disputes, get no tasks.
         self._stage = stage
-        self._checks_by_node: defaultdict[int, list[Check]] = defaultdict(list)
-        self._task_counts: defaultdict[str, Counter[int]] = defaultdict(Counter)  # by Check.kind and verifier id
+        self._checks_by_node: dict[int, list[Check]] = {}
+        self._attempts: defaultdict[int, dict[Check, None]] = defaultdict(dict)  # the running ones, by verifier id
+        self._queues: defaultdict[int, dict[Check, None]] = defaultdict(dict)  # by the id of the awaited verifier
+        self._freed_ids: dict[int, None] = {}  # Each of these verifiers has ended an attempt.
+        self._barred_ids: dict[int, set[int]] = {}  # by subject id
+        self._changed_ids: dict[int, None] = {}  # These subjects may have a check that can start.
+        self._deadlines: list[tuple[float, int]] = []  # a heap of times and subject ids
+        self._connected_ids: set[int] = set()  # at _tick_s
+        self._tick_s = stage.now
         self._proxied_ids: set[int] = set()  # The referee reaches these nodes through this supervisor.
 
     def list_checks(self, node_id: int) -> Sequence[Check]:
         return self._checks_by_node.get(node_id, ())
 
+    def list_subject_ids(self) -> list[int]:
+        return list(self._checks_by_node)
+
     def add_check(self, check: Check) -> None:
-        check.connected_s = self._stage.now
         self.checks.update(dict.fromkeys(check.list_task_ids(), check))
-        self._checks_by_node[check.node_id].append(check)
+        self._checks_by_node.setdefault(check.node_id, []).append(check)
+        check.connected_s = self._stage.now
+        self.refresh_subject(check.node_id)
 
     def remove_check(self, check: Check) -> None:
-        if check in (checks := self.list_checks(check.node_id)):
+        if check in (checks := self._checks_by_node.get(check.node_id, [])):
             self.end_attempt(check)
             for task_id in check.list_task_ids():
                 del self.checks[task_id]
-            self._checks_by_node[check.node_id].remove(check)
+            checks.remove(check)
             if not checks:
                 del self._checks_by_node[check.node_id]
+            self.refresh_subject(check.node_id)
+
+    def refresh_subject(self, node_id: int) -> None:
+        """Derive the pauses from a subject's checks, one of which has changed."""
+        checks, self._changed_ids[node_id] = self.list_checks(node_id), None
+        barred_ids = {barred_id for check in checks for barred_id in check.list_barred_ids()}
+        if barred_ids != self._barred_ids.get(node_id, set()):
+            self._barred_ids = {key: ids for key, ids in (self._barred_ids | {node_id: barred_ids}).items() if ids}
+            self.barred_ids = set().union(*self._barred_ids.values())
+        # While the referee defers a subject's checks, their number is the lab's fault.
+        states = ("with_peer",) if any(check.is_deferred for check in checks) else ("with_peer", "with_referee")
+        backlog_count = sum(check.hop_count > 0 and check.state in states for check in checks)
+        is_excluded = node_id in barred_ids or backlog_count > MAX_BACKLOG_COUNT
+        (self.excluded_ids.add if is_excluded else self.excluded_ids.discard)(node_id)
 
     def apply_event(self, check: Check, event: Event, verifier_id: int = 0, verdict: Verdict = NO_REPORT) -> None:
         state = get_next_state(check.state, event)
@@ -132,7 +178,8 @@ class CheckTable:
         if state != "with_peer" and check.verifier_id != REFEREE_ID:
             self.end_attempt(check)
         check.state = state
-        return check.handle_event(event, verifier_id, verdict, is_closed=False)
+        check.handle_event(event, verifier_id, verdict, is_closed=False)
+        return self.refresh_subject(check.node_id)
 
     def handle_report(self, sender_id: int, report: AuditReport) -> None:
         """Apply the report of the running attempt, or the late one of the peer."""
@@ -144,13 +191,12 @@ class CheckTable:
         if verdict.outcome in ("passed", "failed"):
             if event := check.read_result(sender_id, report):
                 self._apply_verdict(check, sender_id, verdict, event)
-        elif verdict.has_progress and check.kind == "check" and check.extension_count < MAX_EXTENSION_COUNT:
-            check.extension_count += 1
+        elif verdict.has_progress and check.kind == "check" and self._grant_extension(check, verdict):
             if sender_id == REFEREE_ID:  # It resumes the download in its next attempt. A peer continues by itself.
                 self.end_attempt(check)
                 self._start_attempt(check)
             elif sender_id == check.verifier_id:
-                check.due_s = self._stage.now + check.timeout_s + REPORT_DELAY_S
+                self._set_due_time(check, self._stage.now + check.timeout_s + REPORT_DELAY_S)
         else:
             event = "unjudged"
             is_overdue = check.kind == "check" and self._stage.now >= check.start_s + check.timeout_s
@@ -161,34 +207,61 @@ class CheckTable:
             self._apply_verdict(check, sender_id, verdict, event)
 
     def tick(self) -> None:
-        stage = self._stage
-        for check in [check for checks in self._checks_by_node.values() for check in checks]:
-            if stage.get_subject(check.node_id):
-                check.connected_s = stage.now
-            if check.verifier_id:
-                has_left = check.verifier_id != REFEREE_ID and check.verifier_id not in stage.members
-                if has_left or stage.now >= check.due_s:
+        stage, due_ids = self._stage, dict[int, None]()
+        connected_ids = {*stage.members, *stage.detached_subjects}
+        for node_id in sorted(connected_ids ^ self._connected_ids):
+            self._changed_ids[node_id] = None
+            for check in self.list_checks(node_id) if node_id in self._connected_ids else ():
+                check.connected_s = max(check.connected_s, self._tick_s)
+        for node_id in sorted(self._attempts.keys() - stage.members.keys() - {REFEREE_ID}):
+            for check in list(self._attempts[node_id]):
+                self._set_due_time(check, stage.now)
+        self._connected_ids, self._tick_s = connected_ids, stage.now
+        while self._deadlines and self._deadlines[0][0] <= stage.now:
+            due_ids[heapq.heappop(self._deadlines)[1]] = None
+        for node_id in due_ids | self._changed_ids:
+            self._changed_ids[node_id] = None
+            for check in list(self.list_checks(node_id)):
+                if check.verifier_id and stage.now >= check.due_s:
                     self.expire_attempt(check)
-            elif check.state != "held" and stage.now > check.connected_s + check.timeout_s:
-                self.apply_event(check, "unanswered")
-        for node_id in list(self._checks_by_node):
+                is_absent = node_id not in connected_ids and stage.now > check.connected_s + check.timeout_s
+                if is_absent and not check.verifier_id and check.state != "held" and check.task_id in self.checks:
+                    self.apply_event(check, "unanswered")
+        self.start_changed_checks()
+
+    def start_changed_checks(self) -> None:
+        """The checks in a verifier's queue go first."""
+        freed_ids, self._freed_ids = self._freed_ids, {}
+        for verifier_id in filter(self._queues.__contains__, freed_ids):
+            for check in list(queue := self._queues[verifier_id]):
+                if not self._is_busy(verifier_id, check):
+                    del queue[check]
+                    self.start_attempts(check.node_id)
+                elif not check.is_silent:
+                    break
+            if not queue:
+                del self._queues[verifier_id]
+        for node_id in list(self._changed_ids):
             self.start_attempts(node_id)
 
     def start_attempts(self, node_id: int) -> None:
         for check in list(self.list_checks(node_id)):
             if not (check.verifier_id or check.is_lost) and check.due_s <= self._stage.now and check.can_start():
                 self._start_attempt(check)
+            if not (check.verifier_id or check.state == "held" or self._stage.get_subject(node_id)):
+                heapq.heappush(self._deadlines, (check.connected_s + check.timeout_s, node_id))
+        self._changed_ids.pop(node_id, None)
 
     def expire_attempt(self, check: Check) -> None:
         self._apply_verdict(check, check.verifier_id, NO_REPORT, "unjudged")
 
     def end_attempt(self, check: Check) -> None:
-        if check.verifier_id:
-            counts = self._task_counts[check.kind]
-            counts[check.verifier_id] -= 1
-            if not counts[check.verifier_id]:
-                del counts[check.verifier_id]
-            check.verifier_id, check.due_s = 0, 0.0
+        if verifier_id := check.verifier_id:
+            del self._attempts[verifier_id][check]
+            if not self._attempts[verifier_id]:
+                del self._attempts[verifier_id]
+            self._freed_ids[verifier_id] = None
+            check.verifier_id, check.due_s, self._changed_ids[check.node_id] = 0, 0.0, None
 
     def retry_referee_tasks(self, running_ids: Collection[bytes]) -> None:
         """A referee has started or stopped, so only running_ids are still being replayed."""
@@ -196,13 +269,25 @@ class CheckTable:
             is_running = any(task_id in running_ids for task_id in check.list_task_ids())
             if check.state != "with_peer" and not (check.verifier_id and is_running):
                 self.end_attempt(check)
-                check.due_s = 0.0
+                check.due_s, self._changed_ids[check.node_id] = 0.0, None
 
     def retry_subject(self, node_id: int) -> None:
         """The node has a new session, so its checks need not wait for their next attempt."""
         for check in self.list_checks(node_id):
             if not check.verifier_id:
                 check.due_s = 0.0
+        self.refresh_subject(node_id)
+
+    def _grant_extension(self, check: Check, verdict: Verdict) -> bool:
+        """A peer's slow computation uses none of the extensions that the subject has for a slow upload."""
+        if verdict.outcome == "deferred":
+            return self._stage.now < check.start_s + (1 + MAX_EXTENSION_COUNT) * check.timeout_s
+        check.extension_count += 1
+        return check.extension_count <= MAX_EXTENSION_COUNT
+
+    def _set_due_time(self, check: Check, due_s: float) -> None:
+        check.due_s = due_s
+        heapq.heappush(self._deadlines, (due_s, check.node_id))
 
     def _start_attempt(self, check: Check) -> None:
         stage, subject, accuser_ids = self._stage, self._stage.get_subject(check.node_id), check.list_accusers()
@@ -210,28 +295,56 @@ class CheckTable:
             return
         verifier_id = REFEREE_ID
         if check.state == "with_peer" and subject:
-            verifier_id = select_peer(stage, subject, self._list_free_peers(check), check.kind)
+            verifier_id = check.peer_id = self._select_peer(check, subject)
+            if verifier_id and self._is_busy(verifier_id, check) and self._is_referee_idle(check):
+                verifier_id = check.peer_id = 0
             if not verifier_id:
                 self.apply_event(check, "unjudged")
                 return self._start_attempt(check) if check.can_start() else None
-            check.peer_id = verifier_id
+        if self._is_busy(verifier_id, check):
+            self._queues[verifier_id][check] = None
+            if verifier_id == REFEREE_ID and not check.is_deferred:
+                check.is_deferred = True
+                self.refresh_subject(check.node_id)
+            return None
         # The referee asks the accusers and the subject in turn, so the subject cannot evade a flag by leaving.
         sources = [*filter(None, map(stage.find_contact, accuser_ids)), *([subject.contact] if subject else ())]
         source = sources[check.failure_count % len(sources)] if sources else None
         assignment = self._create_assignment(check, verifier_id, source)
         for message in check.complete_assignment(assignment, verifier_id):
             stage.send(verifier_id, message)
-        self._task_counts[check.kind][verifier_id] += 1
+        self._attempts[verifier_id][check] = None
         check.verifier_id, check.source_id = verifier_id, source.node_id if source else check.node_id
-        check.is_proxied = bool(assignment.proxy_id)
+        check.is_proxied, check.start_s = bool(assignment.proxy_id), stage.now
         queue_s = MAX_QUEUE_SHARE * assignment.timeout_s if verifier_id == REFEREE_ID else 0.0
-        check.start_s, check.due_s = stage.now, stage.now + queue_s + assignment.timeout_s + REPORT_DELAY_S
-        return None
+        return self._set_due_time(check, stage.now + queue_s + assignment.timeout_s + REPORT_DELAY_S)
 
-    def _list_free_peers(self, check: Check) -> list[Member]:
-        busy_ids = {key for key, count in self._task_counts[check.kind].items() if count >= check.max_task_count}
-        busy_ids |= set() if check.has_fixed_peer else self.barred_ids
-        return [peer for peer in check.list_peers(self._stage) if peer.node_id not in busy_ids]
+    def _select_peer(self, check: Check, subject: Member) -> int:
+        """An exact check keeps the peer that it drew. Colluders pass at once, so they are never the busy ones."""
+
+        def is_excluded(node_id: int) -> bool:
+            is_barred = node_id in self.barred_ids and not check.has_fixed_peer
+            is_busy = check.kind != "check" and self._is_busy(node_id, check)
+            return is_barred or is_busy or check.excludes_peer(node_id)
+
+        stage, drawn = self._stage, self._stage.members.get(check.peer_id)
+        if drawn and select_peer(stage, subject, [drawn], check.kind, is_excluded):
+            return drawn.node_id
+        return select_peer(stage, subject, list(check.list_peers(stage)), check.kind, is_excluded)
+
+    def _is_busy(self, verifier_id: int, check: Check) -> bool:
+        """A pause or a save waits for no slot of the referee. Silent subjects share one, since each would keep it."""
+        attempts, max_count = self._attempts.get(verifier_id, ()), check.max_task_count
+        if verifier_id == REFEREE_ID:
+            if check.kind != "check" or check.state in PAUSING_STATES:
+                return check.is_silent and any(other.is_silent for other in attempts)
+            max_count = REFEREE_SLOT_COUNT
+        return len(attempts) >= max_count <= sum(other.kind == check.kind for other in attempts)
+
+    def _is_referee_idle(self, check: Check) -> bool:
+        """Return whether the referee could take check from a busy peer at once."""
+        has_turn = all(other.verifier_id != REFEREE_ID for other in self.list_checks(check.node_id))
+        return has_turn and not self._is_busy(REFEREE_ID, check)
 
     def _create_assignment(self, check: Check, verifier_id: int, source: Contact | None) -> AuditAssignment:
         stage, state, is_referee = self._stage, self._stage.state, verifier_id == REFEREE_ID
@@ -274,9 +387,24 @@ class CheckTable:
         if verifier_id == REFEREE_ID:
             if verdict.outcome == "unanswered" and not verdict.has_progress:  # The other route may work.
                 (self._proxied_ids.discard if check.is_proxied else self._proxied_ids.add)(check.source_id)
-            check.due_s = check.start_s + RETRY_DELAY_S * (1 << min(check.failure_count, MAX_RETRY_DOUBLINGS))
+            self._set_due_time(
+                check, check.start_s + RETRY_DELAY_S * (1 << min(check.failure_count, MAX_RETRY_DOUBLINGS))
+            )
             check.failure_count += 1
+            check.is_deferred = verdict.outcome == "deferred"
+        if check.kind != "tile":
+            self._record_outcomes(check, verifier_id, verdict, event)
         self.apply_event(check, event, verifier_id, verdict)
+
+    def _record_outcomes(self, check: Check, verifier_id: int, verdict: Verdict, event: Event) -> None:
+        """A peer fails if it sends no report, or pauses a subject that then serves the referee."""
+        offenses = self._stage.offenses
+        if verifier_id in self._stage.members:
+            offenses.record_outcome("auditing", verifier_id, has_failed=verdict is NO_REPORT)
+            check.reporter_id = verifier_id if event == "peer_unserved" else 0
+        elif verifier_id == REFEREE_ID and check.reporter_id and verdict.outcome != "deferred":
+            offenses.record_outcome("auditing", check.reporter_id, verdict.outcome == "passed", check.node_id)
+            check.reporter_id = 0
 
 
 def derive_seed(stage: StageContext, task: Task) -> bytes:

@@ -1,7 +1,7 @@
 """The exact checks. Each is in the log from before its first attempt to its result, and holds its subject's escrow."""
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -10,8 +10,8 @@ from swarmpipe.audit.edges import EdgeTable
 from swarmpipe.audit.sampling import Sampler
 from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, OpenState
 from swarmpipe.compression.activations import get_nominal_size
-from swarmpipe.coordinator.audit.check_table import NO_REPORT, Check, CheckTable, verify_attestation
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.audit.check_table import Check, CheckTable, verify_attestation
+from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.audit_messages import (
     ACCUSATION_STEPS,
     Attestation,
@@ -38,7 +38,6 @@ AUDITED_PARAMETERS_PER_S = 1e6  # A replay downloads about 6 bits a parameter, a
 LOSSY_BYTES_PER_S = 40_000  # This is half of what one socket carries with 2% loss.
 MAX_LOSSY_TIMEOUT_S = 120.0
 UPLOAD_SLOT_COUNT = 4  # peers of one subject and type of task; with more at once, all would time out on a slow uplink
-MAX_BACKLOG_COUNT = 12  # A node with more open checks of passes gets no work, so it cannot outrun its verifiers.
 
 
 class Origin(msgspec.Struct, frozen=True, array_like=True):
@@ -71,7 +70,6 @@ class LoggedCheck(Check):
         self.is_restored = False  # An earlier supervisor has opened it.
         self.is_unserved = False  # The subject's latest reply to the referee lacked the evidence.
         self.accused_step = log.stage.state.step  # This is the saved step of its latest failed replay, or a later one.
-        # What a replay earns. Tiles and contributions are duties of the round, like their aggregation.
         self.hop_count = int(isinstance(self.task, ReceiptTask))
         if isinstance(self.task, UpdateTask):
             self.hop_count = len(self.task.statement.read(UpdateHeader).batch_ids)
@@ -104,11 +102,13 @@ class LoggedCheck(Check):
     def list_accusers(self) -> list[int]:
         return [node_id for node_id, witness in self.read_witnesses().items() if not witness]
 
-    def list_peers(self, stage: StageContext) -> Collection[Member]:
-        if self.task.stage_index != stage.stage_index:  # The subject has moved, so no replica has the weights.
-            return ()
-        auditor_ids = self.read_witnesses()
-        return [member for node_id, member in stage.members.items() if node_id not in auditor_ids]
+    def list_barred_ids(self) -> Iterable[int]:
+        accuser_ids = {self.screener_id, *self.read_witnesses()} - {0} if self.state == "disputed" else ()
+        return [*super().list_barred_ids(), *accuser_ids]
+
+    def excludes_peer(self, node_id: int) -> bool:
+        """If the subject has moved, no replica has the weights."""
+        return self.task.stage_index != self._log.stage.stage_index or node_id in self.read_witnesses()
 
     def can_start(self) -> bool:
         """A check waits until the log has it, so that no crash of the lab loses one that has a result.
@@ -152,8 +152,6 @@ class LoggedCheck(Check):
 
     def handle_event(self, event: Event, verifier_id: int, verdict: Verdict, is_closed: bool) -> None:
         stage = self._log.stage
-        if verifier_id in stage.members:
-            stage.offenses.record_outcome("auditing", verifier_id, has_failed=verdict is NO_REPORT)
         if event == "failed":
             self.accused_step = stage.state.step
         if event == "unanswered" and verifier_id:
@@ -164,8 +162,8 @@ class LoggedCheck(Check):
             self._log.changed_ids.add(self.node_id)
         if is_closed:
             self._log.close_check(self, verdict)
-        elif self.state in PAUSING_STATES:
-            self._log.update_exclusions()
+        else:
+            self._log.unlogged_checks[self] = None
 
     def create_progress(self) -> Progress:
         """A failover may repeat a peer's attempt, but must keep every pause and every contradiction."""
@@ -190,7 +188,8 @@ class CheckLog:
         self.edges = edges
         self.checks: dict[bytes, LoggedCheck] = {}
         self.changed_ids: set[int] = set()
-        self.excluded_ids: set[int] = set()
+        self.forfeiting_ids: set[int] = set()  # The log lacks their forfeits, and will refuse their unsaved updates.
+        self.unlogged_checks: dict[LoggedCheck, None] = {}  # The log may lack the present state of these open ones.
         self.admitted_sequences: dict[int, int] = {}  # By node id, this is the highest of all its sessions.
         self._table = table
         self._on_passed = on_passed
@@ -260,6 +259,7 @@ class CheckLog:
             check.peer_id = 0
             if check.verifier_id == signed.signer_id:
                 self._table.end_attempt(check)
+        self.unlogged_checks[check] = None
         if event := check.compare_attestations():
             self._table.apply_event(check, event)
 
@@ -276,6 +276,7 @@ class CheckLog:
         if check.forfeit and not verdict.witness:
             stage.offenses.record_offense("serving_evidence", node_id, "it forfeited a check", check.opened.step)
             stage.emit("audit_forfeited", subject_id=node_id, check_id=check.task_id)
+            self.forfeiting_ids.add(node_id)
             member = stage.members.get(node_id)
             sequences = [check.opened.sequence, self.admitted_sequences.get(node_id, -1)]
             last_sequence = max(*sequences, *(member.submitted if member else ()))
@@ -289,42 +290,39 @@ class CheckLog:
             closed = CheckClosed(check.task_id, node_id, "passed", auditor_ids if amount else [], amount)
         self._remove_check(check)
         self._results[node_id][check.task_id] = check, closed
-        if node_id in self.excluded_ids:
-            self.update_exclusions()
 
-    def follow_log(self) -> None:
-        """Adopt the open checks of this stage's nodes, whichever supervisor opened them, and drop the closed ones."""
-        state, stage_index = self.stage.state, self.stage.stage_index
-        for node_id, results in list(self._results.items()):
-            for check_id in [key for key in results if self._is_closed_in_log(node_id, key)]:
-                del results[check_id]
+    def follow_log(self, node_ids: Iterable[int]) -> None:
+        """Adopt the open checks of these nodes, whichever supervisor opened them, and drop the closed ones."""
+        state = self.stage.state
+        for node_id in node_ids:
+            has_moved = state.nodes[node_id].stage_index != self.stage.stage_index
+            results = self._results.pop(node_id, {})
+            if unlogged := {key: item for key, item in results.items() if not self._is_closed_in_log(node_id, key)}:
+                self._results[node_id] = unlogged
+            if len(unlogged) < len(results):
                 self.changed_ids.add(node_id)
-            if not results:
-                del self._results[node_id]
-        for check in list(self.checks.values()):
-            # They would flag their signer again after an overturn.
-            check.attestations = [signed for signed in check.attestations if signed.signer_id not in state.flags]
-            has_moved = state.nodes[check.node_id].stage_index != stage_index
-            # The new supervisor of a moved node reads its checks from the log.
-            is_handed_over = has_moved and not any(self._iterate_open_events(check))
-            if is_handed_over or self._is_closed_in_log(check.node_id, check.task_id):
-                self._remove_check(check)
-        for logged in state.ledger.iterate_open_checks():
-            opened = logged.opened
-            is_known = opened.check_id in self.checks or self._has_result(opened.node_id, opened.check_id)
-            if not is_known and state.nodes[opened.node_id].stage_index == stage_index:
-                self._add_check(self._restore_check(logged))
-        self.update_exclusions()
+            if not any(check.forfeit for check, _ in unlogged.values()):
+                self.forfeiting_ids.discard(node_id)
+            for check in self.list_checks(node_id):
+                # They would flag their signer again after an overturn.
+                check.attestations = [signed for signed in check.attestations if signed.signer_id not in state.flags]
+                self.unlogged_checks[check] = None
+                # The new supervisor of a moved node reads its checks from the log.
+                is_handed_over = has_moved and not any(self._iterate_open_events(check))
+                if is_handed_over or self._is_closed_in_log(node_id, check.task_id):
+                    self._remove_check(check)
+            for check_id, logged in () if has_moved else state.ledger.get_balance(node_id).open_checks.items():
+                if check_id not in self.checks and not self._has_result(node_id, check_id):
+                    self._add_check(self._restore_check(logged))
+            self._table.refresh_subject(node_id)
 
-    def update_exclusions(self) -> None:
-        checks = self.checks.values()
-        self.excluded_ids = {check.node_id for check in self._table.checks.values() if check.pauses_subject}
-        accusers = ((check.screener_id, *check.read_witnesses()) for check in checks if check.state == "disputed")
-        self._table.barred_ids = self.excluded_ids.union(*accusers)
-        counts = Counter(check.node_id for check in checks if check.hop_count and check.state != "held")
-        self.excluded_ids.update(node_id for node_id, count in counts.items() if count > MAX_BACKLOG_COUNT)
-        forfeits = (check for results in self._results.values() for check, _ in results.values() if check.forfeit)
-        self.excluded_ids.update(check.node_id for check in forfeits)  # The log refuses its unsaved updates.
+    def list_subject_ids(self) -> list[int]:
+        """Return the nodes that have a check here, or in the log while they belong to this stage."""
+        state, stage_index = self.stage.state, self.stage.stage_index
+        logged_ids = (
+            node_id for node_id in state.ledger.audited_ids if state.nodes[node_id].stage_index == stage_index
+        )
+        return sorted({*self._table.list_subject_ids(), *self._results, *logged_ids})
 
     def iterate_unlogged_events(self) -> Iterator[CheckEvent]:
         for results in self._results.values():
@@ -332,8 +330,11 @@ class CheckLog:
                 if not self.find_logged(check):
                     yield check.opened
                 yield closed
-        for check in self.checks.values():
-            yield from self._iterate_open_events(check)
+        for check in list(self.unlogged_checks):
+            if events := list(self._iterate_open_events(check)):
+                yield from events
+            else:
+                del self.unlogged_checks[check]
 
     def find_logged(self, check: LoggedCheck) -> OpenCheck | None:
         return self.stage.state.ledger.get_balance(check.node_id).open_checks.get(check.task_id)
@@ -342,7 +343,7 @@ class CheckLog:
         if not (logged := self.find_logged(check)):
             yield check.opened
         if not (check.state in PAUSING_STATES or check.attestations or (logged and logged.state)):
-            return  # as for most of a stage's checks, which are all read five times a second
+            return
         if (progress := check.create_progress()) != replace(read_progress(logged), entry_count=0):
             state = encode(replace(progress, entry_count=self.stage.state.entry_count))
             yield CheckProgress(check.task_id, check.node_id, state, is_held=check.state == "held")
@@ -360,14 +361,13 @@ class CheckLog:
 
     def _add_check(self, check: LoggedCheck) -> None:
         if check.task_id not in self.checks and not self._has_result(check.node_id, check.task_id):
-            self.checks[check.task_id] = check
+            self.checks[check.task_id], self.unlogged_checks[check] = check, None
             self._table.add_check(check)
             self.changed_ids.add(check.node_id)
-            if check.state in PAUSING_STATES:
-                self.update_exclusions()
 
     def _remove_check(self, check: LoggedCheck) -> None:
         del self.checks[check.task_id]
+        self.unlogged_checks.pop(check, None)
         self._table.remove_check(check)
         self.changed_ids.add(check.node_id)
 

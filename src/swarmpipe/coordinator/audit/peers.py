@@ -1,15 +1,22 @@
 """Draws the replica that replays another's statement."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.protocol.account_names import canonicalize_account_name
 
 RANDOM_ATTEMPT_COUNT = 8
+ACTIVITY_SAMPLE_COUNT = 16  # 5% of a stage's replicas are half of such a sample once in 3 million draws.
 SLOW_SERVICE_RATIO = 3.0  # A replica whose service time exceeds the stage's median by this factor is the last choice.
 
 
-def select_peer(stage: StageContext, subject: Member, peers: Sequence[Member], kind: str) -> int:
+def select_peer(
+    stage: StageContext,
+    subject: Member,
+    peers: Sequence[Member],
+    kind: str,
+    is_excluded: Callable[[int], bool] = lambda node_id: False,
+) -> int:
     """Return the id of a random one of peers on another host and account, or 0. kind is a Check.kind.
 
     The subject declares its own reachability, so that must not narrow the choice.
@@ -26,6 +33,7 @@ def select_peer(stage: StageContext, subject: Member, peers: Sequence[Member], k
         is_trusted = kind == "tile" and not member.holder_account
         return (
             member.host_id != subject.host_id
+            and not is_excluded(member.node_id)
             and (is_trusted or canonicalize_account_name(state.nodes[member.node_id].account) != subject_account)
             and is_active(member)
             and stage.offenses.is_allowed(member.node_id, "audit")
@@ -34,11 +42,16 @@ def select_peer(stage: StageContext, subject: Member, peers: Sequence[Member], k
     def is_slow(member: Member) -> bool:
         return 0 < SLOW_SERVICE_RATIO * stage.typical_service_s < member.service_s
 
-    # If most replicas are inactive, the few colluders can be all of the others. A screen's pass pays nobody.
-    replicas = [member for member in stage.members.values() if member.step >= 0 or member.is_isolated]
-    active_count = sum(map(is_active, replicas) if kind == "check" else [not item.is_isolated for item in replicas])
+    def has_active_majority(members: Sequence[Member]) -> bool:
+        """If most replicas are inactive, the few colluders can be all of the others. A screen's pass pays nobody."""
+        replicas = [member for member in members if member.step >= 0 or member.is_isolated]
+        count = sum(map(is_active, replicas) if kind == "check" else [not item.is_isolated for item in replicas])
+        return 2 * count >= len(replicas) > 0
+
+    members = list(stage.members.values())
+    sample = stage.random.choices(members, k=ACTIVITY_SAMPLE_COUNT) if len(members) > ACTIVITY_SAMPLE_COUNT else []
     is_reachable = subject.node_id in stage.members and not subject.is_isolated  # Workers refuse a revoked node.
-    if not (peers and is_reachable) or 2 * active_count < len(replicas):
+    if not (peers and is_reachable and (has_active_majority(sample) or has_active_majority(members))):
         return 0
     sampled = sorted(stage.random.choices(peers, k=RANDOM_ATTEMPT_COUNT), key=is_slow)
     if peer := next(filter(is_eligible, sampled), None):

@@ -2,13 +2,13 @@
 
 import contextlib
 from collections import deque
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from swarmpipe.audit.edges import EdgeTable
 from swarmpipe.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.accusations import RepeatedAccusations
-from swarmpipe.coordinator.audit.check_table import ROUTE_COUNT, CheckTable
+from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.coordinator.audit.logged_checks import CheckLog, LoggedCheck, Origin
 from swarmpipe.coordinator.audit.screening import Screens, select_pass_task
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
@@ -81,24 +81,25 @@ class AuditScheduler:
         self._replays: TileReplays | None = None  # of the latest round, until a saved step releases its evidence
         self._abandoned_round_ids: deque[bytes] = deque(maxlen=MAX_ABANDONED_ROUNDS)  # since the latest saved step
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
-        self._log.follow_log()
+        self._log.follow_log(self._log.list_subject_ids())
 
     @property
     def excluded_ids(self) -> set[int]:
         """The nodes with a disputed or held check, or with many open ones. They get no work, and their updates wait."""
-        return self._log.excluded_ids
+        excluded_ids, forfeiting_ids = self._table.excluded_ids, self._log.forfeiting_ids
+        return excluded_ids | forfeiting_ids if forfeiting_ids else excluded_ids
 
     def list_barred_aggregators(self) -> set[int]:
         """A dispute about a pass leaves a node its tiles, which are all replayed. Moving their states costs more."""
-        pausing = [check for check in self._table.checks.values() if check.pauses_subject]
+        pausing = [check for key in self.excluded_ids for check in self._table.list_checks(key) if check.pauses_subject]
         barred_ids = {check.node_id for check in pausing if check.state == "held" or isinstance(check.task, TileTask)}
         return barred_ids | (self.excluded_ids - {check.node_id for check in pausing})
 
     def handle(self, sender_id: int, message: Message) -> None:
         match message:
-            case AuditReport() if check := self._table.checks.get(message.task_id):
+            case AuditReport() if message.task_id in self._table.checks:
                 self._table.handle_report(sender_id, message)
-                self._notify_subjects([check.node_id])
+                self._notify_subjects()
             case AccusationRepeated():
                 self._accusations.handle_accusation(sender_id, message)
             case CheckForfeited():
@@ -119,7 +120,6 @@ class AuditScheduler:
         for index, receipts in self._edges.take_outgoing().items():
             stage.send(FIRST_COORDINATOR_ID + stage.state.supervisor_indices[index], ReceiptsConsumed(index, receipts))
         self._table.tick()
-        self._log.update_exclusions()
         self._notify_subjects()
 
     def on_member_registered(self, node_id: int, last_update: Signed | None = None) -> None:
@@ -229,7 +229,8 @@ class AuditScheduler:
         if stage.state.step_interval_s < DISCLOSURE_TIMEOUT_S:
             self._check_unmatched_receipts()
         self._log.changed_ids.update(stage.members)
-        self.on_outcomes_recorded(record.audits)
+        stage.offenses.handle_recorded(record.audits.penalties)
+        self.follow_log()
         if self._losses:
             stage.send(REFEREE_ID, PathLosses(list(self._losses)))
             self._losses.clear()
@@ -237,7 +238,8 @@ class AuditScheduler:
     def on_outcomes_recorded(self, outcomes: AuditOutcomes) -> None:
         """React to outcomes that the ledger already includes."""
         self._stage.offenses.handle_recorded(outcomes.penalties)
-        self.follow_log()
+        self._log.follow_log(dict.fromkeys(event.node_id for event in outcomes.checks))
+        self._notify_subjects()
 
     def follow_log(self) -> None:
         nodes, stage_index = self._stage.state.nodes, self._stage.stage_index
@@ -245,15 +247,15 @@ class AuditScheduler:
         for node_id in self._log.admitted_sequences.keys() - self._processes.keys():
             del self._log.admitted_sequences[node_id]
         self._screens.follow_log()
-        self._log.follow_log()
-        self._notify_subjects(check.node_id for check in self._log.checks.values())
+        self._log.follow_log(self._log.list_subject_ids())
+        self._notify_subjects()
 
     def is_settled(self) -> bool:
         """Return whether training has ended, each connected node is checked or silent, and the log has the results."""
         stage, checks = self._stage, self._table.checks.values()
         if not stage.state.has_training_ended:
             return False
-        silent_ids = {check.node_id for check in checks if check.state == "held" and check.failure_count >= ROUTE_COUNT}
+        silent_ids = {check.node_id for check in checks if check.is_silent}
         checks_to_await = (check for check in checks if check.node_id not in silent_ids and not check.is_lost)
         is_waiting = any(stage.get_subject(check.node_id) or check.verifier_id for check in checks_to_await)
         return not (is_waiting or any(self._log.iterate_unlogged_events()))
@@ -358,12 +360,11 @@ class AuditScheduler:
         if isinstance(check.task, ReceiptTask) and not check.origin.update_id:  # Its signer may have concealed them.
             self._edges.report_sources(check.task.statement, verdict.sources)
 
-    def _notify_subjects(self, reported_ids: Iterable[int] = ()) -> None:
+    def _notify_subjects(self) -> None:
         """Tell the nodes whose checks changed what to keep, and start the checks that can start."""
-        for node_id in sorted(self._log.changed_ids.union(reported_ids)):
-            if node_id in self._log.changed_ids:
-                self._send_retention(node_id)
-            self._table.start_attempts(node_id)
+        for node_id in sorted(self._log.changed_ids):
+            self._send_retention(node_id)
+        self._table.start_changed_checks()
 
     def _send_retention(self, node_id: int, admissions: Sequence[Signed] = ()) -> None:
         state, checks = self._stage.state, self._log.list_retained_checks(node_id)

@@ -4,13 +4,13 @@ import contextlib
 import math
 import statistics
 from collections import deque
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from swarmpipe.audit.transitions import Event
 from swarmpipe.coordinator.audit.check_table import NO_REPORT, Check, CheckTable
 from swarmpipe.coordinator.audit.logged_checks import CheckLog, LoggedCheck, Origin
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.stage_context import StageContext
 from swarmpipe.protocol.audit_messages import (
     AuditAssignment,
     AuditReport,
@@ -49,12 +49,10 @@ class Screen(Check):
     def __init__(self, screens: "Screens", task: ScreenTask, timeout_s: float) -> None:
         self.evidence_ids = [signed.compute_id() for signed in (task.statement, task.forward, *task.backward) if signed]
         super().__init__(hash_bytes(self.evidence_ids[0]), task, timeout_s)
-        self.reporter_id = 0  # This peer has reported that the subject did not serve it.
         self._screens = screens
 
-    def list_peers(self, stage: StageContext) -> Collection[Member]:
-        barred_ids = {alarm.screener_id for alarm in self._screens.false_alarms.values()}
-        return [member for node_id, member in stage.members.items() if node_id not in barred_ids]
+    def excludes_peer(self, node_id: int) -> bool:
+        return any(alarm.screener_id == node_id for alarm in self._screens.false_alarms.values())
 
     def complete_assignment(self, assignment: AuditAssignment, verifier_id: int) -> Iterable[AuditAssignment]:
         return [assignment]
@@ -68,8 +66,6 @@ class Screen(Check):
         self._screens.record_verdict(self, verifier_id, verdict)
         if event == "inconclusive" or self.state in ("disputed", "held"):
             self._screens.continue_exactly(self, verifier_id, verdict)
-        elif self.state == "unserved":
-            self._screens.log.update_exclusions()
 
 
 class Screens:
@@ -116,9 +112,10 @@ class Screens:
     def follow_log(self) -> None:
         """The new supervisor of a moved node knows only the logged checks."""
         state, min_step = self._stage.state, self._stage.state.step - FALSE_ALARM_STEPS
-        for screen in [check for check in self._table.checks.values() if isinstance(check, Screen)]:
-            if screen.node_id in state.flags or state.nodes[screen.node_id].stage_index != self._stage.stage_index:
-                self.continue_exactly(screen, 0, NO_REPORT)
+        for node_id in self._table.list_subject_ids():
+            if node_id in state.flags or state.nodes[node_id].stage_index != self._stage.stage_index:
+                for screen in self.list_screens(node_id):
+                    self.continue_exactly(screen, 0, NO_REPORT)
         self.false_alarms = {key: alarm for key, alarm in self.false_alarms.items() if alarm.step > min_step}
         self._due_steps = {key: step for key, step in self._due_steps.items() if step > state.step}
 
@@ -126,13 +123,8 @@ class Screens:
         offenses, error = self._stage.offenses, verdict.errors.get("screen_activation", math.inf)
         if verdict.outcome == "passed" and error <= ALARM_THRESHOLDS["screen_activation"]:
             self._drifts.append((screen.node_id, screener_id, error))
-        if screener_id in self._stage.members:
-            offenses.record_outcome("auditing", screener_id, has_failed=verdict is NO_REPORT)
-            if verdict.outcome in ("passed", "unanswered", "withheld"):  # Either party can be the cause.
-                offenses.record_outcome("serving_screens", screen.node_id, verdict.outcome != "passed", screener_id)
-                screen.reporter_id = 0 if verdict.outcome == "passed" else screener_id
-        elif screen.reporter_id and verdict.outcome != "deferred":  # False reports would occupy the referee for free.
-            offenses.record_outcome("auditing", screen.reporter_id, verdict.outcome == "passed", screen.node_id)
+        if screener_id in self._stage.members and verdict.outcome in ("passed", "unanswered", "withheld"):
+            offenses.record_outcome("serving_screens", screen.node_id, verdict.outcome != "passed", screener_id)
 
     def continue_exactly(self, screen: Screen, screener_id: int, verdict: Verdict) -> None:
         """Replace screen by a logged check in the same state."""
@@ -141,7 +133,7 @@ class Screens:
         check = self.log.open_check(Origin(self._select_task(screen.task, verdict), update_id), screen.state)
         if check and screen.state == "disputed":
             check.screener_id = check.screener_id or screener_id
-            self.log.update_exclusions()
+            self._table.refresh_subject(check.node_id)
 
     def is_drift(self, node_id: int, verdict: Verdict) -> bool:
         """Return whether local weights explain the alarm. They move far in the first steps, and before a late save."""

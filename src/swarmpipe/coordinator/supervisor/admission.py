@@ -36,6 +36,8 @@ class AdmissionControl:
         header = message.header.verify(UpdateHeader, state.nodes[node_id].public_key)
         if message.header.signer_id != node_id:
             raise ProtocolError(f"node {node_id} submitted an update of node {message.header.signer_id}")
+        if not header.offset_root:  # Its signer could use the summed offset of 0.5.0, which is only partly checked.
+            raise ProtocolError(f"update {header.sequence} of node {node_id} has no offset_root")
         is_known = header.sequence in member.submitted or state.ledger.get_balance(node_id).is_resolved(header.sequence)
         if is_known or state.has_training_ended:
             return

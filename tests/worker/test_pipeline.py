@@ -58,6 +58,16 @@ def test_silent_successor_gets_no_microbatch_before_it_answers_a_query(tmp_path,
     assert {fields["successor_id"] for _, fields in network.events["routed"]} == {201, 300}
 
 
+def test_refused_activation_is_sent_again_only_after_an_accepted_query(tmp_path):
+    network = Network(tmp_path, [1, 1], 1)
+    network.nodes[200].machine.state.is_accepting = False
+    network.run_until(timeout_s=3.0)
+    assert network.message_counts["Forward"] == 1 and network.message_counts["GetLoad"] > 1
+    network.nodes[200].machine.state.is_accepting = True
+    network.run_until()
+    assert network.message_counts["Forward"] == 2 and network.list_saved_batches() == [[0]] * 2
+
+
 @pytest.mark.parametrize("is_session_lost", [True, False])
 def test_substitute_takes_over_only_from_a_replica_without_a_session(tmp_path, is_session_lost):
     network = Network(tmp_path, [1, 1, 2, 1], 1)

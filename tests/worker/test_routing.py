@@ -73,7 +73,7 @@ def test_small_share_gets_no_traffic_from_busy_successors():
 def test_failed_successor_gets_no_microbatch_until_it_answers_a_query():
     router = create_router(1)
     router.record_failure(successor := router.successors[0], 0.0)
-    assert (router.list_unreachable(1.0), router.list_unreachable(100.0)) == ([], [successor])
+    assert (router.list_awaiting_query(1.0), router.list_awaiting_query(100.0)) == ([], [successor])
     assert router.choose_successor(100.0, ()) is None
     router.record_load(successor, ForwardAck(True, 0, 1.0), 100.0)
     assert router.choose_successor(100.0, ()) is successor

@@ -66,6 +66,7 @@ class Exchange:
         if state.config.pipeline.has_long_passes:
             open_hop.candidates = self._router.sample_successors(state.now, state.replica.flagged_ids)
         self._query_successors(open_hop.candidates or self._list_outdated())
+        self._query_successors(self._router.list_awaiting_query(state.now))
 
     def stream_activation(self, open_hop: OpenHop, version: int) -> None:
         """Send the latest output segment. If no successor takes the first, the whole activation is routed later."""
@@ -188,7 +189,7 @@ class Exchange:
         """With a short heartbeat_timeout_s, the supervisor unwires a silent successor as soon, and no hop waits."""
         is_needed = self._state.config.membership.heartbeat_timeout_s > 2 * MIN_TIMEOUT_S
         outdated = self._router.list_outdated(self._state.now) if is_needed else []
-        return outdated + self._router.list_unreachable(self._state.now)
+        return outdated + self._router.list_awaiting_query(self._state.now)
 
     def _query_successors(self, successors: list[Successor]) -> None:
         state = self._state

@@ -14,12 +14,11 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline.effects import SUPERVISOR_TIMEOUT_S, Call
 from swarmpipe.worker.pipeline.hops import HopLifeCycle
 from swarmpipe.worker.pipeline.open_hop import OpenHop
-from swarmpipe.worker.pipeline.state import PipelineState
+from swarmpipe.worker.pipeline.state import OVERDUE_RATIO, PipelineState
 from swarmpipe.worker.work_items import Hop
 
 MAX_LOCAL_QUEUE = 2  # microbatches, so that a slow first-stage replica does not fill its window with its own queue
 MIN_BUFFER_STEPS = 0.15  # bounds the supervisor's requests a step from each replica
-OVERDUE_RATIO = 1.5  # A microbatch leaves the window after this many round trips.
 MAX_OPEN_WINDOWS = 3  # With the overdue ones, which bounds the work that a stalled stage wastes.
 RETRY_DELAY_S = 0.3
 RETURN_QUANTILE = 0.98  # the cutoff waits for this share of the last microbatches of a version; journal/step-timing.md

@@ -44,6 +44,7 @@ class Successor:
     is_unused: bool = False  # It has had no microbatch for so long that its service_s is ignored.
     is_queried: bool = False  # a GetLoad is unanswered
     is_unreachable: bool = False  # It has failed, and must answer a GetLoad before its next microbatch.
+    has_refused: bool = False  # It has refused a tensor, and must accept a GetLoad before the next is sent.
     credit: float = 1.0  # microbatches that its share and its gradients still allow
     min_credit: float = 1.0  # It is random, or all predecessors would use a small share at the same time.
     delay: MovingAverage = field(default_factory=lambda: MovingAverage(0.0, 0.2))  # its round trips minus the mean
@@ -56,7 +57,7 @@ class Successor:
 
     def is_available(self, now: float) -> bool:
         """An overdue acknowledgement stops traffic at once, long before the call's timeout."""
-        if self.is_unreachable or (self.is_queried and self.is_outdated(now)):
+        if self.is_unreachable or self.has_refused or (self.is_queried and self.is_outdated(now)):
             return False
         if self.send_times and now - self.send_times[0] > 0.5 + 2.5 * self.latency.value:
             return False
@@ -98,8 +99,9 @@ class Router:
     def list_outdated(self, now: float) -> list[Successor]:
         return [item for item in self.successors.values() if item.is_outdated(now) and item.is_available(now)]
 
-    def list_unreachable(self, now: float) -> list[Successor]:
-        return [item for item in self.successors.values() if item.is_unreachable and now >= item.avoid_until]
+    def list_awaiting_query(self, now: float) -> list[Successor]:
+        successors = self.successors.values()
+        return [item for item in successors if (item.is_unreachable or item.has_refused) and now >= item.avoid_until]
 
     def sample_successors(self, now: float, excluded_ids: Collection[int]) -> list[Successor]:
         """Draw CHOICE_COUNT evenly spaced points among the shares, and return the available successors at those.
@@ -164,11 +166,12 @@ class Router:
     def record_load(self, successor: Successor, ack: ForwardAck, now: float) -> None:
         successor.open_count, successor.wait_s, successor.report_time = ack.open_count, ack.wait_s, now
         successor.service_s, successor.is_unreachable = 0.0 if successor.is_unused else ack.service_s, False
+        successor.has_refused &= not ack.is_accepted
         if not ack.is_accepted:
             successor.avoid_until = now + max(0.3, 4 * min(ack.service_s, successor.latency.value))
 
     def record_ack(self, successor: Successor, ack: ForwardAck, send_time: float, now: float) -> None:
-        successor.ack_time, successor.is_unused = now, False
+        successor.ack_time, successor.is_unused, successor.has_refused = now, False, not ack.is_accepted
         self.record_load(successor, ack, now)
         if ack.is_accepted:
             successor.latency.add(now - send_time)

@@ -100,13 +100,12 @@ def test_control_overtakes_in_the_middle_of_a_frame(monkeypatch, is_shaped):
 
 
 # URGENT_FETCH and BULK send 1 of every 3 bytes. While AVERAGING or URGENT_FETCH waits, BULK sends 1 of 17.
-# While AVERAGING waits, URGENT_FETCH has its share of only what URGENT_TENSOR leaves.
 @pytest.mark.parametrize(
     "expected",
     [
         {"CONTROL": 1, "URGENT_TENSOR": 2.5, "BULK": 4, "TENSOR": 4, "IDLE": 5},
         {"CONTROL": 1, "URGENT_TENSOR": 2.6, "URGENT_FETCH": 3.39, "TENSOR": 4.52, "BULK": 5, "IDLE": 6},
-        {"CONTROL": 1, "URGENT_TENSOR": 2.07, "URGENT_FETCH": 4.46, "AVERAGING": 3.68, "TENSOR": 5.6, "BULK": 6},
+        {"CONTROL": 1, "URGENT_TENSOR": 2.6, "URGENT_FETCH": 4.19, "AVERAGING": 4.19, "TENSOR": 5.69, "BULK": 6},
     ],
 )
 def test_priorities_are_strict_but_fetches_and_bulk_get_a_share(monkeypatch, expected):
@@ -122,6 +121,27 @@ def test_priorities_are_strict_but_fetches_and_bulk_get_a_share(monkeypatch, exp
         uplink.submit_frame(Priority[name], 1.0, partial(departures.__setitem__, name), None)
     clock.run_until(10)
     assert departures == pytest.approx({name: expected[name] - 1 for name in list(expected)[1:]}, abs=0.06)
+
+
+def test_averaging_overtakes_queued_tensors_only_while_it_is_first(monkeypatch):
+    simulation, frame_s = Simulation(monkeypatch), 1_000_000 * 1.037 / RATE
+    clock, departures = SimulationScheduler(random.Random(0), 1.0), {}
+    uplink = SharedUplink(clock)
+    for name, priority in [
+        ("tensor", Priority.URGENT_TENSOR),
+        ("first", Priority.AVERAGING),
+        ("second", Priority.AVERAGING),
+    ]:
+        simulation.submit_frame(simulation.create_outbox(), name, priority, 1_000_000)
+        uplink.submit_frame(priority, 1.0, partial(departures.__setitem__, name), None)
+    for end_time, is_first in [(0.5, True), (2.0, False), (10.0, False)]:
+        simulation.run_until(end_time * frame_s)
+        clock.run_until(end_time)
+        simulation.scheduler.set_averaging_first(is_first)
+        uplink.set_averaging_first(is_first)
+    expected = pytest.approx({"first": 1.5, "tensor": 2.5, "second": 3.0}, abs=0.06)
+    assert {name: at / frame_s for name, at in simulation.completions.items()} == expected
+    assert departures == expected
 
 
 def test_stalled_stream_is_skipped_and_resumes_in_order(monkeypatch):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -63,7 +64,7 @@ class Node:
             spill_directory=directory,
             endpoint=self.endpoint,
             signer=signer,
-            events=SimpleNamespace(emit=lambda *arguments, **fields: None),
+            events=mock.Mock(),
             session=SimpleNamespace(send=self.reports.put_nowait, supervisor=None),
             compute=ComputeThread(),
             evidence=EvidenceStore(directory / "evidence"),
@@ -319,6 +320,26 @@ def test_silent_peers_do_not_hold_the_window(monkeypatch):
         tasks = start_transfers(endpoint, [Phase.PUBLISH] * 5)
         assert await endpoint.wait_for_calls(5) == [0, 1, 2, 3, 4]
         assert not any(task.done() for task in tasks)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_late", [True, False])
+def test_only_a_late_contribution_overtakes_long_passes(tmp_path, is_late):
+    async def run():
+        async with open_stage(tmp_path) as stage:
+            node, values = stage.nodes[0], asyncio.Queue()
+            node.context.config = CONFIG.replace_values(sequence_chunk_count=2, microbatch_size=1)
+            node.endpoint.set_averaging_first = values.put_nowait
+            if is_late:  # The other aggregators lack the plan, so they acknowledge nothing.
+                stage.start_round(slice(1), contribution_s=0.1)
+                while not await values.get():
+                    pass
+            else:
+                stage.start_round()
+                assert not await values.get()
+            while is_late and await values.get():  # It yields again at the round's deadline.
+                pass
 
     asyncio.run(run())
 

@@ -160,6 +160,10 @@ class Endpoint:
             raise UserError(f"upload_mbps={upload_mbps} must be positive")
         self._node.scheduler.cap = convert_mbps(upload_mbps)
 
+    def set_averaging_first(self, is_first: bool) -> None:
+        """Let the frames of Priority.AVERAGING overtake those of URGENT_TENSOR, including the queued ones."""
+        self._node.scheduler.set_averaging_first(is_first)
+
     def raise_frame_limit(self, byte_count: int) -> None:
         """Send and accept frames of byte_count bytes, on open connections too. The memory limits grow with it."""
         self._node.max_frame_bytes = max(self._node.max_frame_bytes, byte_count)

@@ -38,8 +38,6 @@ BULK_SHARE_DURING_AVERAGING = 1 / 16  # A step waits for tiles and their evidenc
 
 def get_share(priority: int, queues: Sequence[Sized]) -> float:
     """Return the bytes that a waiting frame of SHARING_PRIORITIES may send for each byte of a higher priority."""
-    if priority == Priority.URGENT_FETCH and queues[Priority.URGENT_TENSOR] and queues[Priority.AVERAGING]:
-        return 0.0  # Hops may take two thirds of the uplink, so a further third would leave a contribution nothing.
     is_saving = queues[Priority.AVERAGING] or queues[Priority.URGENT_FETCH]
     return BULK_SHARE_DURING_AVERAGING if is_saving and priority == Priority.BULK else SHARE
 
@@ -93,6 +91,7 @@ class Scheduler:
         self._free_at = self._overhead_free_at = 0.0
         self._credits = dict.fromkeys(SHARING_PRIORITIES, 0.0)
         self._tensor_credit = 0.0  # against URGENT_FETCH, which any peer can request without limit
+        self._is_averaging_first = False
         self._timer: asyncio.TimerHandle | None = None
         self._wake_at = 0.0
         self._rate_estimate = INITIAL_RATE_ESTIMATE
@@ -105,6 +104,12 @@ class Scheduler:
 
     def get_upload_rate(self) -> float:
         return (self.get_rate_limit() or self._rate_estimate) / (self._link.tensor_weight if self._link else 1.0)
+
+    def set_averaging_first(self, is_first: bool) -> None:
+        if is_first != self._is_averaging_first:
+            self._advance_clock(now := time.monotonic(), rate := self.get_rate_limit())
+            self._is_averaging_first = is_first
+            self._schedule_wakeup(now, rate)
 
     def get_backlog_s(self, priority: Priority = Priority.TENSOR) -> float:
         """Return the wait of a new frame, which does not queue behind those of a lower priority.
@@ -258,6 +263,7 @@ class Scheduler:
                 control
                 or (self._credits[Priority.BULK] > 0 and bulk)
                 or (self._credits[Priority.URGENT_FETCH] > 0 and fetch)
+                or (self._is_averaging_first and averaging)
                 or (urgent_tensor or averaging)
                 or (self._tensor_credit > 0 and tensor)
                 or (fetch or tensor or bulk or idle)

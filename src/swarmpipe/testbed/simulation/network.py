@@ -347,6 +347,9 @@ class SimulatedEndpoint:
     def get_upload_rate(self) -> float:
         return self.interface.upload_rate / self.interface.tensor_weight
 
+    def set_averaging_first(self, is_first: bool) -> None:
+        self.interface.uplink.set_averaging_first(is_first)
+
     def get_upload_busy_s(self) -> float:
         return self.upload_busy_s
 

@@ -24,6 +24,9 @@ class Uplink:
     def get_backlog_s(self, priority: int) -> float:
         return max(0.0, self._idle_times[priority] - self._scheduler.now)
 
+    def set_averaging_first(self, is_first: bool) -> None:
+        """The departures of this model are fixed."""
+
     def submit_frame(
         self, priority: int, duration_s: float, depart: Callable[[float], None], call: Call, connection: object = None
     ) -> None:
@@ -52,6 +55,7 @@ class SharedUplink(Uplink):
         self._queues: list[deque[QueuedFrame]] = [deque() for _ in Priority]
         self._rates: dict[int, float] = {}  # the fraction of the uplink, by priority
         self._update_time = 0.0
+        self._is_averaging_first = False
         self._timer: Callback | None = None
 
     def get_backlog_s(self, priority: int) -> float:
@@ -65,6 +69,11 @@ class SharedUplink(Uplink):
             return super().submit_frame(priority, duration_s, depart, call)
         self._queues[priority].append(QueuedFrame(duration_s, depart, call, connection))
         return self._update_rates() if len(self._queues[priority]) == 1 else None
+
+    def set_averaging_first(self, is_first: bool) -> None:
+        if is_first != self._is_averaging_first:
+            self._is_averaging_first = is_first
+            self._update_rates()
 
     def _advance_frames(self) -> None:
         elapsed_s, self._update_time = self._scheduler.now - self._update_time, self._scheduler.now
@@ -82,13 +91,13 @@ class SharedUplink(Uplink):
                     if priority in SHARING_PRIORITIES:  # connections take turns
                         ordered = sorted(queue, key=lambda other: other.connection is frame.connection)
                         queue = self._queues[priority] = deque(ordered)
-            if queue and not weights:
-                weights[priority] = 1.0
+            if queue and (not weights or (priority == Priority.AVERAGING and self._is_averaging_first)):
+                weights = {priority: 1.0}
             elif queue and priority == Priority.TENSOR and list(weights) == [Priority.URGENT_FETCH]:
                 weights[priority] = SHARE
             elif queue and priority in SHARING_PRIORITIES:
                 weights[priority] = sum(weights.values()) * get_share(priority, self._queues)
-        self._rates = {priority: weight / sum(weights.values()) for priority, weight in weights.items() if weight}
+        self._rates = {priority: weight / sum(weights.values()) for priority, weight in weights.items()}
         if self._timer:
             self._timer.cancel()
         if delays := [self._queues[priority][0].remaining_s / rate for priority, rate in self._rates.items()]:

@@ -9,6 +9,7 @@ from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Contribute, Sketches
+from swarmpipe.protocol.round_schedule import MARGIN_RATIO
 from swarmpipe.protocol.session_messages import RoundPlan
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import ContributionStatement
@@ -21,6 +22,9 @@ MAX_LOAD_RATIO = 1.25  # of an aggregator's usual parameter count to the mean
 # The side threads serve one FIFO queue. With a whole window of tiles in it, each of the aggregator's sequential jobs
 # would wait for all of them, and it would begin only after this contribution; journal/saturated-rounds.md.
 MAX_ENCODING_COUNT = 3
+# Of the schedule's contribution_s. A contribution is late while it is behind a steady one between these times.
+LATE_START, LATE_END = 0.15, 0.95
+PACE_CHECK_COUNT = 24  # in contribution_s
 
 
 class Contributor:
@@ -68,7 +72,11 @@ class Contributor:
         max_load = MAX_LOAD_RATIO * self._context.layout.parameter_count / max(1, len(assignments))
         contacts = random.sample(list(assignments), len(assignments))
         contacts.sort(key=lambda contact: sum(tile.size for tile in assignments[contact]) <= max_load)
-        await asyncio.gather(*map(contribute_to, contacts))
+        pacing = asyncio.create_task(self._overtake_hops_while_late())
+        try:
+            await asyncio.gather(*map(contribute_to, contacts))
+        finally:
+            pacing.cancel()
         self._context.events.emit_verbose("contribution_sent", step=self._plan.step)
 
     def release_messages(self) -> None:
@@ -83,6 +91,20 @@ class Contributor:
         compute, value_count = self._context.compute, sum(tile.size for tile in tiles)
         async with self._sketching_slots:
             return Sketches(await compute.run_on_values("averaging", value_count, self._sign_sketches, messages, seed))
+
+    async def _overtake_hops_while_late(self) -> None:
+        """The plan leaves the hops their mean share of the uplink, which a burst of them exceeds."""
+        context, layout = self._context, self._context.layout
+        if not context.config.pipeline.has_long_passes:  # Its tensors have a lower priority anyway.
+            return
+        try:
+            for index in range(1, int(MARGIN_RATIO * PACE_CHECK_COUNT)):
+                await asyncio.sleep(self._plan.schedule.contribution_s / PACE_CHECK_COUNT)
+                due_share = (index / PACE_CHECK_COUNT - LATE_START) / (LATE_END - LATE_START)
+                delivered_size = sum(layout.tiles[tile_index].size for tile_index in self._delivered_indices)
+                context.endpoint.set_averaging_first(delivered_size < due_share * layout.parameter_count)
+        finally:
+            context.endpoint.set_averaging_first(False)
 
     def _sign_sketches(self, messages: list[Contribute], seed: bytes) -> list[Signed]:
         context, statements = self._context, []
@@ -101,7 +123,7 @@ class Contributor:
 
         transfer = Transfer(
             contact=contact,
-            phase=Phase.CONTRIBUTE_REDUCED if self._context.node_id in self._plan.bit_ratios else Phase.CONTRIBUTE,
+            phase=Phase.CONTRIBUTE,
             peer_count=len(self._assignments),
             message_count=len(tiles),
             mean_message_bytes=mean_size * self._context.config.optimizer.contribution_bits // 8,

@@ -24,14 +24,12 @@ RESERVATION_TIMEOUT_S = 3.0  # afterwards, a message to a silent peer no longer 
 class Phase(IntEnum):
     """Lower is sent first: other aggregators wait for contributions."""
 
-    CONTRIBUTE_REDUCED = 0  # with fewer bits
     CONTRIBUTE = 1
     PUBLISH = 2
     PUBLISH_DEFERRED = 3
 
 
 PRIORITIES = {
-    Phase.CONTRIBUTE_REDUCED: Priority.URGENT_FETCH,  # It has a third of an uplink that hops would fill.
     Phase.CONTRIBUTE: Priority.AVERAGING,
     Phase.PUBLISH: Priority.AVERAGING,
     Phase.PUBLISH_DEFERRED: Priority.TENSOR,  # A commit waits for the evidence of tiles, and not for these.

@@ -9,6 +9,8 @@ The machines are virtual, their traffic crosses user-space tunnels, and other te
    That sizes the next run. 120 such workers already overload three shared cores, and 1,251 do not fit on one machine.
 2. *10,008 workers.* Which phase of a step takes the time when the workers are busy, and which process of the lab saturates first?
 3. *The same size for five minutes, after the lab's fixes.* Does the lab now keep up, through cheaters and a failover? What would break the long run?
+4. *Three stages of 417 again.* How long is a save once each of the few aggregators is charged only a real one's uploads?
+5. *The long run and its calm twin.* Do churn, cheaters and failures cost under 15% of the steps, and do the promises hold?
 
 ## The scenario, and what it is not
 

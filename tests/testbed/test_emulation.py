@@ -107,3 +107,16 @@ def test_unknown_preset_is_named(tmp_path):
     (tmp_path / "scenario.toml").write_text(SCENARIO.replace('"20b"', '"30b"'))
     with pytest.raises(UserError, match="model='30b' is not a preset"):
         read_scenario(tmp_path / "scenario.toml")
+
+
+def test_stage_with_few_tiles_is_charged_one_aggregators_share_of_a_publication(scenario):
+    config = scenario.create_run_config()
+    tiles = create_layout(config, 1).tiles
+    payload = b"\x01" * get_tile_size(tiles[0].row_count, tiles[0].column_count, config.optimizer.published_bits)
+    spread = msgspec.structs.replace(
+        scenario, emulation=msgspec.structs.replace(scenario.emulation, aggregator_count=70)
+    )
+    whole_size, spread_size = (
+        get_charged_size(item, REQUEST, b"Publish", Publish(b"", 0, payload)) for item in (scenario, spread)
+    )
+    assert spread_size == pytest.approx(whole_size * len(tiles) / 70, rel=0.01)

@@ -144,6 +144,7 @@ class EmulationTable(Table, frozen=True, kw_only=True):
     hop_s: Positive  # of a middle stage at slowdown 1, before time_scale
     time_scale: Positive = 1.0
     vocabulary_size: Count = 49_152
+    aggregator_count: Count = 1  # of an emulated stage; it matters only if the run's own model has fewer tiles
 
     def __post_init__(self) -> None:
         if self.model not in PRESETS:

@@ -12,7 +12,7 @@ from swarmpipe.model.layout import StageLayout, create_layout, get_published_til
 from swarmpipe.optimization.contribution_format import BIT_RATIOS, get_size_ratio, get_tile_contribution_size
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.encoding import decode
-from swarmpipe.protocol.peer_messages import Chunks, Contribute, Message
+from swarmpipe.protocol.peer_messages import Chunks, Contribute, Message, Publish
 from swarmpipe.protocol.work import AggregateInput
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.scenario import Scenario
@@ -33,6 +33,7 @@ class EmulatedLink(ShapedLink):
         super().__init__(
             LinkSettings(settings.name, upload_mbps, download_mbps, settings.rtt_ms / scale, settings.is_lab)
         )
+        self._aggregator_count = scenario.emulation.aggregator_count
         self._config = config = scenario.create_run_config()
         shape = scenario.emulation.create_config(config.model.stage_count)
         self._emulated = shape.replace_values(**{key: config.get_values()[key] for key in _list_bit_settings()})
@@ -48,6 +49,9 @@ class EmulatedLink(ShapedLink):
         real_sizes = _list_tile_sizes(real)
         weights = [sum(large) / sum(small) for small, large in zip(real_sizes, _list_tile_sizes(emulated), strict=True)]
         weights[0] *= len(real.tiles) / len(emulated.tiles)  # A check reads one tile of an update, in any model.
+        # With fewer tiles than the emulated stage has aggregators, each would upload the states and results of several.
+        self._aggregator_share = min(1.0, len(real.tiles) / self._aggregator_count)
+        weights[2] *= self._aggregator_share
         self.contribution_weight, real_sizes = weights.pop(), real_sizes[:-1]  # Its size can be that of an update.
         # A narrow tile's factor would hide the bits that a thin uplink omits.
         self._contribution_sizes = {
@@ -81,6 +85,8 @@ class EmulatedLink(ShapedLink):
         if isinstance(message, Contribute | AggregateInput):
             size = len(message.payload)
             return self.contribution_weight * self._contribution_sizes.get(size, size) - size
+        if isinstance(message, Publish):
+            return self._aggregator_share * self._count_extra_tile_bytes(message.payload)
         byte_count = 0.0
         for name in message.__struct_fields__:
             value = getattr(message, name)

@@ -23,11 +23,11 @@ def test_node_that_starts_to_lose_everything_is_throttled_before_the_step_ends()
     assert weights[0] < 0.02 and {weights[node_id] for node_id in NODE_IDS[1:]} == {1.0}
 
 
-def test_one_account_cannot_lower_a_weight_and_two_leave_an_eighth():
+def test_two_accounts_of_six_cannot_lower_a_weight():
     table = DeliveryTable()
     for _ in range(20):
         weights = run_step(table, lambda node_id, account: account in ("a", "ab", "", "", "", "")[node_id])
-    assert weights[0] == 1.0 and 1 / 8 <= weights[1] < 1
+    assert weights[0] == weights[1] == 1.0
 
 
 def test_outage_of_half_of_a_stage_throttles_nobody():
@@ -39,12 +39,19 @@ def count_throttled_steps(failed_step_count):
     table = DeliveryTable()
     for _ in range(failed_step_count):
         run_step(table, lambda node_id, _: node_id == 0)
-    return next(count for count in range(999) if run_step(table, lambda *_: False, NODE_IDS[1:])[0] > 0.1)
+    return next(count for count in range(999) if run_step(table, lambda *_: False, NODE_IDS[1:])[0] > 1 / 35)
 
 
 def test_throttling_ends_without_traffic_and_lasts_longer_after_each_further_step_with_failures():
     counts = list(map(count_throttled_steps, (1, 2, 3, 4)))
     assert counts[0] <= 4 and all(later >= 2 * earlier for earlier, later in itertools.pairwise(counts))
+
+
+def test_only_returned_microbatches_restore_a_full_weight():
+    table = DeliveryTable()
+    run_step(table, lambda node_id, _: node_id == 0)
+    assert max(run_step(table, lambda *_: False, NODE_IDS[1:])[0] for _ in range(100)) < 1 / 8
+    assert [run_step(table, lambda *_: False)[0] for _ in range(3)][-1] > 0.8
 
 
 def test_fast_node_with_many_partners_and_rare_failures_keeps_its_weight():

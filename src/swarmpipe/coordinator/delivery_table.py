@@ -7,7 +7,9 @@ from dataclasses import dataclass, field
 WEIGHT_BASE = 8.0  # Each further partner account whose microbatches all fail divides the weight by this.
 PRIOR_COUNT = 0.5  # of returned microbatches on each edge, so that a failure rate decays with its counts
 TYPICAL_DEGREE = 6  # The failure rates of more delivering partners are scaled to this many.
+PROBING_PENALTY = 1.7  # Time alone lowers a penalty to this, a weight of 1/34. The rest takes returned microbatches.
 MAX_BACKOFF_LEVEL = 6
+RETENTION_STEPS = 256  # without an outcome
 MAX_THROTTLED_SHARE = 1 / 3  # of a stage. Failures of more replicas indicate an outage.
 MIN_COUNT = 0.02
 MIN_WEIGHT = 1e-4
@@ -25,9 +27,13 @@ class DeliveryRecord:
     backoff_level: int = 0  # The failure counts halve in 2 ** (backoff_level - 1) steps.
     has_failed: bool = False  # in the current step, like has_returned
     has_returned: bool = False
+    idle_step_count: int = 0
 
     def compute_penalty(self, pending_accounts: Collection[Hashable] = ()) -> float:
-        """Return the sum of the partners' failure rates without the highest, which that partner can have caused."""
+        """Return the sum of the partners' failure rates, without those that the partners can have caused.
+
+        That is the highest, or one for every two partners whose microbatches have all returned.
+        """
         failure_counts = {account: edge.failed for account, edge in self.edges.items() if edge.failed}
         for account in pending_accounts:
             failure_counts[account] = failure_counts.get(account, 0.0) + 1
@@ -38,7 +44,24 @@ class DeliveryRecord:
             for account, count in failure_counts.items()
         ]
         degree = sum(edge.returned >= 1 for edge in self.edges.values())
-        return (sum(rates) - max(rates)) / max(1.0, degree / TYPICAL_DEGREE)
+        served_count = sum(min(1.0, edge.returned) for key, edge in self.edges.items() if key not in failure_counts)
+        return max(0.0, sum(rates) - max(*rates, served_count / 2)) / max(1.0, degree / TYPICAL_DEGREE)
+
+    def close_step(self) -> None:
+        """A throttled replica is probed after a time that doubles with each step in which a microbatch fails."""
+        penalty = self.compute_penalty()
+        if self.has_failed and penalty >= 1:
+            self.backoff_level = min(self.backoff_level + 1, MAX_BACKOFF_LEVEL)
+        elif self.has_returned:
+            self.backoff_level = max(self.backoff_level - 1, 0)
+        is_recovering = self.has_returned or penalty > PROBING_PENALTY
+        retention = 0.5 ** (is_recovering / 2 ** max(0, self.backoff_level - 1))
+        for account, edge in list(self.edges.items()):
+            edge.failed, edge.returned = retention * edge.failed * (edge.failed > MIN_COUNT), edge.returned / 2
+            if edge.failed + edge.returned < MIN_COUNT:
+                del self.edges[account]
+        self.idle_step_count = 0 if self.has_failed or self.has_returned else self.idle_step_count + 1
+        self.has_failed = self.has_returned = False
 
 
 class DeliveryTable:
@@ -57,19 +80,9 @@ class DeliveryTable:
             record.has_returned = True
 
     def close_step(self) -> None:
-        """A throttled replica gets a microbatch again after a time that doubles with each step in which one fails."""
         for node_id, record in list(self._records.items()):
-            if record.has_failed and record.compute_penalty() >= 1:
-                record.backoff_level = min(record.backoff_level + 1, MAX_BACKOFF_LEVEL)
-            elif record.has_returned:
-                record.backoff_level = max(record.backoff_level - 1, 0)
-            record.has_failed = record.has_returned = False
-            retention = 0.5 ** (0.5 ** max(0, record.backoff_level - 1))
-            for account, edge in list(record.edges.items()):
-                edge.failed, edge.returned = retention * edge.failed * (edge.failed > MIN_COUNT), edge.returned / 2
-                if edge.failed + edge.returned < MIN_COUNT:
-                    del record.edges[account]
-            if not record.edges:
+            record.close_step()
+            if not record.edges or record.idle_step_count > RETENTION_STEPS:
                 del self._records[node_id]
 
     def compute_weights(self, node_ids: Collection[int], pending: Iterable[tuple[int, Hashable]]) -> dict[int, float]:

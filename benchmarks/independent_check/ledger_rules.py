@@ -102,5 +102,15 @@ class LedgerRules:
             if self.observations.is_honest(node_id):
                 self.require(not row["void"], "rule 1: honest credit is void", row)
                 self.counts["honest nodes with held credit"] += bool(row["held"])
-                self.counts["refused hops of honest nodes"] += row["refused"]
+                self.counts["refusals of honest hops, which may be repeated and paid"] += row["refused"]
         self.require(not earned, "rule 1: a node with saved hops has no balance", *earned)
+
+    def count_unpaid_hops(self):
+        """Count the traced batches that an honest node computed, except those that the last step left in flight."""
+        max_lease_step = self.log.step - self.log.max_staleness - 1
+        for (batch_id, node_id), rows in self.observations.hops.items():
+            row = next((row for row in rows if row.backward_step is not None), None)
+            if row and rows[-1].lease_step <= max_lease_step and self.observations.is_honest(node_id):
+                update = self.log.hops[batch_id][row.stage] if batch_id in self.log.hops else None
+                is_paid = update and update.node_id == node_id and update.price is not None
+                self.counts["traced honest hops: " + ("paid" if is_paid else "computed, and never paid")] += 1

@@ -81,6 +81,7 @@ class RunCheck:
         self.ledger, balances = LedgerRules(observations, findings, log), list(self.balances)
         self.ledger.check_hops(iter(self.hop_rows))
         self.ledger.check_balances(balances)
+        self.ledger.count_unpaid_hops()
         ClientRules(observations, findings, log).check_commands(balances)
         findings.counts["nodes without a summary"] = sum(not observations.get_plan(key) for key in observations.names)
         return findings

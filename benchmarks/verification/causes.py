@@ -21,7 +21,7 @@ import msgspec
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
-from swarmpipe.runlog.penalties import PenaltyTable
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.history import iterate_records
@@ -103,7 +103,7 @@ def main() -> None:
     with (
         tempfile.TemporaryDirectory() as name,
         mock.patch.object(AuditScheduler, "tick", count_pauses),
-        mock.patch.object(PenaltyTable, "suspend_account"),  # as if each new key had a new account
+        mock.patch.object(RunState, "get_suspension_end", return_value=0),  # as if each new key had a new account
     ):
         directory = Path(name)
         prepare_stdlib_corpus(directory / "dataset")

@@ -1,16 +1,20 @@
-"""Damage that cheaters can still cause through suspicions."""
+"""Damage that cheaters can still cause by delaying their checks."""
 
 import pytest
 
-from swarmpipe.testbed.simulation.search import create_pool, try_simulation
-from swarmpipe.testbed.simulation.settings import sample_settings
+from tests.verification.audit_harness import SUBJECT_ID, Harness
+
+MAX_STEP_COUNT = 8
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a forger that withholds its evidence enters 11 steps")
-def test_forger_that_avoids_its_checks_enters_few_steps():
-    with create_pool(1) as pool:
-        outcome = pool.apply(try_simulation, [sample_settings(20350)])
-    if isinstance(outcome, str) and "saved a forged" not in outcome:
-        pytest.fail(outcome)
-    assert not isinstance(outcome, str)
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an honest thin uplink needs the same extensions")
+def test_subject_that_uploads_its_evidence_slowly_is_paused_within_few_steps():
+    harness = Harness(audit_rate=1.0)
+    harness.submit()
+    assignment, end_s = harness.pop_task(), harness.stage.now + MAX_STEP_COUNT * harness.stage.state.step_interval_s
+    while True:
+        harness.advance(assignment[1].timeout_s)
+        harness.report("unanswered", assignment, has_progress=True)
+        if harness.stage.now >= end_s:
+            break
+    assert SUBJECT_ID in harness.audits.excluded_ids

@@ -4,11 +4,13 @@ from unittest import mock
 
 import pytest
 
+from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.replication.retention import is_step_retained
-from swarmpipe.runlog.entries import FinishRequested, InviteRevoked, PauseChanged
+from swarmpipe.runlog.entries import AuditOutcomes, FinishRequested, InviteRevoked, PauseChanged, Penalty
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.checker.check import check_run
 from swarmpipe.testbed.node.injection import drop_unsynced_writes
+from swarmpipe.volunteer.progress import describe_activity
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_audit_route_cases import wait_for_results
@@ -96,6 +98,7 @@ def test_worker_gets_no_work_while_its_check_is_held_and_works_again_after_its_a
         credit = case.get_credit(machine)
         case.wait_for_steps(16)
         assert machine.event_counts["forward"] == hop_count
+        assert "working" not in describe_activity(machine.worker.get_progress())
         assert case.get_credit(machine).pending == credit.pending == credit.held
         end_fault()
         wait_for_results(case, machine)
@@ -141,3 +144,14 @@ def test_finish_after_an_outage_of_the_lab_checks_the_latest_update_of_each_conn
         case.wait_until(lambda: not list_unpaid_ids(case), lambda: "the end of the run", 40.0)
         verdicts = [item for item in case.list_events("audit_verdict") if item["task"] == "UpdateTask"]
     assert {item["subject_id"] for item in verdicts if item["outcome"] == "passed"} == set(case.state.nodes)
+
+
+def test_worker_reports_its_penalty_until_that_ends(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        case.wait_for_steps(2)
+        machine = case.world.workers[0]
+        penalty = Penalty(case.get_node(machine).node_id, "sending", ("wire",), 0, case.state.step + 4, 1 << 30)
+        with mock.patch.object(AuditScheduler, "get_outcomes", return_value=AuditOutcomes(penalties=[penalty])):
+            case.wait_for_steps(1)
+        for condition in ("penalized", "working"):
+            case.wait_until(lambda value=condition: machine.worker.get_progress().condition == value, condition.__str__)

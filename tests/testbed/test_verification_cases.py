@@ -2,7 +2,6 @@
 
 import pytest
 
-from swarmpipe.coordinator.audit.check_table import MAX_BACKLOG_COUNT
 from swarmpipe.runlog.entries import AuditsRecorded, CheckOpened
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.cheaters.withholding import PatternContribution
@@ -70,7 +69,7 @@ def test_copies_of_an_update_do_not_delay_the_flag_of_a_later_forgery(tmp_path):
         )
         case.wait_for_steps(8)
         assert any(event["value"] for event in case.list_events("cheated"))
-        assert cheater_id in case.state.flags and max(open_counts) <= MAX_BACKLOG_COUNT
+        assert cheater_id in case.state.flags and max(open_counts) <= 12
 
 
 def test_copies_of_saved_updates_are_not_checked_and_do_not_delay_the_end_of_the_run(tmp_path):

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.coordinator.audit.check_table import MAX_BACKLOG_COUNT, REFEREE_SLOT_COUNT, ROUTE_COUNT, CheckTable
+from swarmpipe.coordinator.audit.check_table import MAX_BACKLOG_STEPS, REFEREE_SLOT_COUNT, ROUTE_COUNT, CheckTable
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.protocol.audit_messages import (
@@ -28,6 +28,8 @@ from swarmpipe.runlog.entries import Flag, NodesFlagged, NodesMoved, RunFinished
 from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runtime.errors import ProtocolError
 from tests.verification.audit_harness import SUBJECT_ID, Harness
+
+MAX_BACKLOG_COUNT = MAX_BACKLOG_STEPS * Harness().stage.config.optimizer.local_steps
 
 
 @pytest.fixture

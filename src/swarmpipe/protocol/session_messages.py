@@ -86,6 +86,8 @@ class StageView(Message, frozen=True):
     first_aggregators: list[Contact] = []  # until the run's first round with contributions
     settings_count: int = 0  # of applied changes; when it rises, the receiver registers again to get the configuration
     save_receipt: SaveReceipt | None = None  # of the latest saved step
+    has_penalty: bool = False  # The receiver gets no work until that ends, or
+    awaits_checks: bool = False  # until its disputed, held or many open checks have passed.
 
 
 class Welcome(Message, frozen=True):

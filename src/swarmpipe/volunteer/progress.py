@@ -31,6 +31,8 @@ def describe_activity(progress: "WorkerProgress") -> str:
         "waiting": "waiting for enough workers to start the run",
         "downloading": f"downloading the stage's weights, {progress.download_fraction:.0%}",
         "working": "working",
+        "penalized": "no work for some steps, after failures of this machine or its account; its credit stands",
+        "awaiting_checks": "no work until its open audits have passed",
         "paused": "paused",
         "draining": "draining: saving its work and answering its audits",
         "awaiting_resumption": PAUSED_DRAIN_TEXT,

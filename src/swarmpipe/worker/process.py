@@ -64,7 +64,8 @@ REPLY_PRIORITIES: dict[type, Priority | Callable[[Any], Priority]] = {
 
 @dataclass(frozen=True, kw_only=True)
 class WorkerProgress:
-    # "connecting", "waiting" (for step 0), "downloading", "working", "paused", "draining" or "awaiting_resumption"
+    # "connecting", "waiting" (for step 0), "downloading", "working", "penalized", "awaiting_checks", "paused",
+    # "draining" or "awaiting_resumption"
     condition: str
     detail: str = ""  # the latest error, while it persists
     node_id: int = 0
@@ -159,8 +160,10 @@ class Worker:
             condition, detail = "connecting", "peers cannot reach this machine until a relay answers"
         elif replica.base_step < 0:
             condition = "waiting" if replica.context.saved_step < 0 else "downloading"
+        elif self._is_paused or (view := replica.context.view).is_paused:
+            condition = "paused"
         else:
-            condition = "paused" if self._is_paused or replica.context.view.is_paused else "working"
+            condition = "penalized" if view.has_penalty else "awaiting_checks" if view.awaits_checks else "working"
         return WorkerProgress(
             condition=condition,
             detail=detail,

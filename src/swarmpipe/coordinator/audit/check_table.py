@@ -38,7 +38,7 @@ RETRY_DELAY_S = 1.0  # from the start of a referee's attempt to the next; it dou
 MAX_RETRY_DOUBLINGS = 6
 MAX_TIMEOUT_DOUBLINGS = 2
 REFEREE_SLOT_COUNT = 6  # A stage's further checks wait here, which costs the referees nothing.
-MAX_BACKLOG_COUNT = 12  # A node with more open checks of passes gets no work, so it cannot outrun its verifiers.
+MAX_BACKLOG_STEPS = 6  # A node with more open checks of passes than it submits updates in so many steps gets no work.
 UNSERVED_OUTCOMES = ("unanswered", "withheld", "missing_step")
 NO_REPORT = Verdict("deferred", "no report")
 
@@ -167,7 +167,8 @@ class CheckTable:
         # While the referee defers a subject's checks, their number is the lab's fault.
         states = ("with_peer",) if any(check.is_deferred for check in checks) else ("with_peer", "with_referee")
         backlog_count = sum(check.hop_count > 0 and check.state in states for check in checks)
-        is_excluded = node_id in barred_ids or backlog_count > MAX_BACKLOG_COUNT
+        max_count = MAX_BACKLOG_STEPS * self._stage.config.optimizer.local_steps
+        is_excluded = node_id in barred_ids or backlog_count > max_count
         (self.excluded_ids.add if is_excluded else self.excluded_ids.discard)(node_id)
 
     def apply_event(self, check: Check, event: Event, verifier_id: int = 0, verdict: Verdict = NO_REPORT) -> None:

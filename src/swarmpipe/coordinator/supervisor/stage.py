@@ -540,6 +540,8 @@ class Supervisor:
             replica_count=len(stage.members),
             first_aggregators=[member.contact for member in self._custody.first_aggregators],
             round_trip_s=status.traffic.round_trip_s if status else 0.0,
+            has_penalty=not stage.offenses.is_allowed(node_id, "wire"),
+            awaits_checks=node_id in self.audits.excluded_ids,
         )
 
     def _create_status(self) -> StageStatus:

@@ -8,47 +8,30 @@ time from the last stage's record until every supervisor can tell its workers of
 
 import argparse
 import asyncio
-import gc
-import multiprocessing
+import functools
 import os
 import random
-import signal
 import statistics
-import tempfile
 import time
 from collections import defaultdict
-from pathlib import Path
-from unittest import mock
 
+from benchmarks.lab_cost.lab import FORK, STAGE_COUNT, Usage, create_lab, fork_processes, print_usage, run_lab_process
 from benchmarks.lab_cost.replay import NODE_COUNT, TILE_COUNT, WORKER_COUNT
 from benchmarks.synthetic_log import HOPS_PER_UPDATE, UPDATES_PER_STEP, SyntheticLog
-from swarmpipe.config.defaults import create_config
-from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
-from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.coordinator.supervisor import service
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
-from swarmpipe.coordinator.supervisor_host import SupervisorHost
-from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, Contact
 from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.lab_directories import create_lab_directories
 from swarmpipe.runlog.messages import ReplicaStatus, StagePrepared, StageStatus
-from swarmpipe.runtime.event_loop import run_event_loop
-from swarmpipe.testbed.etcd.cluster import EtcdCluster
-from swarmpipe.testbed.launch.preparation import add_supervisor_host, find_free_ports
 
-STAGE_COUNT = 24
-COORDINATOR_COUNT = 5
-STEP_INTERVAL_S = 15
 STAGE_DELAY_S = 0.1  # between the records of consecutive stages
 STATUS_INTERVAL_S = 2.0  # of a stage with churn
 CHECK_RATE = 3.0  # opened a second in each stage: those of 5% of its updates
 CHECK_BYTES = 1500
 BATCH_COUNT = WORKER_COUNT // STAGE_COUNT * UPDATES_PER_STEP * HOPS_PER_UPDATE
 ADMISSION_COUNT = 5000  # in one entry
-TIMER_INTERVAL_S = 0.02
-RESULTS = multiprocessing.get_context("fork").Queue()
+RESULTS = FORK.Queue()
 
 
 class SyntheticSupervisor:
@@ -121,55 +104,15 @@ async def append_workload(coordinator, host_count):
             )
 
 
-async def run_process(settings, host_count):
-    if settings.etcd_endpoints:
-        process = Coordinator(settings)
-        process.on_start.append(lambda coordinator: append_workload(coordinator, host_count))
-    else:
-        process = SupervisorHost(settings)
-    task = asyncio.create_task(process.run())
-    while not task.done():
-        max_delay_s = 0.0
-        for _ in range(10):
-            due_time = time.monotonic() + TIMER_INTERVAL_S
-            await asyncio.sleep(TIMER_INTERVAL_S)
-            max_delay_s = max(max_delay_s, time.monotonic() - due_time)
-        role, entry_count = "supervisor host", 0
-        if settings.etcd_endpoints and hasattr(process, "state"):
-            role, entry_count = "leader" if process.is_leader else "follower", process.state.entry_count
-        RESULTS.put(("usage", os.getpid(), (role, time.monotonic(), time.process_time(), entry_count, max_delay_s)))
-    task.result()
-
-
-def start_process(settings, host_count):
-    def run():
-        gc.freeze()
-        service.Supervisor, ReplicatedLog.find_missing_witness = SyntheticSupervisor, mock.Mock(return_value="")
-        run_event_loop(run_process(settings, host_count))
-
-    (process := multiprocessing.get_context("fork").Process(target=run, daemon=True)).start()
-    return process
-
-
 def print_results(step_count):
     """Steps 0 and 1 are omitted."""
-    times, usages = defaultdict(list), defaultdict(list)
+    times, usages = defaultdict(list), []
     while not times["prepared", step_count + 2]:
-        kind, key, value = RESULTS.get(timeout=60)
-        if kind != "usage":
-            times[kind, key].append(value)
+        if not isinstance(result := RESULTS.get(timeout=60), Usage):
+            times[result[:2]].append(result[2])
         elif times["prepared", 2]:
-            usages[key].append(value)
-    roles = defaultdict(list)
-    for samples in usages.values():
-        (_, *first, _), (role, *last, _) = samples[0], samples[-1]
-        elapsed_s, cpu_s, entry_count = (end - start for start, end in zip(first, last, strict=True))
-        roles[role].append((cpu_s / elapsed_s, max(sample[-1] for sample in samples)))
-        if role == "leader":
-            print(f"entries: {entry_count / elapsed_s:.1f} a second")
-    for role, values in sorted(roles.items()):
-        core_share, max_delay_s = map(max, zip(*values, strict=True))
-        print(f"{role}: at most {core_share:.3f} cores; longest delay of the event loop {max_delay_s:.2f} s")
+            usages.append(result)
+    print_usage(usages)
     delays = [max(times["told", step]) - max(times["prepared", step]) for step in range(2, step_count + 2)]
     print(f"commit: {statistics.median(delays):.2f} s (median of {', '.join(f'{delay:.2f}' for delay in delays)})")
 
@@ -179,30 +122,13 @@ def main():
     parser.add_argument("--step-count", type=int, default=4)
     parser.add_argument("--host-count", type=int, default=20)
     arguments = parser.parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    values = {"stage_count": STAGE_COUNT, "step_interval_s": STEP_INTERVAL_S, "heartbeat_timeout_s": 15}
-    config = create_config({"model": "tiny", **values})
-    with tempfile.TemporaryDirectory() as name, EtcdCluster(Path(name) / "etcd", COORDINATOR_COUNT) as etcd:
-        prepare_stdlib_corpus(dataset := Path(name) / "dataset")
-        addresses = [("127.0.0.1", port) for port in find_free_ports(COORDINATOR_COUNT + arguments.host_count + 1)]
-        lab, referees = Path(name) / "lab", [addresses.pop()]
-        create_lab_directories(lab, config, str(dataset), addresses[:COORDINATOR_COUNT], referees)
-        etcd.start_members()
-        etcd.wait_until_ready()
-        settings = [
-            CoordinatorSettings(directory=lab / f"coordinator-{i}", listen_host="127.0.0.1", etcd_endpoints=[url])
-            for i, url in enumerate(etcd.client_urls)
-        ]
-        for index, address in enumerate(addresses[COORDINATOR_COUNT:]):
-            add_supervisor_host(lab / "coordinator-0", index, address, lab / f"host-{index}", is_new_lab=True)
-            settings.append(CoordinatorSettings(directory=lab / f"host-{index}", listen_host="127.0.0.1"))
-        processes = [start_process(item, arguments.host_count) for item in settings]
-        try:
-            print_results(arguments.step_count)
-        finally:
-            for process in processes:
-                process.kill()
-                process.join()
+    service.Supervisor = SyntheticSupervisor
+    workload = functools.partial(append_workload, host_count=arguments.host_count)
+    with (
+        create_lab(arguments.host_count) as settings,
+        fork_processes(lambda item: run_lab_process(item, RESULTS, workload), settings),
+    ):
+        print_results(arguments.step_count)
 
 
 if __name__ == "__main__":

@@ -130,6 +130,7 @@ class Ledger(msgspec.Struct):
     payouts: PayoutBook = msgspec.field(default_factory=PayoutBook)
     holding_ids: dict[int, None] = {}  # nodes within their holding period, by increasing last_work_step
     audited_ids: set[int] = set()  # nodes with an open check
+    task_parts: dict[bytes, bytes] = {}  # By CheckOpened.part_id. A step drops those that no open check has.
     changed_ids: set[int] = set()  # since the latest release
     # By node id, the first saved step with a tile of the node, or with an update that used one of its passes.
     first_dependent_steps: Table[int, int] = msgspec.field(default_factory=Table)
@@ -175,6 +176,9 @@ class Ledger(msgspec.Struct):
     def apply_step(self, step: int, records: Sequence[StageRecord]) -> None:
         for record in records:
             self.apply_checks(step, record.stage_index, record.audits.checks)
+        if self.task_parts:
+            part_ids = {check.opened.part_id for check in self.iterate_open_checks()}
+            self.task_parts = {key: part for key, part in self.task_parts.items() if key in part_ids}
         dependency_ids = set[int]().union(*(unpack_ids(record.dependencies) for record in records))
         for node_id in sorted(key for key in dependency_ids if key not in self.first_dependent_steps):
             self.first_dependent_steps[node_id] = step
@@ -186,6 +190,8 @@ class Ledger(msgspec.Struct):
 
     def apply_checks(self, step: int, stage_index: int, events: Iterable[CheckEvent]) -> None:
         for event in events:
+            if isinstance(event, CheckOpened) and event.part:
+                self.task_parts[event.part_id], event = event.part, msgspec.structs.replace(event, part=b"")
             balance = self._open_balance(event.node_id)
             check = balance.open_checks.get(event.check_id)
             match event:
@@ -264,6 +270,15 @@ class Ledger(msgspec.Struct):
         return Credit(
             totals.final, totals.pending, totals.total_void, refused_hops, len(balance.open_checks), totals.held
         )
+
+    def omit_known_parts(self, events: Iterable[CheckEvent]) -> Iterator[CheckEvent]:
+        """The result is valid until the next step, and in its records."""
+        part_ids = {b"", *self.task_parts}
+        for event in events:
+            if isinstance(event, CheckOpened):
+                event = msgspec.structs.replace(event, part=b"") if event.part and event.part_id in part_ids else event
+                part_ids.add(event.part_id)
+            yield event
 
     def iterate_open_checks(self) -> Iterator[OpenCheck]:
         for node_id in sorted(self.audited_ids):

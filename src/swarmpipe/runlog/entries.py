@@ -86,6 +86,8 @@ class CheckOpened(Record, frozen=True, tag=0):
     step: int  # The latest saved step when the statement was admitted.
     sequence: int  # The update that the statement commits to, or -1 for another statement.
     task: bytes  # What a new supervisor needs to assign the check; the ledger does not read it.
+    part_id: bytes = b""  # The hash of a further part of the task, which other checks share.
+    part: bytes = b""  # It is omitted if an earlier event or Ledger.task_parts has it.
 
 
 class CheckProgress(Record, frozen=True, tag=1):

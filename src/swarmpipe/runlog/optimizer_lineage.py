@@ -28,9 +28,10 @@ class OptimizerLineage(msgspec.Struct):
         """Return why the next step may not have these tiles, or "". They may name only the latest step's states."""
         for index, (tile, previous) in enumerate(zip(tiles, self.list_tiles(len(tiles)), strict=False)):
             inherited_root = tile.parent_state_root if tile.aggregator_id else tile.state_root
-            inherited_roots = {inherited_root, tile.pending_root, tile.backup_root, tile.second_backup_root}
-            if not inherited_roots <= {b"", *previous.list_roots()}:
-                return f"tile {index} uses an optimizer state that is discarded or unknown"
+            roots = b"", previous.state_root, previous.backup_root, previous.second_backup_root, previous.pending_root
+            for root in (inherited_root, tile.pending_root, tile.backup_root, tile.second_backup_root):
+                if root not in roots:
+                    return f"tile {index} uses an optimizer state that is discarded or unknown"
         return ""
 
     def apply_flag(self, node_id: int) -> None:
@@ -44,8 +45,8 @@ class OptimizerLineage(msgspec.Struct):
             self.rollback_count += tile.parent_state_root not in (b"", previous.state_root)
         self.tiles = record.tiles
         self.participant_ids.update(work.node_id for work in record.work if work.updates)
-        self.participant_ids.update(tile.aggregator_id for tile in record.tiles)
-        self.participant_ids.update(tile.backup_holder_id for tile in record.tiles)
+        self.participant_ids.update([tile.aggregator_id for tile in record.tiles])
+        self.participant_ids.update([tile.backup_holder_id for tile in record.tiles])
         if not any(tile.state_root for tile in record.tiles):
             self._discard_states()
 

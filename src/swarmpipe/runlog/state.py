@@ -364,13 +364,10 @@ class RunState(msgspec.Struct):
             return fault
         if (host_count := self.count_hosts(record.holders)) < MIN_HOLDER_COUNT:
             return f"copies are proven on {host_count} hosts; {MIN_HOLDER_COUNT} are required"
-        planned_ids: set[int] = set()
-        for work in record.work:
-            for update in work.updates:
-                if reason := self.find_refusal(record.stage_index, update.version, update.batch_ids, planned_ids):
-                    return f"update {update.sequence} of node {work.node_id} is refused: {reason}"
-                planned_ids.update(update.batch_ids)
-        return ""
+        updates, index = [update for work in record.work for update in work.updates], record.stage_index
+        reasons = [self.find_refusal(index, version, [], set()) for version in {item.version for item in updates}]
+        reasons.append(self.batches.find_conflict(index, [key for item in updates for key in item.batch_ids], set()))
+        return next((f"an update of the record is refused: {reason}" for reason in reasons if reason), "")
 
     def add_data_phase(
         self, first_batch_id: int, datasets: list[DatasetRecord], omitted_indices: Sequence[int] = ()

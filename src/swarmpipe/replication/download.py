@@ -241,7 +241,8 @@ async def download_update(
     # Behind snapshots and audits, an update can take longer than a step, and this node would never catch up.
     download = Download(endpoint, sources, root, sizes, is_bulk=False)
     await download.fetch_digests()
-    found = (find_tile(get_digest(download.digests, index)) for index in range(len(sizes)))
+    digests = (get_digest(download.digests, index) for index in range(len(sizes)))
+    found = (b"" if digest == get_digest(empty.digests, 0) else find_tile(digest) for digest in digests)
     chunks = {index: chunk for index, chunk in enumerate(found) if chunk is not None}
 
     async def store_chunk(index: int, chunk: bytes) -> None:

@@ -15,6 +15,8 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+import psutil
+
 from benchmarks.synthetic_log import SyntheticLog
 from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.process import YOUNG_COLLECTION_THRESHOLD
@@ -60,6 +62,7 @@ def measure_steps(archive, step_count, profile):
         if replay.is_snapshot_due:
             measure("write a snapshot (thread)", measure("encode a snapshot", replay._prepare_snapshot))
             replay._confirm_snapshot()
+            print(f"step {step}: {psutil.Process().memory_info().rss / 1e6:.0f} MB resident", flush=True)
     for name, values in times.items():
         if values:
             print(f"{name}: {1000 * statistics.median(values):.0f} ms, in {len(values)} of {MEASURED_STEP_COUNT} steps")

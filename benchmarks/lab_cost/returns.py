@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import os
 import queue
+import random
 import time
 
 from nacl.signing import SigningKey
@@ -23,9 +24,10 @@ from swarmpipe.transport.certificates import Credentials
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.worker.session import Session
 
-CLIENT_PROCESS_COUNT = 4
+CLIENT_PROCESS_COUNT = 20  # With more than a few hundred sessions each, these would be the bottleneck.
 ADMISSION_COUNT = 2500  # in one entry
-TIMEOUT_S = 120
+START_S = 10  # for the first registrations
+TIMEOUT_S = 60
 
 
 async def run_sessions(lab, seeds, welcomes):
@@ -37,6 +39,7 @@ async def run_sessions(lab, seeds, welcomes):
         endpoint = Endpoint(Credentials.save(directory, seed, certificate, authority.certificate_pem))
         for message_type in (FlowControl, StageView, Wiring):
             endpoint.register(message_type, lambda *_: None, COORDINATORS)
+        await asyncio.sleep(random.uniform(0, START_S))
         contact = Contact(node_id, "127.0.0.1", 1)  # Nothing dials it.
         await Session(endpoint, lab.description.coordinators, 1).run(
             lambda: asyncio.sleep(0, contact),

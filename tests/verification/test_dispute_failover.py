@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from swarmpipe.coordinator.supervisor.outcome_recorder import OutcomeRecorder
 from swarmpipe.protocol.audit_messages import AccusationRepeated, Attestation
 from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.encoding import encode, pack_ids
+from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import Flag, FlagOverturned, NodesFlagged
 from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.verification.audit_harness import SUBJECT_ID, Harness
-from tests.verification.test_checks import open_tile_check, open_update_check, start_tile_replay
+from tests.verification.test_checks import open_tile_check, open_update_check, start_round, start_tile_replay
 
 
 @pytest.fixture
@@ -102,3 +104,24 @@ def test_accuser_cannot_invent_a_task_or_repeat_an_old_one(harness, fault):
     harness.sent.clear()
     harness.audits.handle(auditor_id, accusation)
     assert not harness.sent
+
+
+def test_tile_checks_of_one_round_log_its_updates_once_and_have_them_after_a_failover(harness):
+    contributors = {SUBJECT_ID: [(bytes(range(32)), 1)]}
+    replays, encoded_entries = start_round(harness, contributors), []
+    for node_ids in ([102, 103], [104]):
+        for node_id in node_ids:
+            tile = AggregateStatement(b"round", 1, 0, pack_ids([SUBJECT_ID]), b"inputs", b"", b"state", b"payload")
+            replays.open_tile_check(harness.signers[node_id].sign(tile))
+        encoded_entries.append(encode(harness.audits.get_outcomes()))
+        harness.record_outcomes()
+    assert [data.count(bytes(range(32))) for data in encoded_entries] == [1, 0]
+    harness.save_step()
+    harness.sent.clear()
+    harness.start_scheduler()
+    harness.advance(1.0)
+    assert harness.count_tasks() == 3
+    assert [harness.report("passed")[1].admitted for _ in range(3)] == [contributors] * 3
+    harness.report_all("passed")
+    harness.save_step()
+    assert not harness.stage.state.ledger.task_parts

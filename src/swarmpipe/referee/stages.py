@@ -98,6 +98,10 @@ class StageCopy:
     def is_in_use(self) -> bool:
         return self._state.step <= self._use_step + self._interval
 
+    @property
+    def _history(self) -> list[StepSummary]:
+        return list(self._state.stages[self.layout.stage_index].history)
+
     def get_layout(self, config: RunConfig) -> StageLayout:
         """Return the same object for the same settings, since executors are cached by it."""
         if config not in self._layouts:
@@ -113,7 +117,7 @@ class StageCopy:
 
     async def catch_up(self) -> None:
         """Reach the saved step. Only one task may call this, verify_files and clear."""
-        history = list(self._state.stages[self.layout.stage_index].history)
+        history = self._history
         later = [summary for summary in history if summary.step > self.step]
         try:
             if self.step < 0 or later[0].step != self.step + 1 or not all(item.update_root for item in later):
@@ -145,7 +149,7 @@ class StageCopy:
         """Put the latest snapshot step up to step in the store, unless that has it or a later one."""
         async with self._snapshot_lock:
             if self.lacks_base(step):
-                history = await find_history(self._store, self._archive, self.layout, step)
+                history = await find_history(self._store, self._archive, self.layout, step, self._history)
                 base = [history[0], *(item for item in history if item.step % self._interval == 0)][-1]
                 if base is not history[0]:
                     snapshot = await asyncio.to_thread(self.checkpoints.get_snapshot, base)
@@ -155,7 +159,7 @@ class StageCopy:
 
     async def load_step(self, step: int) -> SavedWeights:
         async with self._load_lock:
-            return await load_step(self._store, self._archive, self.checkpoints, step)
+            return await load_step(self._store, self._archive, self.checkpoints, step, self._history)
 
     async def open_step(self, step: int) -> TileReader:
         """Return a reader of a saved step, which occupies no memory. Raises MissingWeightsError."""
@@ -191,13 +195,13 @@ class StageCopy:
     async def read_history(self, step: int) -> list[StepSummary]:
         """Return the logged steps from the latest snapshot step up to step, or none unless step is logged."""
         arguments = self._archive, self.layout.stage_index, range(max(0, step - step % self._interval), step + 1)
-        history = await self._archive.run_in_thread(read_summaries, *arguments)
+        history = await self._archive.run_in_thread(read_summaries, *arguments, self._history)
         return [item for index, item in enumerate(history, 1 - len(history)) if item.step == step + index]
 
     async def _load_base(self, step: int) -> list[StepSummary]:
         """Load the base of step, and return the steps after it."""
         self.step = -1
-        base, *later = await find_history(self._store, self._archive, self.layout, step)
+        base, *later = await find_history(self._store, self._archive, self.layout, step, self._history)
         snapshot = await fetch_snapshot(self._store, self.checkpoints, base)
         self.saved = SavedWeights(self.layout)
         self.saved.load_snapshot(base.step, snapshot.chunks, snapshot.digests)

@@ -109,13 +109,15 @@ async def list_stored_steps(store: Store, archive: Archive, stage_index: int, la
     return steps
 
 
-async def find_history(store: Store, archive: Archive, layout: StageLayout, step: int) -> list[StepSummary]:
+async def find_history(
+    store: Store, archive: Archive, layout: StageLayout, step: int, recent: Sequence[StepSummary] = ()
+) -> list[StepSummary]:
     """Return the steps from the base of step up to step. Raises MissingStepError."""
     stage_index, interval = layout.stage_index, layout.config.membership.snapshot_steps
     history: list[StepSummary] = []
     while (stop := step + 1 - len(history)) > 0:
         steps = range((stop - 1) // interval * interval, stop)
-        for summary in reversed(await archive.run_in_thread(read_summaries, archive, stage_index, steps)):
+        for summary in reversed(await archive.run_in_thread(read_summaries, archive, stage_index, steps, recent)):
             if summary.step != step - len(history):
                 break
             history.append(summary)
@@ -163,12 +165,14 @@ async def fetch_snapshot(store: Store, cache: Checkpoints, summary: StepSummary)
     return snapshot
 
 
-async def load_step(store: Store, archive: Archive, cache: Checkpoints, step: int) -> SavedWeights:
+async def load_step(
+    store: Store, archive: Archive, cache: Checkpoints, step: int, recent: Sequence[StepSummary] = ()
+) -> SavedWeights:
     """Return one stage of a saved step, checked against the log. It reads from files in cache.
 
     Raises MissingStepError, UnavailableError, or OSError for the cache.
     """
-    base, *later = await find_history(store, archive, cache.layout, step)
+    base, *later = await find_history(store, archive, cache.layout, step, recent)
     saved, snapshot = SavedWeights(cache.layout), await fetch_snapshot(store, cache, base)
     saved.load_snapshot(base.step, snapshot.chunks, snapshot.digests)
     for summary in later:

@@ -74,7 +74,12 @@ def create_rollback(archive: Archive, step: int) -> RollbackRequested:
     raise UserError(f"the log has no step {step}")
 
 
-def read_summaries(archive: Archive, stage_index: int, steps: range) -> list[StepSummary]:
+def read_summaries(
+    archive: Archive, stage_index: int, steps: range, recent: Sequence[StepSummary] = ()
+) -> list[StepSummary]:
+    """recent is a StageState.history. It spares the search through the entries between the steps."""
+    if recent and recent[0].step <= steps.start and steps.stop <= recent[-1].step + 1:
+        return [summary for summary in recent if summary.step in steps]
     summaries, learning_rate = [], 0.0
     for entry in read_saves(archive, range(steps.start - 1, steps.stop)):
         if entry.step in steps:

@@ -1,7 +1,7 @@
 """The exact checks. Each is in the log from before its first attempt to its result, and holds its subject's escrow."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -21,9 +21,11 @@ from swarmpipe.protocol.audit_messages import (
     ContributionTask,
     Forfeit,
     ReceiptTask,
+    TileTask,
     UpdateTask,
     Verdict,
 )
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
@@ -211,7 +213,7 @@ class CheckLog:
             if state in ("disputed", "held"):
                 self._table.apply_event(check, "failed" if state == "disputed" else "unanswered")
             return check
-        opened = CheckOpened(check_id, node_id, self.stage.state.step, sequence, encode(origin))
+        opened = CheckOpened(check_id, node_id, self.stage.state.step, sequence, *encode_origin(origin))
         check = LoggedCheck(self, opened, origin, state)
         has_moved = self.stage.state.nodes[node_id].stage_index != self.stage.stage_index
         if not (state == "disputed" or is_certain or has_moved or self.stage.get_subject(node_id)):
@@ -351,7 +353,8 @@ class CheckLog:
     def _restore_check(self, logged: OpenCheck) -> LoggedCheck:
         """An attestation does not outlast a flag of its signer, even one that was overturned."""
         progress = read_progress(logged)
-        check = LoggedCheck(self, logged.opened, decode(logged.opened.task, Origin), progress.state)
+        origin = decode_origin(logged.opened, self.stage.state.ledger.task_parts)
+        check = LoggedCheck(self, logged.opened, origin, progress.state)
         check.is_restored, check.screener_id = True, progress.screener_id
         for signed in progress.attestations:
             balance = self.stage.state.ledger.get_balance(signed.signer_id)
@@ -387,6 +390,22 @@ def _precedes_overturned_flag(stage: StageContext, task: CheckTask) -> bool:
         task.statement.read(UpdateHeader) if isinstance(task, UpdateTask) else task.statement.read(Receipt)
     ).version
     return task.node_id in stage.state.ledger.list_overturned_ids(version)
+
+
+def encode_origin(origin: Origin) -> tuple[bytes, bytes, bytes]:
+    """Return the task, part_id and part of a CheckOpened. The tiles of a round share its list of updates."""
+    if not isinstance(origin.task, TileTask):
+        return encode(origin), b"", b""
+    part = encode(origin.task.admitted)
+    return encode(replace(origin, task=replace(origin.task, admitted={}))), hash_bytes(part), part
+
+
+def decode_origin(opened: CheckOpened, parts: Mapping[bytes, bytes]) -> Origin:
+    origin = decode(opened.task, Origin)
+    if opened.part_id:
+        admitted = decode(parts[opened.part_id], dict[int, list[tuple[bytes, int]]])
+        return replace(origin, task=replace(origin.task, admitted=admitted))
+    return origin
 
 
 def read_progress(logged: OpenCheck | None) -> Progress:

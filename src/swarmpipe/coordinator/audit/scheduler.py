@@ -262,7 +262,8 @@ class AuditScheduler:
 
     def get_outcomes(self) -> AuditOutcomes:
         """Return what the log lacks. Recording it more than once changes nothing."""
-        stage, events = self._stage, list(self._log.iterate_unlogged_events())
+        stage = self._stage
+        events = list(stage.state.ledger.omit_known_parts(self._log.iterate_unlogged_events()))
         hop_price = stage.state.get_hop_price(stage.stage_index)
         return AuditOutcomes(penalties=list(stage.offenses.unsaved), hop_price=hop_price, checks=events)
 

@@ -107,7 +107,7 @@ class Leader:
         return rejection or self.state.get_account_rejection(account)
 
     def propose_admissions(self, requests: Sequence[JoinRequest], now: float) -> entries.NodesAdmitted | None:
-        loads = self._rebalancer.measure_stages(now)
+        loads = self._rebalancer.get_joining_loads(now)
         nodes: dict[bytes, NodeRecord] = {}
         pending_counts: Counter[str] = Counter()
         spellings: dict[str, str] = {}  # of the accounts in nodes, by canonical name

@@ -21,6 +21,7 @@ MAX_DRAIN_STEPS = 8  # while the movers hold every copy of an optimizer state
 # If the whole run gains this many times what the movers compute, they leave at the next commit, with unsaved hops.
 MIN_PRESSING_RATIO = 10.0
 ARRIVAL_TIMEOUT_S = 15.0
+LOAD_LIFETIME_PER_REPLICA_S = 0.0003
 MIN_OUTAGE_S = 10.0  # A stage that lacks hosts for this long, and for two steps, gets replicas without a drain.
 MAX_OUTAGE_DOUBLINGS = 5  # of that time, one for each move that no saved step has followed
 SPLIT_STEP_COUNT = 8  # A stage that saves no work for this many intervals after a failed round gets another replica.
@@ -34,7 +35,8 @@ class Rebalancer:
         self._statuses = statuses
         self._arrivals: dict[int, tuple[int, float]] = {}  # node id -> its new stage and the time of assignment
         self._capacities = CapacityFilter(state.get_hop_price)
-        self._commit_time = self._outage_time = now
+        self._joining_loads: list[StageLoad] = []  # They include the joiners that were placed since _joining_time.
+        self._commit_time = self._outage_time = self._joining_time = now
         self._move_count = 0  # of the NodesMoved entries since the latest saved step
         # By the index of each stage that has failed a round since its latest saved work: when it counts as split.
         self._split_times: dict[int, float] = {}
@@ -48,9 +50,16 @@ class Rebalancer:
             self._arrivals |= {node.node_id: (node.stage_index, now) for node in entry.nodes}
         elif isinstance(entry, entries.NodesMoved):
             self._arrivals |= {node_id: (index, now) for node_id, index in entry.stage_indices.items()}
-            self._outage_time, self._move_count = now, self._move_count + 1
+            self._outage_time, self._move_count, self._joining_loads = now, self._move_count + 1, []
             for index in entry.stage_indices.values():
                 self._split_times.pop(index, None)
+
+    def get_joining_loads(self, now: float) -> list[StageLoad]:
+        """Return the argument of place_joiner. Measuring reads every replica, so nearby joins share one result."""
+        replica_count = sum(len(load.replicas) for load in self._joining_loads)
+        if now >= self._joining_time + LOAD_LIFETIME_PER_REPLICA_S * replica_count:
+            self._joining_loads, self._joining_time = self.measure_stages(now), now
+        return self._joining_loads
 
     def measure_stages(self, now: float) -> list[StageLoad]:
         state = self._state

@@ -20,18 +20,20 @@ from swarmpipe.protocol.contact import COORDINATORS, FIRST_WORKER_ID, Contact
 from swarmpipe.protocol.session_messages import FlowControl, Heartbeat, StageView, Wiring
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
+from swarmpipe.transport import endpoint as endpoint_module
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.worker.session import Session
 
 CLIENT_PROCESS_COUNT = 20  # With more than a few hundred sessions each, these would be the bottleneck.
 ADMISSION_COUNT = 2500  # in one entry
-START_S = 10  # for the first registrations
+START_S = 20  # for the first registrations
 TIMEOUT_S = 60
 
 
 async def run_sessions(lab, seeds, welcomes):
     authority = lab.load_authority()
+    endpoint_module.control_uplink = lambda *_: asyncio.sleep(0)  # Thousands of these timers would fill the machine.
 
     async def run_session(node_id, seed):
         certificate = authority.issue(bytes(SigningKey(seed).verify_key), node_id, "worker")

@@ -83,10 +83,10 @@ class Node:
         return [signed.read(AggregateStatement) for signed in (await self.reports.get()).statements]
 
     def refuse_publications(self, is_refused):
-        async def handle_publication(connection, message):
+        def handle_publication(connection, message):
             if is_refused(connection.peer.node_id):
                 raise UnavailableError("refused by the test")
-            await self.averager.handle_publication(connection, message)
+            return self.averager.handle_publication(connection, message)
 
         self.endpoint.register(Publish, handle_publication, ["worker"])
 

@@ -2,7 +2,7 @@
 
 import functools
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import distribute_bits
@@ -158,19 +158,23 @@ class Averager:
         hop_counts = [hop_count for _, hop_count in self.round.plan.contributors[self.context.node_id]]
         return AggregateInput(message.statement, hop_counts, message.payload)
 
-    async def handle_contribution(self, connection: Connection, message: Contribute) -> None:
+    def handle_contribution(self, connection: Connection, message: Contribute) -> Awaitable[None] | None:
         try:
             statement = message.statement.verify(ContributionStatement, connection.peer.public_key)
             if message.statement.signer_id != connection.peer.node_id:
                 raise ProtocolError(f"node {connection.peer.node_id} sent another node's contribution")
-            (await self._wait_for_round(statement.round_id)).add_input(statement.tile_index, message)
+            if (driver := self.find_round(statement.round_id)) is None:
+                return self._retry_after_plan(statement.round_id, lambda: self.handle_contribution(connection, message))
+            return driver.add_input(statement.tile_index, message)
         except ProtocolError:
             if self.round:
                 self.round.stop_awaiting([connection.peer.node_id])
             raise
 
-    async def handle_publication(self, connection: Connection, message: Publish) -> None:
-        (await self._wait_for_round(message.round_id)).add_published(connection.peer.node_id, message)
+    def handle_publication(self, connection: Connection, message: Publish) -> Awaitable[None] | None:
+        if (driver := self.find_round(message.round_id)) is None:
+            return self._retry_after_plan(message.round_id, lambda: self.handle_publication(connection, message))
+        return driver.add_published(connection.peer.node_id, message)
 
     def handle_fetch(self, connection: Connection, message: FetchPublished) -> Chunks:
         payload = self.find_tile(message.digest)
@@ -199,10 +203,9 @@ class Averager:
         if effect.result is self.result:
             self.store_step(effect)
 
-    async def _wait_for_round(self, round_id: bytes) -> RoundDriver:
+    async def _retry_after_plan(self, round_id: bytes, handle_message: Callable[[], object]) -> None:
         """A peer may get the plan before this replica does, even by the time that a new session takes."""
         timeout_s = self.config.membership.heartbeat_timeout_s
-        await self._round_changes.wait_until(lambda: self.find_round(round_id), timeout_s)
-        if (driver := self.find_round(round_id)) is None:
+        if not await self._round_changes.wait_until(lambda: self.find_round(round_id), timeout_s):
             raise UnavailableError(f"round {round_id.hex()[:16]} is not current")
-        return driver
+        handle_message()

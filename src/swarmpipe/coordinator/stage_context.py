@@ -70,6 +70,7 @@ class Member:
     submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence
     release: str = ""
     max_connection_count: int = 0  # 0 is no limit
+    plan_index: int = -1  # among the replicas of its latest round
     state_roots: set[bytes] = field(default_factory=set)  # the optimizer states that it says it holds
     state_sizes: dict[bytes, int] = field(default_factory=dict)  # in bytes, by root
 

@@ -21,12 +21,7 @@ from swarmpipe.protocol.contact import FIRST_WORKER_ID, Contact, Role
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority
 from swarmpipe.transport.attachment import RelayAttachment
-from swarmpipe.transport.certificates import (
-    ANONYMOUS_PEER,
-    Credentials,
-    Peer,
-    read_peer,
-)
+from swarmpipe.transport.certificates import ANONYMOUS_PEER, Credentials, Peer
 from swarmpipe.transport.circuits import CircuitSwitch
 from swarmpipe.transport.connection import DEFAULT_MAX_FRAME_BYTES, Connection, NodeState, Registration
 from swarmpipe.transport.errors import CallTimeoutError, RefusedError
@@ -398,15 +393,14 @@ class Endpoint:
     def _add_connection(self, stream: Stream) -> Connection:
         if self._is_closed:
             raise UnavailableError("the endpoint closed")
-        certificate = stream.get_peer_certificate()
         try:
-            peer = ANONYMOUS_PEER if certificate is None else read_peer(certificate)
+            peer = stream.peer
         except ProtocolError as error:
             raise UnavailableError(str(error)) from error
         if reason := self.access.find_retirement(peer):
             stream.write_immediately(stream.encrypt(encode_signal(Signal.FAIL, reason.encode())))
             raise UnavailableError(reason)
-        if certificate is not None:
+        if peer is not ANONYMOUS_PEER:
             self._assign_budget(stream, peer.node_id, peer.role)
         connection = Connection(self._node, stream, peer, self._handle_close)
         self._pool.add_connection(connection)

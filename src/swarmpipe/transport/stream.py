@@ -15,11 +15,10 @@ from typing import Literal, Protocol, cast
 
 from cryptography import x509
 
-from swarmpipe.protocol.contact import ANONYMOUS_ID
 from swarmpipe.protocol.hosts import get_network
 from swarmpipe.protocol.versions import MIN_WIRE_VERSION, WIRE_VERSION, find_version_conflict
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
-from swarmpipe.transport.certificates import read_peer
+from swarmpipe.transport.certificates import ANONYMOUS_PEER, Peer, read_peer
 from swarmpipe.transport.errors import IncompatiblePeerError
 from swarmpipe.transport.frames import TLS_RECORD_BYTES
 from swarmpipe.transport.input_scheduler import InputQueue
@@ -97,6 +96,11 @@ class Stream(asyncio.Protocol):
     def get_peer_certificate(self) -> x509.Certificate | None:
         certificate_der = self._tls.getpeercert(binary_form=True)
         return None if certificate_der is None else x509.load_der_x509_certificate(certificate_der)
+
+    @functools.cached_property
+    def peer(self) -> Peer:
+        """Who the completed handshake has authenticated. Raises ProtocolError for a certificate without a node."""
+        return read_peer(certificate) if (certificate := self.get_peer_certificate()) else ANONYMOUS_PEER
 
     def encrypt(self, plaintext: bytes) -> bytes:
         """Return one TLS record. Records must be passed to write in the order of encryption."""
@@ -291,7 +295,7 @@ class Stream(asyncio.Protocol):
         if self.expected_node_id is None:
             return ""
         try:
-            node_id = read_peer(certificate).node_id if (certificate := self.get_peer_certificate()) else ANONYMOUS_ID
+            node_id = self.peer.node_id
         except ProtocolError as error:
             return str(error)
         is_expected = node_id == self.expected_node_id

@@ -79,6 +79,22 @@ def select_deferred_ids(stage: StageContext, replicas: Collection[Member]) -> li
     return others[max(0, math.ceil(FIRST_RECEIVER_FRACTION * len(replicas)) - len(quorum)) :]
 
 
+def order_replicas(replicas: Collection[Member], owners: Collection[Member]) -> list[Member]:
+    """Put owners first, since they relay the plan and every replica has connections to them anyway.
+
+    A replica's index selects its peers for relays. It keeps that index, or one departure would replace all connections.
+    """
+    ordered: list[Member] = []
+    for is_owner in (True, False):
+        group = [member for member in replicas if (member in owners) == is_owner]
+        indices, kept = range(len(ordered), len(ordered) + len(group)), {item.plan_index: item for item in group}
+        moved = (item for item in group if item.plan_index not in indices or kept[item.plan_index] is not item)
+        ordered += [kept.get(index) or next(moved) for index in indices]
+    for index, member in enumerate(ordered):
+        member.plan_index = index
+    return ordered
+
+
 def create_plan(
     stage: StageContext,
     round_id: bytes,
@@ -87,13 +103,12 @@ def create_plan(
     assignments: Sequence[TileAssignment],
     first_owners: Sequence[Member] = (),
 ) -> RoundPlan:
-    """Aggregators come first, since they relay the plan and every replica has connections to them anyway."""
     owners = {item.owner for item in assignments}
     named_roots = [root for tile in stage.state.stages[stage.stage_index].optimizer.tiles for root in tile.list_roots()]
     return RoundPlan(
         round_id,
         stage.state.next_step,
-        [member.contact for member in sorted(replicas, key=lambda member: member not in owners)],
+        [member.contact for member in order_replicas(replicas, owners)],
         {
             node_id: [(update.update_id, len(update.header.batch_ids)) for update in updates]
             for node_id, updates in admitted.items()

@@ -165,7 +165,8 @@ class Averager:
                 raise ProtocolError(f"node {connection.peer.node_id} sent another node's contribution")
             if (driver := self.find_round(statement.round_id)) is None:
                 return self._retry_after_plan(statement.round_id, lambda: self.handle_contribution(connection, message))
-            return driver.add_input(statement.tile_index, message)
+            driver.add_input(statement.tile_index, message)
+            return None
         except ProtocolError:
             if self.round:
                 self.round.stop_awaiting([connection.peer.node_id])
@@ -174,7 +175,8 @@ class Averager:
     def handle_publication(self, connection: Connection, message: Publish) -> Awaitable[None] | None:
         if (driver := self.find_round(message.round_id)) is None:
             return self._retry_after_plan(message.round_id, lambda: self.handle_publication(connection, message))
-        return driver.add_published(connection.peer.node_id, message)
+        driver.add_published(connection.peer.node_id, message)
+        return None
 
     def handle_fetch(self, connection: Connection, message: FetchPublished) -> Chunks:
         payload = self.find_tile(message.digest)

@@ -14,7 +14,7 @@ The machines are virtual, their traffic crosses user-space tunnels, and other te
 
 ## The scenario, and what it is not
 
-`scenarios/scale/busy_10000.toml` has 24 stages of 417 real worker processes, whose passes and uploads cost what those of `20b` do, on a clock that runs 12 times faster. A mean hop lasts 2 s, and a step at least 16 s.
+`scenarios/scale/busy_10000.toml`, whose later changes are listed below, has 24 stages of 417 real worker processes, whose passes and uploads cost what those of `20b` do, on a clock that runs 12 times faster. A mean hop lasts 2 s, and a step at least 16 s.
 Speeds differ by 2.5 times, and uplinks are 20, 40 and 100 Mbps. Churn is 15% an emulated hour. Rounds use sketches.
 
 | It has | `20b` has | Because | So |
@@ -86,3 +86,23 @@ In step 3, with connections open, the first rounds of the healthy stages had a r
 5. **The overload sustains itself.** A key's audit rate falls only with saved work, so without steps every update stays checked. 78,000 attempts were deferred, 65,000 of them by referees whose queues were full.
 
 So the workers mostly computed, and the step waited for the lab. With a healthy lab, the save is five times its limit, and most of that is the wait for each stage's slowest aggregator.
+
+## After the lab's fixes
+
+The leader now merges and paces the entries of checks, and pushes each entry to the hosts. A coordinator catches up with one read at a time, and a lagging host keeps its sessions.
+This run had the same size and lasted 350 s, but two other things changed, so it does not isolate those fixes. The audit rate of new keys was capped at 10% for the first 200 s, and the coordinators had the five least disturbed of eight machines.
+100 cheaters started at 150 s, and the leader crashed at 250 s. Neither checker found a violation.
+
+| | Before | After |
+|---|---|---|
+| Steps without a flag; their saves | 33 and 213 s; 25 and 203 s | 21 s; 14 to 17 s |
+| Steps with 7 to 9 flags, each of which repeated all its rounds | | 26 to 68 s |
+| Cores of the leader; of a host; of the last stage's host | 0.91; 0.3; 0.49 | 0.29; 0.28; 0.39 |
+| From the proposal until 90% of the lab has the commit | 7.3 s | 0.5 s |
+| Admission of a later arrival, 99% | 210 s | 2.7 s |
+| The log | 106 MB in 420 s | 51 MB in 350 s |
+
+The bottleneck moved to the replays of tiles: the median stage had its proof at 11 s and its replays at 16 s, and the last stage at 23 s. In the step of 68 s, one replay took 50 s, while the other stages were prepared within 24 s.
+
+Two parts of that were the scenario's. A step of 21 s was the slowest round trip divided by `max_staleness`, which is now 14. And each of 18 aggregators was charged nine times too much for its publications and states, so `aggregator_count = 160` now divides those.
+That also undercharges the relays, by 0.7 s a step. With it, three stages saved in 10 to 13 s without flags. `queue_factor` rose from 0.5 to 0.8, because workers had waited for microbatches 23% of the time.

@@ -21,6 +21,7 @@ from swarmpipe.testbed.parallel import map_in_parallel
 from swarmpipe.testbed.plan import create_plan
 from swarmpipe.testbed.results.activity import LATENCY_BUCKET_RATIO, generalize_reason
 
+PERIOD_S = 100
 STEP_EVENTS = ("contributed", "contribution_sent", "tiles_aggregated", "step_stored", "step_applied")
 LAB_EVENTS = (
     *("round_started", "round_restarted", "round_prepared", "round_repaired", "tiles_rejected", "step_proposed"),
@@ -43,7 +44,7 @@ def collect_worker(origin_time, start_s, end_s, path):
     """Times are seconds since step 0. `steps` has the last time of each event in each step."""
     steps, first_times, lodge_times, forward_times = defaultdict(dict), {}, {}, {}
     usage, previous, stage_index = Counter(), None, None
-    counts = {"round_trip": Counter(), "dropped_hops": Counter()}
+    counts = {"round_trip": Counter(), "dropped_hops": Counter(), "periods": Counter()}
     for record in iterate_records(path):
         event, seconds = record["event"], round(record["time"] - origin_time, 2)
         first_times.setdefault(event, seconds)
@@ -64,9 +65,12 @@ def collect_worker(origin_time, start_s, end_s, path):
             counts["round_trip"][find_bucket(seconds - forward_times.pop(record["batch_id"]))] += 1
         elif event == "hop_dropped" and is_measured:
             counts["dropped_hops"][generalize_reason(record["reason"])] += 1
-        elif event == "usage" and is_measured:
+        elif event == "usage":
             values = flatten_usage(record)
-            usage.update({key: value - previous.get(key, 0) for key, value in values.items()} if previous else {})
+            changes = {key: value - previous.get(key, 0) for key, value in values.items()} if previous else {}
+            usage.update(changes if is_measured else {})
+            period_s = int(seconds // PERIOD_S * PERIOD_S)
+            counts["periods"].update({f"{period_s} {key}": value for key, value in changes.items()})
             previous = values
     usage = {key: round(value, 2) for key, value in usage.items() if value}
     return {"stage_index": stage_index, "steps": steps, "first_times": first_times, "usage": usage, "counts": counts}

@@ -160,6 +160,26 @@ def print_shares(run):
     print_table(["% of honest workers' time", *groups], rows)
 
 
+def print_periods(run):
+    totals = defaultdict(Counter)
+    for name, value in run.counts["periods"].items():
+        period_s, key = name.split()
+        totals[int(period_s)][key] = value
+    groups = {
+        "% in passes": ("compute_s.forward", "compute_s.backward", "compute_s.weight_gradient"),
+        "Audits": ("compute_s.audit", "compute_s.screen", "compute_s.probe"),
+        "Salvage": ("compute_s.salvage",),
+        "Updates": ("compute_s.update",),
+        "No microbatch": ("core_s.idle_no_microbatch",),
+        "Hops in 100 s": ("backward_count",),
+    }
+    rows = [
+        [period_s, *(100 * sum(total[key] for key in keys) / total["time"] for keys in groups.values())]
+        for period_s, total in sorted(totals.items())
+    ]
+    print_table(["All workers from, s", *groups], rows)
+
+
 def print_tails(run):
     """Compare the workers after the 90th percentile with all that took part in the phase."""
     waits = {
@@ -237,8 +257,9 @@ def main():
     arguments = parser.parse_args()
     run = Run(arguments.files)
     run.steps = arguments.steps or run.steps
-    for print_part in (print_steps, print_phases, print_requests, print_shares, print_tails, print_machines):
+    for print_part in (print_steps, print_phases, print_requests, print_shares, print_periods, print_tails):
         print_part(run)
+    print_machines(run)
     print_reasons(run)
 
 

@@ -4,6 +4,8 @@ import math
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.uplinks import ROUND_UPLINK_SHARE
 from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
@@ -16,7 +18,13 @@ from swarmpipe.optimization.proof_format import prefers_sketches
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.hosts import select_independent
-from swarmpipe.protocol.round_schedule import GRACE_S, RELAY_FANOUT, count_seeds, list_publication_groups
+from swarmpipe.protocol.round_schedule import (
+    GRACE_S,
+    QUORUM_FRACTION,
+    RELAY_FANOUT,
+    count_seeds,
+    list_publication_groups,
+)
 from swarmpipe.protocol.session_messages import (
     ROOT_PREFIX_SIZE,
     RoundNotice,
@@ -105,7 +113,7 @@ def create_plan(
 ) -> RoundPlan:
     owners = {item.owner for item in assignments}
     named_roots = [root for tile in stage.state.stages[stage.stage_index].optimizer.tiles for root in tile.list_roots()]
-    return RoundPlan(
+    plan = RoundPlan(
         round_id,
         stage.state.next_step,
         [member.contact for member in order_replicas(replicas, owners)],
@@ -128,6 +136,16 @@ def create_plan(
         StageUplinks(stage, replicas).select_bit_ratios(),
         is_sketched=prefers_sketches(stage.layout, len(admitted)),
     )
+    seeds = plan.replicas[: count_seeds(size := len(encode(plan)))]
+    if QUORUM_FRACTION * len(admitted) <= sum(seed.node_id in admitted for seed in seeds) < len(admitted):
+        # The seeds alone would set the pace, and close the tiles before the others ask for a plan that was not relayed.
+        contribution_s = plan.schedule.contribution_s + _get_relay_timeout_s(stage, size) + GRACE_S
+        return replace(plan, schedule=replace(plan.schedule, contribution_s=contribution_s))
+    return plan
+
+
+def _get_relay_timeout_s(stage: StageContext, document_size: int) -> float:
+    return RELAY_LEVEL_COUNT * (GRACE_S + 2 * RELAY_FANOUT * document_size / _get_slow_rate(stage.members.values()))
 
 
 class DocumentSender:
@@ -143,8 +161,7 @@ class DocumentSender:
         self._documents[type(document)] = document
         self._served_ids.clear()
         data = encode(document)
-        slow_rate = _get_slow_rate(self._stage.members.values())
-        timeout_s = RELAY_LEVEL_COUNT * (GRACE_S + 2 * RELAY_FANOUT * len(data) / slow_rate)
+        timeout_s = _get_relay_timeout_s(self._stage, len(data))
         notice = RoundNotice(document.round_id, hash_bytes(data), isinstance(document, RoundPlan), timeout_s)
         seed_count = count_seeds(len(data)) if RoundPlan in self._documents else math.inf  # relays need the plan
         for index, node_id in enumerate(self._replica_ids):

@@ -13,5 +13,5 @@ def test_black_hole_gets_few_microbatches_and_no_honest_replica_is_starved(tmp_p
         (cheater,) = [machine for machine in case.world.workers if machine.node.cheat]
         counts = [machine.event_counts["backward"] for machine in case.world.workers if machine is not cheater]
         microbatch_count = sum(machine.event_counts["backward"] for machine in case.list_workers(0))
-    assert 0 < cheater.event_counts["cheated"] <= 0.07 * microbatch_count
+    assert 0 < cheater.event_counts["cheated"] <= 0.05 * microbatch_count
     assert min(counts) >= statistics.mean(counts) / 4

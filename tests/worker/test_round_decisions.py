@@ -248,11 +248,12 @@ def test_sizes_of_states_are_known_after_a_restart(tmp_path):
     assert states.sizes == TileStates(tmp_path).sizes == {state.root: 5}
 
 
-@pytest.mark.parametrize(("sender_count", "expected_s"), [(2, 1.0), (5, PLAN.schedule.timeout_s)])
-def test_aggregator_does_not_wait_again_for_contributors_that_it_could_not_reach(sender_count, expected_s):
+@pytest.mark.parametrize(("sender_count", "end_s", "expected_s"), [(2, 200.0, 1.0), (5, 200.0, 100.0), (2, 0.2, 100.0)])
+def test_aggregator_does_not_wait_again_for_contributors_that_it_could_not_reach(sender_count, end_s, expected_s):
     previous, machine = (RoundMachine(LAYOUT, NODE_IDS[0], PLAN, 0.0) for _ in range(2))
     for node_id in NODE_IDS[:sender_count]:
         add_input(previous, node_id, 0.1)
+    previous.take_effects(end_s)
     machine.inherit_unreachable(previous)
     for node_id in NODE_IDS[:2]:
         add_input(machine, node_id, 0.1)

@@ -115,7 +115,8 @@ class RoundMachine:
         self._group = next((group for group in groups if any(item.node_id == node_id for item in group)), ())
 
     def inherit_unreachable(self, previous: "RoundMachine") -> None:
-        awaited_ids = previous.plan.contributors.keys() if previous.own_indices else ()
+        is_open = isinstance(previous.phase, Gathering) and previous.phase.inputs  # if it was abandoned
+        awaited_ids = previous.plan.contributors.keys() if previous.own_indices and not is_open else ()
         replica_ids = {contact.node_id for contact in self.plan.replicas}
         self._unreachable_ids = (previous._unreachable_ids.union(awaited_ids) - previous._sender_ids) & replica_ids
 

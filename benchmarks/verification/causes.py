@@ -103,7 +103,7 @@ def main() -> None:
     with (
         tempfile.TemporaryDirectory() as name,
         mock.patch.object(AuditScheduler, "tick", count_pauses),
-        mock.patch.object(RunState, "get_suspension_end", return_value=0),  # as if each new key had a new account
+        mock.patch.object(RunState, "get_suspension_end", return_value=-1),  # as if each new key had a new account
     ):
         directory = Path(name)
         prepare_stdlib_corpus(directory / "dataset")

@@ -568,6 +568,16 @@ def test_node_that_stalls_every_verifier_delays_the_finish_by_a_bounded_time(har
     assert harness.audits.is_settled() and harness.get_credit().held == harness.get_credit().pending > 0
 
 
+def test_held_check_that_gets_a_few_bytes_on_the_second_route_no_longer_delays_the_finish(small_harness):
+    small_harness.submit()
+    apply_entry(small_harness.stage.state, TrainingEnded())
+    for has_progress in (False, True):
+        small_harness.advance(20)
+        small_harness.report("unanswered", has_progress=has_progress)
+    small_harness.record_outcomes()
+    assert small_harness.audits.is_settled()
+
+
 def test_node_with_a_backlog_gets_no_work_until_it_is_shorter(small_harness):
     for _ in range(MAX_BACKLOG_COUNT + 1):
         assert not small_harness.audits.excluded_ids

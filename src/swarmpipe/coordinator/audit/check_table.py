@@ -280,11 +280,14 @@ class CheckTable:
         self.refresh_subject(node_id)
 
     def _grant_extension(self, check: Check, verdict: Verdict) -> bool:
-        """A peer's slow computation uses none of the extensions that the subject has for a slow upload."""
+        """A peer's slow computation uses none of the extensions that the subject has for a slow upload.
+
+        A held check gets none, since a few bytes on each route would otherwise delay the finish by several timeouts.
+        """
         if verdict.outcome == "deferred":
             return self._stage.now < check.start_s + (1 + MAX_EXTENSION_COUNT) * check.timeout_s
         check.extension_count += 1
-        return check.extension_count <= MAX_EXTENSION_COUNT
+        return check.extension_count <= MAX_EXTENSION_COUNT and check.state != "held"
 
     def _set_due_time(self, check: Check, due_s: float) -> None:
         check.due_s = due_s

@@ -6,7 +6,7 @@ from swarmpipe.coordinator.stage_context import Member, StageContext
 from swarmpipe.protocol.account_names import canonicalize_account_name
 
 RANDOM_ATTEMPT_COUNT = 8
-ACTIVITY_SAMPLE_COUNT = 16  # 5% of a stage's replicas are half of such a sample once in 3 million draws.
+ACTIVITY_SAMPLE_COUNT = 16  # Half of such a sample is active in 28% of the draws at 40%, and almost never at 5%.
 SLOW_SERVICE_RATIO = 3.0  # A replica whose service time exceeds the stage's median by this factor is the last choice.
 
 

@@ -69,8 +69,9 @@ class StorageRules:
         for index, entry in enumerate(entries):
             key = index, hash_bytes(entry)[:PREFIX_SIZE]
             is_durable = self.is_durable(lambda store, key=key: key in store.entries)
-            is_after_backup = self.has_bucket and decode(entry)["type"] == "BackupFinished"  # of lab.py's copy
-            self.require(is_durable or is_after_backup, "promise 1: the store lacks an entry", index)
+            self.require(is_durable, "promise 1: the store lacks an entry", index)
+            if self.has_bucket and decode(entry)["type"] == "RunFinished":
+                break  # lab.py copies its bucket then.
         for digest in self.log.record_digests:
             is_durable = self.is_durable(lambda store, digest=digest: digest[:PREFIX_SIZE] in store.records)
             self.require(is_durable, "promise 1: the store lacks a record", digest.hex())

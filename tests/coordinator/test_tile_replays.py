@@ -31,10 +31,10 @@ def list_checked_ids(stage):
     return sorted({event.node_id for event in events if isinstance(event, CheckOpened)})
 
 
-def lengthen_rounds(monkeypatch):
-    """Let the replays see a round that has taken a minute."""
+def lengthen_rounds(monkeypatch, round_s=60.0):
+    """Let the replays see a round that has taken round_s."""
     list_rejected_ids = TileReplays.list_rejected_ids
-    monkeypatch.setattr(TileReplays, "list_rejected_ids", lambda *arguments: list_rejected_ids(*arguments[:-1], 60.0))
+    monkeypatch.setattr(TileReplays, "list_rejected_ids", lambda *items: list_rejected_ids(*items[:-1], round_s))
 
 
 def intercept_assignments(stage):
@@ -281,3 +281,24 @@ def test_one_silent_node_delays_a_long_round_by_a_few_median_attempts(sketched_s
 def test_tile_that_omits_most_contributors_is_not_saved_although_its_replay_passes(stage, contributor_count, is_saved):
     stage.members[SUBJECT_ID].select_contributors = lambda plan: sorted(plan.contributors)[:contributor_count]
     assert (SUBJECT_ID in list_aggregator_ids(stage.save_steps()[0])) == is_saved
+
+
+@pytest.mark.parametrize(("party", "kind"), [("auditor", "auditing"), ("subject", "keeping_tiles")])
+def test_node_whose_replays_pass_shortly_before_their_expiry_loses_that_duty(stage, monkeypatch, party, kind):
+    lengthen_rounds(monkeypatch, 2.0)
+    delayed, deliver_message, tick = [], stage._deliver_message, stage.supervisor.tick
+
+    def delay_assignment(node_id, message):
+        is_replay = isinstance(message, AuditAssignment) and node_id != REFEREE_ID
+        if is_replay and {"auditor": node_id, "subject": message.task.node_id}[party] == SUBJECT_ID:
+            return delayed.append((stage.context.now + 0.8, node_id, message))
+        return deliver_message(node_id, message)
+
+    def tick_after_deliveries():
+        while delayed and delayed[0][0] <= stage.context.now:
+            deliver_message(*delayed.pop(0)[1:])
+        tick()
+
+    stage._deliver_message, stage.supervisor.tick = delay_assignment, tick_after_deliveries
+    assert all(tile.backup_holder_id for record in stage.save_steps(10) for tile in record.tiles)
+    assert stage.list_offenses() == {(SUBJECT_ID, kind)}

@@ -139,10 +139,11 @@ class Replay(Check):
         if self.state in PAUSING_STATES:
             self._replays.report_omission(self.node_id)
         elif is_closed and first_id in self._replays.replicas:  # Either party can make the peer's attempt late.
-            has_failed = verifier_id != first_id  # If the referee has waited too, the auditor was not the cause.
-            is_observed = has_failed and duration_s > _get_outlier_s(self._replays.pass_durations)
+            has_failed = verifier_id != first_id or self.is_late
+            # If the referee has waited too, the auditor was not the cause.
+            is_observed = verifier_id != first_id and duration_s > _get_outlier_s(self._replays.pass_durations)
             offenses.record_outcome("keeping_tiles", self.node_id, has_failed, None if is_observed else first_id)
-            offenses.record_outcome("auditing", first_id, has_failed or self.is_late, self.node_id)
+            offenses.record_outcome("auditing", first_id, has_failed, self.node_id)
 
     def _validate_contributions(self, tile: AggregateStatement, contributions: list[Signed]) -> None:
         """Raise ProtocolError unless the pass of a tile returns each sampled statement that the aggregator consumed."""
@@ -300,8 +301,10 @@ class TileReplays:
             if node_id not in self.replicas or stage.now >= self._challenges[node_id].start_s + GRACE_S + proof_s:
                 self.report_omission(node_id)
         late_s = statistics.median(self.pass_durations or [math.inf]) + max(GRACE_S, (MARGIN_RATIO - 1) * round_s)
+        median_transfer_s = statistics.median([replay.transfer_s for replay in replays] or [0.0])
         for replay in pending:
-            replay.is_late |= are_few and stage.now > replay.start_s + late_s
+            load_ratio = max(1.0, replay.transfer_s / median_transfer_s) if median_transfer_s else 1.0
+            replay.is_late |= are_few and stage.now > replay.start_s + load_ratio * late_s
             # The median attempt includes its download, so only its computation adds to transfer_s.
             computing_s = min(pass_s, OUTLIER_RATIO * GRACE_S) if are_few else pass_s
             excess_s = stage.now - replay.start_s - max(pass_s, replay.transfer_s + computing_s)

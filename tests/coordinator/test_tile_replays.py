@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, ReplayCancelled, Verdict, get_replay_id
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
-from swarmpipe.protocol.session_messages import TilesMissing
+from swarmpipe.protocol.session_messages import Heartbeat, PipelineReport, TilesMissing
 from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import CheckOpened
 from swarmpipe.runtime.errors import ProtocolError
@@ -302,3 +302,15 @@ def test_node_whose_replays_pass_shortly_before_their_expiry_loses_that_duty(sta
     stage._deliver_message, stage.supervisor.tick = delay_assignment, tick_after_deliveries
     assert all(tile.backup_holder_id for record in stage.save_steps(10) for tile in record.tiles)
     assert stage.list_offenses() == {(SUBJECT_ID, kind)}
+
+
+def test_straggler_with_few_tiles_gets_no_time_for_its_bytes(monkeypatch):
+    stage = ScriptedStage(member_count=16)
+    stage.save_steps(3)
+    lengthen_rounds(monkeypatch)
+    monkeypatch.setattr(TileReplays, "_count_upload_bytes", lambda *_: 1e9)
+    report = PipelineReport(upload_rate=1e6)
+    for member in stage.members.values():
+        member.create_heartbeat = lambda: Heartbeat(stage.state.step, 0.1, 0.0, True, [], report)
+    stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: None
+    assert SUBJECT_ID not in list_aggregator_ids(stage.prepare_record(timeout_s=4.0))

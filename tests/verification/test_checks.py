@@ -200,7 +200,7 @@ def test_sampled_contribution_is_checked_after_a_failover(harness, delay_steps):
 def test_auditor_must_return_exactly_the_sampled_contributions_to_its_tile(harness, round_ids):
     with pytest.raises(ProtocolError, match="the pass of a tile"):
         open_contribution_check(harness, round_ids)
-    assert not harness.count_tasks() and not harness.audits._replays.has_passed(103)
+    assert harness.count_tasks() == 1 and not harness.audits._replays.has_passed(103)
 
 
 def forfeit_checks(harness):

@@ -32,7 +32,7 @@ from swarmpipe.protocol.audit_messages import (
 )
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.protocol.encoding import encode, unpack_ids
+from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.round_schedule import GRACE_S, MARGIN_RATIO, QUORUM_FRACTION, SKETCH_WAIT_SHARE
 from swarmpipe.protocol.session_messages import ProveTiles, RoundPlan, TilesProven
 from swarmpipe.protocol.signing import Signed
@@ -44,6 +44,7 @@ MIN_OUTLIER_COUNT = 2  # of replays
 OUTLIER_RATIO = 2  # of an overdue attempt or proof to the median one
 OPENED_PERIOD = 20  # An attempt has the time to download at most one in this many inputs.
 MAX_OMISSION_CHECK_COUNT = 32  # An aggregator of `20b` has about 20 redrawn tiles.
+MAX_STRAGGLER_SHARE = 1 / 8  # of a stage. So few tiles get three median attempts in all, whatever their bytes.
 REFEREE_GRACE_S = 3 * GRACE_S  # A slow attempt costs less than an omitted tile.
 
 
@@ -116,10 +117,13 @@ class Replay(Check):
         if has_failed := report.verdict.outcome == "failed":
             self._replays.open_tile_check(signed, "disputed")
             self.statements = {report.task_id: signed}
-        else:
-            self._validate_contributions(statement, report.verdict.contributions)
+        is_valid = has_failed or self._has_sampled_contributions(statement, report.verdict.contributions)
+        if attestation and not is_valid:
+            self._replays.open_tile_check(signed)
         if attestation:  # If the tile is sampled, its check tests the attestation.
             log.add_attestation(attestation)
+        if not is_valid:
+            raise ProtocolError(f"the pass of a tile lacks the sampled contributions to {statement.tile_index=}")
         if has_failed:
             return "failed"
         del self.statements[report.task_id]
@@ -145,14 +149,11 @@ class Replay(Check):
             offenses.record_outcome("keeping_tiles", self.node_id, has_failed, None if is_observed else first_id)
             offenses.record_outcome("auditing", first_id, has_failed, self.node_id)
 
-    def _validate_contributions(self, tile: AggregateStatement, contributions: list[Signed]) -> None:
-        """Raise ProtocolError unless the pass of a tile returns each sampled statement that the aggregator consumed."""
+    def _has_sampled_contributions(self, tile: AggregateStatement, contributions: list[Signed]) -> bool:
+        """Return whether the pass of a tile returns each sampled statement that the aggregator consumed."""
         sampled_ids = self.task.sampled_contributors.get(tile.tile_index, [])
-        if sorted(signed.signer_id for signed in contributions) != sorted(sampled_ids):
-            raise ProtocolError(f"the pass of a tile lacks the contributions of {sampled_ids=}")
-        for signed in contributions:
-            if not self._replays.is_contribution(signed, [tile.tile_index]):
-                raise ProtocolError(f"the pass of a tile has another contribution of node {signed.signer_id}")
+        is_complete = sorted(signed.signer_id for signed in contributions) == sorted(sampled_ids)
+        return is_complete and all(self._replays.is_contribution(signed, [tile.tile_index]) for signed in contributions)
 
 
 class TileReplays:
@@ -307,7 +308,10 @@ class TileReplays:
             replay.is_late |= are_few and stage.now > replay.start_s + load_ratio * late_s
             # The median attempt includes its download, so only its computation adds to transfer_s.
             computing_s = min(pass_s, OUTLIER_RATIO * GRACE_S) if are_few else pass_s
-            excess_s = stage.now - replay.start_s - max(pass_s, replay.transfer_s + computing_s)
+            allowed_s = max(pass_s, replay.transfer_s + computing_s)
+            if are_few and pending_count <= MAX_STRAGGLER_SHARE * stage.layout.parameter_count:
+                allowed_s = min(allowed_s, _get_outlier_s(self.pass_durations) / (1 + (replay.state != "with_peer")))
+            excess_s = stage.now - replay.start_s - allowed_s
             if replay.node_id not in self.replicas:
                 self.report_omission(replay.node_id)
             elif replay.node_id in self._omitted_ids:
@@ -343,11 +347,8 @@ class TileReplays:
                 self.unserved_ids.add(aggregator_id)
 
     def open_tile_check(self, signed: Signed, state: OpenState = INITIAL_STATE) -> None:
-        contributor_ids = unpack_ids(signed.read(AggregateStatement).contributor_ids)
-        admitted = {node_id: self.plan.contributors[node_id] for node_id in contributor_ids}
-        self.log.open_check(
-            Origin(TileTask(self.stage.stage_index, signed, admitted, proof=self.proofs.get(signed))), state
-        )
+        task = TileTask(self.stage.stage_index, signed, self.plan.contributors, proof=self.proofs.get(signed))
+        self.log.open_check(Origin(task), state)
 
 
 def _get_outlier_s(durations: Sequence[float]) -> float:

@@ -422,14 +422,18 @@ class Round:
     def _suspend_failed_aggregators(self) -> None:
         """If most aggregators have failed, and more than cheaters explain, the lab or the network is at fault.
 
-        One that has not stored the others' tiles may be cut off, so only repeated failures suspend it.
+        One that has not stored the others' tiles may be cut off, and one that fetches a state may have a silent source.
+        Only repeated failures suspend those.
         """
         failed_count, all_count = (len(self._list_aggregators_without(kept)) for kept in (self.statements, ()))
         if 2 * failed_count <= max(all_count, min(len(self.plan.replicas), 2 * MIN_HOLDER_COUNT)):
+            fetching_ids = {item.owner.node_id for item in self.assignments if item.source_ids}
+            fetching_ids -= set(map(self._get_owner_id, self._reported)) | self.replays.unserved_ids
             for node_id in sorted(self._failed_ids):
-                if self._missing_masks.get(node_id, ~0) & _create_mask(self.statements or self._reported):
-                    if member := self.replicas.get(node_id):
-                        member.is_cut_off = True
+                is_cut_off = self._missing_masks.get(node_id, ~0) & _create_mask(self.statements or self._reported)
+                if is_cut_off and (member := self.replicas.get(node_id)):
+                    member.is_cut_off = True
+                if is_cut_off or node_id in fetching_ids:
                     self.stage.offenses.record_outcome("aggregating", node_id, has_failed=True)
                 else:
                     self.stage.offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")

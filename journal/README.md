@@ -24,6 +24,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [round-trip](round-trip.md): sequence chunks, deferred weight gradients and early recomputation
 - [operating-point](operating-point.md): the feedback controller of 0.3.0
 - [window](window.md): how many microbatches to keep in flight, the critical batch, placement, and the causes of stale hops
+- [shared-cores](shared-cores.md): where the time of 1,008 workers on one machine goes, and the window that overloaded it
 - [placement](placement.md): moving replicas under churn, and how little of its cost that recovers
 - [kept-activations](kept-activations.md): keeping activations or recomputing them
 - [step-timing](step-timing.md): when updates close, steps begin and rounds time out
@@ -52,6 +53,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [noise-gradient](noise-gradient.md): training the model to tolerate more quantization noise
 - [real-size-averaging](real-size-averaging.md): averaging 834M parameters at 40 Mbps
 - [tile-sketches](tile-sketches.md): what the check of a tile costs, from 3 replicas to 167, and who holds its state
+- [wide-rounds](wide-rounds.md): the phases of a round of 167 and 417 replicas, and what a pair of replicas costs
+- [late-contributions](late-contributions.md): when a contribution overtakes the hops
 - [averaging-bits](averaging-bits.md): whitened 1-bit contributions, half-bit published tiles, and slow uplinks
 - [contribution-coding](contribution-coding.md): entropy-coded principal components, and two bits for the published vocabulary
 

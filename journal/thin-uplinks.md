@@ -53,6 +53,6 @@ This flatters the thin workers: the cores limited the others, and the entropy-co
 
 ## What remains
 
-In a mixed fleet, loaded replicas delivered only 17 to 95% of some reduced contributions (simulated). They share their priority with states and screens, for which the plan leaves no margin.
+In a mixed fleet, loaded replicas delivered only 17 to 95% of some reduced contributions (simulated). [late-contributions.md](late-contributions.md) has the cause and the fix.
 
 Pay ignores the bits, so an upload-bound worker gains by understating its uplink. The supervisor could infer a minimum rate from the saved hops, and aggregators could refuse fewer bits than the plan's.

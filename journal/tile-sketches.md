@@ -95,7 +95,7 @@ Repeated computations sleep for their measured time. The round ends when every r
 The bytes meet the target of 10%. The time misses that of 1.25, but every run saturated the machine, which has a fifth of a core for each replica. So it is not known for real machines.
 
 In the second row, two thirds of the aggregators reported within 137 s, and the rest after 147 s. The suspected cause is in `Contributor`: the requests for sketches of early aggregators
-share a queue with its remaining encodings, so a late contributor falls further behind. A queue of their own was not measured.
+share a queue with its remaining encodings, so a late contributor falls further behind. [wide-rounds.md](wide-rounds.md) has the measurements.
 
 ## The loss after 1,000 steps
 

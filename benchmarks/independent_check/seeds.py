@@ -42,7 +42,7 @@ def main():
         for done_count, (failure, counts) in enumerate(outcomes, 1):
             totals += counts
             failure_count += bool(failure)
-            if failure or done_count % 50 == 0:
+            if failure or done_count % 10 == 0:
                 print(f"{done_count} done, {failure_count} failed. {failure}", flush=True)
     print(f"{options.count - failure_count} of {options.count} seeds passed: {dict(totals)}")
     return int(bool(failure_count))

@@ -21,6 +21,7 @@ Simulated seconds at which half, 90% and all had finished, one run a row:
 The last replicas to collect are the deferred ones, which no commit needs.
 
 I had read the earlier runs as a fault of the protocol, with requests that queue behind the transfers or are refused. Here no tile went to a referee, and proofs take about a second.
+Sketches did share a queue with the remaining encodings. Their own queue changed the row of half a core from 1.57 to 1.54, and the first row is from before it.
 
 ## What a pair costs
 

@@ -109,6 +109,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [trust-review](trust-review.md): attacks on that chain, their fixes, and what remains open
 - [tile-attacks](tile-attacks.md): attacks on sketches, standing auditors and reported uplinks, and what a pair can save
 - [audit-policy](audit-policy.md): replay, scores, or both
+- [audit-costs](audit-costs.md): what checks cost a busy swarm, and who waits for whom
 - [audit-rates](audit-rates.md): audit rates that follow the stake
 - [audit-state-machine](audit-state-machine.md): the audit policy as a transition table
 - [held-checks](held-checks.md): one table for every check, and no deadline on pay

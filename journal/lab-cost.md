@@ -1,0 +1,69 @@
+# The lab's log at 10,000 workers
+
+**Problem.** The first run of 10,008 busy workers saved three steps in seven minutes, because the lab's 32 processes could not follow their own log
+([where-the-time-goes.md](where-the-time-goes.md)). The goal is under half a core for each process. Figures are measured unless labelled.
+
+I began with the wrong suspect. A stage of 417 replicas looked expensive, but three simulated ones used only 0.16 to 0.29 cores each, with a flat profile.
+Three stages cannot show what grows with the number of stages times the number of processes, and that was what failed.
+`python -m benchmarks.lab_cost.commits` therefore runs the real lab, with supervisors that make up full-size records, rosters and checks.
+
+## The limit
+
+| Work in each step | Unavoidable | Before | After |
+|---|---|---|---|
+| Entries for checks | One a second, at steps of 15 s | 24 a second were due. The log managed 3 to 8, and nothing else was proposed meanwhile | 0.9 a second |
+| Requests for the 24 records, at the leader | None | 1,100 from 23 followers, each a majority read of the store (counted from the code) | None |
+| Bytes of records, sent by one process | 6.6 MB, its own record to 27 others | 133 MB, by the leader, after its commit | 6.6 MB, before the commit |
+| Replays of a step on the critical path | One | Two: a host heard of an entry once the leader had applied it | One |
+| Hashing and decoding 5.8 MB of records | 45 ms | Twice each, on the critical path | Once, ahead of it |
+
+## Changes
+
+VARIANTS
+
+**One entry for all stages.** Supervisors paced their own entries, so the rate grew with the stages. Now the leader merges what is pending: routine outcomes once in 1/32 of a step and at most
+once a second, penalties and disputes five times a second. A routine check waits half as long on average. Longer delays for each stage would have cut the rate too, but delayed every check 24-fold.
+
+**Records travel before their commit.** A supervisor sends its prepared record to every process, which keeps the latest of each stage. A digest in the entry selects it, and the store serves any that was lost.
+
+| Option | Why not |
+|---|---|
+| Serve records from a coordinator's archive, in one request | 133 MB still leave the coordinators after the commit, which takes 1.1 s at 1 Gbps from one of them |
+| The leader forwards each record as it arrives | The same bytes from one machine |
+| A host applies only its own stages | Nodes move with their escrow, and any host must be able to take any stage |
+
+**The leader sends each entry once the store has it,** with the position that it follows. The polls remain, since only their answers show that a copy is current.
+
+**One read of the log at a time.** Four callers shared their reads, each by its own means, and the followers' requests did not. On a slow machine each of those decoded the same 8 MB from etcd,
+which slowed it further, up to 3.5 GB. `ReplicatedLog.catch_up` now shares them all.
+
+**A process that lags loses its stages before its sessions.** It used to drop both after 6 s, and to return before its silence had moved anything. Its 417 workers then registered again, and its round restarted.
+Now it falls silent after 6 s, and keeps its sessions while entries arrive, for as long as that silence needs to move its stages.
+
+On the cluster, these together took the leader from 0.91 to 0.29 cores, the last stage's supervisor from 0.49 to 0.39, and a commit's way to the hosts from 4 to 0.5 s. That run also audited fewer updates of new keys.
+
+| Further cost | Evidence | Change |
+|---|---|---|
+| A round read all replicas and tiles after each message | 17% of a simulated supervisor, all of it during the save | After every sixteenth of the replicas' messages, and at ticks |
+| Each logged check of a tile listed the round's updates | 25 KB each, and 90% of a simulated log. With 960 tiles, 13 MB a step (projected) | The log has that list once, which leaves 2 MB (projected) |
+| Each join measured all replicas | 34% of the leader on the cluster | Joins within 0.3 ms a replica share one measurement |
+| A referee searched the entries for recent steps | Up to 26% of it on the cluster | It reads them from the state |
+| The last stage tested every node's penalties at every status | 7% of it on the cluster | Only after a change of the roster or the step |
+| The leader's check of 24 records | 175 ms | 103 ms, by sets instead of loops |
+| A snapshot every 2.5 steps | 450 ms each | Every 10 steps. A restart replays up to 5 s |
+
+The first five were not measured again alone.
+
+## What stands in the way
+
+`python -m benchmarks.lab_cost.replay` has 10,008 working nodes of 50,000. **Every process needs 0.39 s to apply a step,** 0.26 s of it before its workers are told, and its event loop stands still meanwhile.
+That is 39 µs for each worker, spread over some 60 Python calls, none above a tenth. It is 3% of a step of 15 s, and 0.2% of one of `20b`. Paying after the workers are told would gain about 0.09 s (estimated), and
+was not worth a ledger that is half applied while supervisors draw audits from it.
+
+**Memory levels off, and disk does not.** That replay held 251 MB at step 10, 364 MB at step 60, when the escrows are full, and 378 MB at step 190. The rest follows the 70 new identities of each step.
+GROWTH
+Every process archives the whole log: 5.9 MB of records and 0.8 MB of the ledger's index a step, or 335 GB in 50,000 steps. Supervisor hosts need neither beyond their latest snapshot, but do not delete them yet.
+
+## Workers that return at once
+
+RETURNS

@@ -56,7 +56,7 @@ class ScriptedMember:
 
     def register(self):
         self.incarnation += 1
-        self.stage.supervisor.register(Contact(self.node_id, "", 1), self.get_host_id(), self.incarnation)
+        self.stage.supervisor.roster.register(Contact(self.node_id, "", 1), self.get_host_id(), self.incarnation)
         self.send(messages.StatesHeld(list(self.roots)))
 
     def get_host_id(self):
@@ -216,7 +216,7 @@ class ScriptedStage:
     def handle_candidate(self, request):
         """Answer as a referee that stores every step at once."""
         root = request.candidate.weights_root or WEIGHTS.root
-        self.supervisor.handle_candidate_status(CandidateStatus(request.candidate, root, "", False))
+        self.supervisor.saver.handle_candidate_status(CandidateStatus(request.candidate, root, "", False))
 
     def _submit_update(self, node_id):
         member, step = self.context.members.get(node_id), self.state.step

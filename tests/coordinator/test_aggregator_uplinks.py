@@ -93,7 +93,7 @@ def test_thin_uplink_sends_the_bits_that_its_hops_leave_room_for(typical_rate, r
         report_upload_rate(member, *((rate, hop_share) if node_id == 100 else (typical_rate, 0.25)))
     stage.save_steps(2)
     stage.prepare_record()
-    plan = stage.supervisor.round.plan
+    plan = stage.supervisor.saver.round.plan
     assert plan.bit_ratios == pytest.approx(expected_ratios, abs=0.001)
     assert plan.schedule.contribution_s <= max(0.12, 1.2 * get_contribution_size(LAYOUT) / (0.75 * typical_rate))
 
@@ -105,7 +105,7 @@ def test_thin_majority_sends_fewer_bits_unless_only_a_few_replicas_claim_more(fa
         report_upload_rate(member, 4e4 if node_id < 100 + fast_count else 1e4)
     stage.save_steps(2)
     stage.prepare_record()
-    assert len(stage.supervisor.round.plan.bit_ratios) == thin_count
+    assert len(stage.supervisor.saver.round.plan.bit_ratios) == thin_count
 
 
 @pytest.mark.parametrize(("member_count", "liar_count"), [(3, 1), (5, 1), (6, 2)])
@@ -115,4 +115,6 @@ def test_false_hop_shares_of_a_minority_do_not_move_the_deadline(member_count, l
         report_upload_rate(member, *((1.1e4, 1.0) if node_id < 100 + liar_count else (1e4, 0.25)))
     stage.save_steps(2)
     stage.prepare_record()
-    assert stage.supervisor.round.plan.schedule.contribution_s < get_contribution_size(LAYOUT) / (0.75 * 0.85 * 1e4)
+    assert stage.supervisor.saver.round.plan.schedule.contribution_s < get_contribution_size(LAYOUT) / (
+        0.75 * 0.85 * 1e4
+    )

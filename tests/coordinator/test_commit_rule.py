@@ -58,7 +58,7 @@ def test_commit_needs_every_stage_and_no_flagged_dependency(stage):
 def test_round_waits_for_the_lab_without_a_timeout_and_says_why(stage, reason):
     def report_wait(request):
         if reason:
-            stage.supervisor.handle_candidate_status(CandidateStatus(request.candidate, b"", reason, False))
+            stage.supervisor.saver.handle_candidate_status(CandidateStatus(request.candidate, b"", reason, False))
 
     stage.handle_candidate = report_wait
     assert stage.prepare_record(timeout_s=300) is None
@@ -87,7 +87,7 @@ def test_majority_cannot_choose_the_root(stage):
 
 def test_round_whose_update_is_not_served_is_repeated(stage):
     def report_failure(request):
-        stage.supervisor.handle_candidate_status(CandidateStatus(request.candidate, b"", "no source", True))
+        stage.supervisor.saver.handle_candidate_status(CandidateStatus(request.candidate, b"", "no source", True))
 
     stage.handle_candidate = report_failure
     assert stage.prepare_record() is None
@@ -99,5 +99,5 @@ def test_round_whose_update_is_not_served_is_repeated(stage):
 def test_round_that_three_of_sixty_hosts_store_does_not_fail():
     stage = ScriptedStage(member_count=60)
     stage.save_steps(2)
-    stage.supervisor.partitions.handle_unsaved_round(set(list(stage.context.members.values())[3:]))
+    stage.supervisor.saver.partitions.handle_unsaved_round(set(list(stage.context.members.values())[3:]))
     assert len(stage.prepare_record().holders) == 3 and not stage.list_events("round_restarted")

@@ -25,7 +25,7 @@ def test_flag_restarts_a_prepared_round_only_if_it_depends_on_the_node(node_id, 
 def test_flag_of_a_departed_node_restarts_the_round_that_continues_its_optimizer_state():
     stage = ScriptedStage()
     stage.save_steps(3)
-    stage.supervisor.remove_member(100, "left")
+    stage.supervisor.roster.remove_member(100, "left")
     stage.save_steps(2)
     assert any(tile.parent_state_root for tile in stage.prepare_record().tiles)
     stage.apply_entry(entries.NodesFlagged([entries.Flag(100, "forward", b"")]))
@@ -73,11 +73,11 @@ def test_repetition_keeps_the_aggregators_and_adds_only_updates_that_would_expir
     stage = ScriptedStage()
     stage.save_steps(4)
     stage.prepare_record()
-    first_plan = stage.supervisor.round.plan
+    first_plan = stage.supervisor.saver.round.plan
     stage.submit_update(101, sequence=50, version=stage.state.step - is_expiring * CONFIG.pipeline.max_staleness)
     flag_node(stage, 100)
     stage.prepare_record()
-    plan = stage.supervisor.round.plan
+    plan = stage.supervisor.saver.round.plan
     changed_ids = {key for key, updates in first_plan.contributors.items() if plan.contributors.get(key) != updates}
     assert changed_ids == ({100, 101} if is_expiring else {100})
     kept = [old.aggregator_id == new.aggregator_id for old, new in zip(first_plan.tiles, plan.tiles, strict=True)]
@@ -129,13 +129,13 @@ def test_few_expiring_hops_cost_no_wait_and_no_new_contribution_unless_the_step_
     if is_paused:
         stage.apply_entry(entries.PauseChanged(True))
     stage.prepare_record()
-    first_plan, version = stage.supervisor.round.plan, stage.state.step - CONFIG.pipeline.max_staleness
+    first_plan, version = stage.supervisor.saver.round.plan, stage.state.step - CONFIG.pipeline.max_staleness
     update = stage.submit_update(101, sequence=50, version=version, valid_count=1)
     update.header = replace(update.header, dependencies=pack_ids([100, 101]))
     stage.submit_update(102, sequence=50, version=version)
     flag_node(stage, 100)
-    assert bool(stage.supervisor._repetition.handle_flags(0.0)) == is_paused
+    assert bool(stage.supervisor.saver._repetition.handle_flags(0.0)) == is_paused
     stage.prepare_record()
-    contributors = stage.supervisor.round.plan.contributors
+    contributors = stage.supervisor.saver.round.plan.contributors
     changed_ids = {key for key, updates in first_plan.contributors.items() if contributors.get(key) != updates}
     assert changed_ids == ({100, 102} if is_paused else {100})

@@ -49,13 +49,13 @@ def test_aggregators_stay_when_a_flag_discards_their_states():
 
 def test_states_survive_the_crash_of_one_replica_a_step(stage):
     for node_id in range(100, 105):
-        stage.supervisor.remove_member(node_id, "disconnected")
+        stage.supervisor.roster.remove_member(node_id, "disconnected")
         save_continuous_step(stage)
     assert stage.list_offenses() == set()
 
 
 def test_tiles_move_to_a_joiner_and_away_from_a_draining_replica_with_their_states(stage):
-    stage.supervisor.remove_member(100, "disconnected")
+    stage.supervisor.roster.remove_member(100, "disconnected")
     stage.members[100].roots.clear()
     stage.members[101].is_accepting = False
     stage.save_steps()
@@ -157,7 +157,7 @@ def test_auditors_change_within_the_budget_for_states_and_no_tile_keeps_one_for_
     stage.save_steps(3)
     for _ in range(40):
         stage.prepare_record()
-        current = stage.supervisor.round
+        current = stage.supervisor.saver.round
         redrawn = [index for index, item in enumerate(current.assignments) if not item.auditor]
         assert {current.assignments[index].owner for index in redrawn} == set(current.list_owners())
         assert sum(sizes[index] for index in redrawn) <= max_bytes
@@ -174,7 +174,7 @@ def test_tiles_that_exceed_the_budget_of_an_emulation_are_redrawn_at_their_mean_
     stage.save_steps(3)
     for _ in range(8):
         stage.prepare_record()
-        redrawn_count += sum(not item.auditor for item in stage.supervisor.round.assignments)
+        redrawn_count += sum(not item.auditor for item in stage.supervisor.saver.round.assignments)
         stage.commit_record()
     assert redrawn_count == pytest.approx(2 * len(LAYOUT.tiles), rel=0.1)
 
@@ -185,7 +185,7 @@ def test_replica_cannot_become_the_auditor_of_a_tile_by_claiming_its_state():
     stage.members[100].roots.update(tile.state_root for tile in previous)
     stage.members[100].register()
     stage.prepare_record()
-    auditors = stage.supervisor.round.replays.auditors
+    auditors = stage.supervisor.saver.round.replays.auditors
     assert auditors and all(
         item.node_id in (previous[index].backup_holder_id, previous[index].state_holder_id)
         for index, item in auditors.items()
@@ -197,7 +197,7 @@ def test_state_that_the_referee_has_replayed_falls_back_to_the_previous_auditors
     stage.members[100].get_replay_outcome = lambda verifier_id: None
     (record,) = stage.save_steps()
     assert {tile.backup_holder_id for tile in record.tiles if tile.aggregator_id == 100} == {0}
-    stage.supervisor.remove_member(100, "disconnected")
+    stage.supervisor.roster.remove_member(100, "disconnected")
     stage.save_steps()
     assert get_lineage(stage).reset_count == 0 < get_lineage(stage).rollback_count
 
@@ -206,7 +206,7 @@ def test_states_survive_the_crash_of_an_aggregator_and_its_auditor(stage):
     stage.save_steps(8)
     tile = get_lineage(stage).tiles[0]
     for node_id in (tile.aggregator_id, tile.backup_holder_id):
-        stage.supervisor.remove_member(node_id, "disconnected")
+        stage.supervisor.roster.remove_member(node_id, "disconnected")
     stage.save_steps()
     assert get_lineage(stage).reset_count == 0
 
@@ -236,7 +236,7 @@ def test_state_of_another_size_is_not_assigned_as_the_parent_of_a_tile(stage):
         if tile.state_root in member.roots:
             roots = [tile.state_root, *member.roots - {tile.state_root}]
             member.send(StatesHeld(roots, [other_size]))
-    stage.supervisor.remove_member(100, "disconnected")
+    stage.supervisor.roster.remove_member(100, "disconnected")
     (record,) = stage.save_steps()
     assert tile.backup_root and record.tiles[index].parent_state_root == tile.backup_root
 
@@ -253,7 +253,7 @@ def test_aggregator_cannot_reset_a_state(stage):
 
 def test_holders_that_withhold_their_states_cost_a_moved_tile_one_step(stage):
     for node_id in (100, 101, 102):
-        stage.supervisor.remove_member(node_id, "disconnected")
+        stage.supervisor.roster.remove_member(node_id, "disconnected")
         stage.save_steps(2)
     stage.members[100].roots.clear()
     for member in stage.members.values():
@@ -299,7 +299,7 @@ def test_flag_of_a_node_without_saved_work_keeps_the_states(stage):
 def test_first_optimizer_state_survives_a_crash_of_its_aggregator_at_the_commit():
     stage = ScriptedStage()
     _, record = stage.save_steps(2)
-    stage.supervisor.remove_member(record.tiles[0].aggregator_id, "disconnected")
+    stage.supervisor.roster.remove_member(record.tiles[0].aggregator_id, "disconnected")
     stage.save_steps(2)
     assert stage.state.stages[1].optimizer.reset_count == 0
 

@@ -32,7 +32,7 @@ def list_aggregator_ids(record):
 def withhold_tiles(stage, aggregator_id, receivers):
     def patch_member(member, handle_result):
         def report_missing(result):
-            owner_ids = [duty.aggregator_id for duty in stage.supervisor.round.plan.tiles]
+            owner_ids = [duty.aggregator_id for duty in stage.supervisor.saver.round.plan.tiles]
             indices = [
                 index
                 for index, owner_id in enumerate(owner_ids)
@@ -120,7 +120,7 @@ def test_reconnecting_in_every_step_costs_the_wiring_unless_the_whole_stage_does
     for _ in range(3):
         stage.save_steps()
         for member in list(stage.members.values())[:restarting_count]:
-            stage.supervisor.remove_member(member.node_id, "disconnected")
+            stage.supervisor.roster.remove_member(member.node_id, "disconnected")
             member.register()
     stage.save_steps()
     assert stage.list_offenses() == expected
@@ -236,7 +236,7 @@ def test_holders_that_leave_during_a_late_commit_are_replaced_within_the_round(s
     for _ in range(10):
         stage.prepare_record()
     for holder in record.holders[:3]:
-        stage.supervisor.remove_member(holder.node_id, "disconnected")
+        stage.supervisor.roster.remove_member(holder.node_id, "disconnected")
     assert stage.prepare_record().round_id == record.round_id
 
 
@@ -297,7 +297,9 @@ def test_aggregator_that_feigns_a_partition_drops_its_tiles_in_three_rounds_at_m
     withhold_tiles(stage, CHEATER_ID, list(stage.members.values())[1:])
     member = stage.members[CHEATER_ID]
     store_result = member.handle_result
-    member.handle_result = lambda result: member.list_own_indices(stage.supervisor.round.plan) or store_result(result)
+    member.handle_result = lambda result: (
+        member.list_own_indices(stage.supervisor.saver.round.plan) or store_result(result)
+    )
     assert sum(0 in list_aggregator_ids(record) for record in stage.save_steps(30)) in (1, 2, 3)
     assert stage.list_offenses() <= {(CHEATER_ID, "aggregating")}
 
@@ -330,12 +332,12 @@ def test_flags_postpone_a_cutoff_by_one_wait_at_most():
     stage = ScriptedStage()
     stage.save_steps(4)
     context, supervisor = stage.context, stage.supervisor
-    cutoff_time = supervisor._cutoff_time
+    cutoff_time = supervisor.saver.cutoff_time
     stage.submit_update(102, 50, version=stage.state.step - stage.state.config.pipeline.max_staleness, valid_count=9)
     stage.apply_entry(entries.NodesFlagged([entries.Flag(UPSTREAM_ID, "forward", b"")]))
     for node_id in (100, 101):
         stage.apply_entry(entries.NodesFlagged([entries.Flag(node_id, "forward", b"")]))
-        context.now = supervisor._cutoff_time
+        context.now = supervisor.saver.cutoff_time
     assert context.now == pytest.approx(cutoff_time + SALVAGE_RATIO * stage.state.step_interval_s)
 
 

@@ -54,7 +54,7 @@ def test_colluders_that_withhold_their_tiles_cannot_choose_the_root():
 
     def patch_member(member, store_result):
         def handle_result(result):
-            duties = stage.supervisor.round.plan.tiles
+            duties = stage.supervisor.saver.round.plan.tiles
             if member.node_id in colluder_ids:
                 member.send(messages.StepStored(result.round_id, bytes(32), result.revision))
             elif result.revision:
@@ -107,7 +107,9 @@ def test_round_that_loses_most_aggregators_is_repeated_with_all_remaining_work()
     stage = ScriptedStage()
     stage.save_steps(3)
     for node_id in range(100, 105):
-        stage.members[node_id].handle_plan = lambda plan, key=node_id: stage.supervisor.remove_member(key, "killed")
+        stage.members[node_id].handle_plan = lambda plan, key=node_id: stage.supervisor.roster.remove_member(
+            key, "killed"
+        )
     (record,) = stage.save_steps()
     assert {work.node_id: work.delivered_share for work in record.work} == dict.fromkeys(range(105, 108), 1.0)
 
@@ -116,7 +118,7 @@ def test_replica_that_arrives_during_a_failing_round_takes_part_in_the_next():
     stage = ScriptedStage(member_count=4)
     stage.save_steps(2)
     stage.members[CHEATER_ID].handle_result = lambda result: None
-    stage.supervisor.remove_member(103, "disconnected")
+    stage.supervisor.roster.remove_member(103, "disconnected")
     assert stage.prepare_record(timeout_s=1) is None
     stage.members[103].register()
     assert {holder.node_id for holder in stage.prepare_record(timeout_s=10).holders} == {101, 102, 103}
@@ -251,7 +253,7 @@ def test_three_of_sixty_replicas_that_are_alone_in_a_round_cannot_choose_its_roo
     stage = ScriptedStage(member_count=60)
     stage.save_steps(2)
     others = {member for node_id, member in stage.context.members.items() if node_id not in COLLUDER_IDS}
-    stage.supervisor.partitions.handle_unsaved_round(others)
+    stage.supervisor.saver.partitions.handle_unsaved_round(others)
     for member in map(stage.members.get, COLLUDER_IDS):
         member.handle_result = lambda result, send=member.send: send(messages.StepStored(result.round_id, bytes(32)))
     assert stage.prepare_record().weights_root == WEIGHTS.root

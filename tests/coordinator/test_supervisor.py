@@ -56,7 +56,7 @@ class Stage:
         )
         self.supervisor = Supervisor(self.context, self.statuses, lambda status: self.statuses.update({0: status}))
         for node_id in NODE_IDS:
-            self.supervisor.register(Contact(node_id, "", 1), f"host-{node_id}", 1)
+            self.supervisor.roster.register(Contact(node_id, "", 1), f"host-{node_id}", 1)
         self.supervisor.tick()
 
     def take_messages(self, message_type):
@@ -78,9 +78,9 @@ class Stage:
         saved.reset(0, create_initial_weights(LAYOUT))
         snapshot = saved.get_snapshot()
         for node_id in NODE_IDS:
-            self.supervisor.handle(node_id, messages.StepStored(self.supervisor.round.round_id, saved.root))
-        candidate = self.supervisor.round.phase.tally.lab_copy.status.candidate
-        self.supervisor.handle_candidate_status(CandidateStatus(candidate, saved.root, "", False))
+            self.supervisor.handle(node_id, messages.StepStored(self.supervisor.saver.round.round_id, saved.root))
+        candidate = self.supervisor.saver.round.phase.tally.lab_copy.status.candidate
+        self.supervisor.saver.handle_candidate_status(CandidateStatus(candidate, saved.root, "", False))
         for node_id, challenge in self.take_messages(messages.StorageChallenge):
             proof = create_proof(challenge, snapshot.digests, snapshot.chunks[challenge.tile_index])
             self.supervisor.handle(node_id, proof)
@@ -105,13 +105,13 @@ class Stage:
 def test_prepared_record_never_names_a_holder_that_has_left():
     stage = Stage()
     first_id, second_id, *_ = (holder.node_id for holder in stage.prove_step().holders)
-    stage.supervisor.remove_member(first_id, "disconnected")
+    stage.supervisor.roster.remove_member(first_id, "disconnected")
     stage.supervisor.tick()
     withdrawal, replacement = (message.record for _, message in stage.take_messages(StagePrepared))
     assert withdrawal is None
     assert {holder.node_id for holder in replacement.holders} == set(NODE_IDS) - {first_id}
 
-    stage.supervisor.remove_member(second_id, "disconnected")
+    stage.supervisor.roster.remove_member(second_id, "disconnected")
     stage.advance_time(3, set(NODE_IDS) - {first_id, second_id})
     assert [message.record for _, message in stage.take_messages(StagePrepared)] == [None]
     assert "a save needs 3" in stage.statuses[0].pause_reason
@@ -155,7 +155,7 @@ def test_stage_without_a_synced_replica_says_so():
     stage.commit_first_step()
     stage.advance_time(0.25)
     stage.state.min_version = 1  # no member is synced
-    stage.supervisor.round = None
+    stage.supervisor.saver.round = None
     stage.advance_time(1.5)
     assert stage.statuses[0].pause_reason.startswith("no connected replica has step 0")
 
@@ -172,10 +172,10 @@ def test_new_supervisor_keeps_the_scheduled_cutoff():
     stage = Stage()
     supervisor = Supervisor(stage.context, stage.statuses, lambda status: None, cutoff_time=stage.context.now + 1)
     supervisor.tick()
-    assert supervisor.round is None
+    assert supervisor.saver.round is None
     stage.context.now += 1
     supervisor.tick()
-    assert supervisor.round is not None
+    assert supervisor.saver.round is not None
 
 
 def test_update_that_names_unknown_nodes_is_rejected():
@@ -214,7 +214,7 @@ def test_new_session_gets_the_plan_of_the_current_round_again():
     stage.commit_first_step()
     stage.advance_time(1.25)
     plans = dict(stage.take_messages(messages.RoundPlan))
-    stage.supervisor.register(Contact(101, "", 1), "host-101", 1)
+    stage.supervisor.roster.register(Contact(101, "", 1), "host-101", 1)
     stage.advance_time(0.5)
     assert stage.take_messages(messages.RoundPlan) == [(101, plans[101])]
 

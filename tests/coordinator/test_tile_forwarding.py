@@ -11,7 +11,7 @@ def test_referee_gets_each_tile_at_most_once_and_only_from_its_aggregator(case):
     stage, sent = ScriptedStage(), []
     stage.save_steps(2)
     stage.prepare_record()
-    plan, stage.context.send = stage.supervisor.round.plan, lambda *item: sent.append(item)
+    plan, stage.context.send = stage.supervisor.saver.round.plan, lambda *item: sent.append(item)
     owner_id = plan.tiles[0].aggregator_id
     sender_id = min(stage.members.keys() - {owner_id}) if case == "other sender" else owner_id
     tile_index = len(plan.tiles) if case == "unknown tile" else 0

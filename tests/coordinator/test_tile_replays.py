@@ -179,7 +179,7 @@ def test_sampled_check_compares_the_attestation_of_the_replay(stage):
 def test_aggregator_that_withholds_its_tiles_from_the_replicas_too_still_gets_a_check(stage):
     def patch_member(member, store_result):
         def handle_result(result):
-            indices = stage.members[SUBJECT_ID].list_own_indices(stage.supervisor.round.plan)
+            indices = stage.members[SUBJECT_ID].list_own_indices(stage.supervisor.saver.round.plan)
             return store_result(result) if result.revision else member.send(TilesMissing(result.round_id, indices))
 
         member.handle_result = handle_result
@@ -252,7 +252,7 @@ def test_check_of_an_omitted_tile_has_its_proof(sketched_stage):
 def test_every_redrawn_tile_of_an_omitted_aggregator_is_checked(stage):
     stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: "withheld"
     stage.prepare_record()
-    current, checks = stage.supervisor.round, stage.supervisor.audits._log.checks.values()
+    current, checks = stage.supervisor.saver.round, stage.supervisor.audits._log.checks.values()
     redrawn = {i for i, item in enumerate(current.assignments) if item.owner.node_id == SUBJECT_ID and not item.auditor}
     assert (
         len(redrawn) > 1 and {check.task.statement.read(AggregateStatement).tile_index for check in checks} >= redrawn
@@ -265,7 +265,7 @@ def test_pass_of_an_expired_attempt_is_ignored(stage):
     for node_id, assignment in assignments:
         if node_id != REFEREE_ID:
             ScriptedMember.handle_assignment(stage.members[node_id], assignment)
-    assert not stage.supervisor.round.replays.has_passed(SUBJECT_ID)
+    assert not stage.supervisor.saver.round.replays.has_passed(SUBJECT_ID)
 
 
 @pytest.mark.parametrize("silent_method", ["handle_seed", "handle_assignment"])

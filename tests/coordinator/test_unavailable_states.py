@@ -44,7 +44,7 @@ def test_state_of_a_suspended_holder_is_given_up_only_after_several_failed_fetch
 
 @pytest.mark.parametrize("step_count", [MAX_FETCH_COUNT, MAX_FETCH_COUNT + 1])
 def test_few_states_of_an_absent_holder_delay_no_round_and_are_kept_for_some_steps(stage, step_count):
-    stage.supervisor.remove_member(HOLDER_ID, "disconnected")
+    stage.supervisor.roster.remove_member(HOLDER_ID, "disconnected")
     stage.members[HOLDER_ID].serves_state = lambda root: False
     for _ in range(step_count):
         assert stage.prepare_record(timeout_s=1.0)

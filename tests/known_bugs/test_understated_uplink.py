@@ -14,4 +14,4 @@ def test_replica_with_the_usual_hops_and_a_false_report_sends_all_bits_or_earns_
         report_upload_rate(member, 1 if node_id == 100 else 1e4)
     stage.save_steps(4)
     prices = {work.node_id: price for work, price in list_hop_prices(stage.prepare_record())}
-    assert 100 not in stage.supervisor.round.plan.bit_ratios or prices[100] < prices[101]
+    assert 100 not in stage.supervisor.saver.round.plan.bit_ratios or prices[100] < prices[101]

@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from swarmpipe.coordinator.leader import service
-from swarmpipe.coordinator.supervisor.stage import Supervisor
+from swarmpipe.coordinator.supervisor.saver import StageSaver
 from swarmpipe.runlog.entries import FinishRequested, PauseChanged, SettingsChanged
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.worker import process
@@ -42,9 +42,9 @@ def pause_with_unsaved_hops(case):
     case.wait_for_steps(3)
     pause_for_divergence(case)
     machine = max(case.world.workers, key=lambda item: item.worker.get_progress().unsaved_hop_count)
-    node_id, list_replicas = case.get_node(machine).node_id, Supervisor._list_replicas
+    node_id, list_replicas = case.get_node(machine).node_id, StageSaver._list_replicas
     with mock.patch.object(
-        Supervisor, "_list_replicas", lambda self: [item for item in list_replicas(self) if item.node_id != node_id]
+        StageSaver, "_list_replicas", lambda self: [item for item in list_replicas(self) if item.node_id != node_id]
     ):
         case.wait_for_steps(1)
     case.advance_time(5.0)
@@ -196,7 +196,7 @@ def wait_for_unsaved_update(case):
     """Return a worker whose supervisor has admitted all of its updates, of which at least one is unsaved."""
     case.wait_for_steps(3)
     machine = case.world.workers[0]
-    with mock.patch.object(Supervisor, "_start_round"):
+    with mock.patch.object(StageSaver, "_start_round"):
         case.advance_time(2.0)
         machine.process.call_soon(machine.worker.set_paused, True)
         case.advance_time(3.0)

@@ -307,10 +307,10 @@ class SupervisorService:
         if rejection := self._incarnations.register_incarnation(node.node_id, message.incarnation, message.process_id):
             return messages.RegisterReply(rejection=rejection)
         if exclusion:
-            if supervisor.register_subject(contact, host_id, message.incarnation):
+            if supervisor.roster.register_subject(contact, host_id, message.incarnation):
                 raise UnavailableError(f"{exclusion}; keep it running until it has answered its open audits")
             return messages.RegisterReply(rejection=exclusion)
-        view = supervisor.register(contact, host_id, message.incarnation, message.last_update)
+        view = supervisor.roster.register(contact, host_id, message.incarnation, message.last_update)
         supervisor.stage.members[node.node_id].release = message.release
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
         config, access_list = state.config, self._endpoint.access.access_list
@@ -338,7 +338,7 @@ class SupervisorService:
             self.referees.handle_loss(connection.peer.node_id)
         node = self._state.nodes.get(connection.peer.node_id)
         if node and node.stage_index in self.supervisors and self._endpoint.get_connection(node.node_id) is None:
-            self._get_supervisor(node.stage_index).remove_member(node.node_id, "disconnected")
+            self._get_supervisor(node.stage_index).roster.remove_member(node.node_id, "disconnected")
 
     def _handle_member_message(self, connection: Connection, message: Any) -> Any:
         node = self._get_node(connection)
@@ -360,7 +360,7 @@ class SupervisorService:
 
     def _handle_candidate_status(self, connection: Connection, status: CandidateStatus) -> None:
         self.referees.record_status(connection.peer.node_id, status)
-        self._get_supervisor(status.candidate.stage_index).handle_candidate_status(status)
+        self._get_supervisor(status.candidate.stage_index).saver.handle_candidate_status(status)
 
     def _retry_referee_tasks(self, running_ids: Collection[bytes]) -> None:
         for supervisor in self.supervisors.values():
@@ -387,7 +387,7 @@ class SupervisorService:
     def _is_stalled(self, stage_index: int) -> bool:
         """In a partition, the stages may have saved on different sides, so that only the lab reaches both."""
         status, supervisor = self._statuses.get(stage_index), self.supervisors.get(stage_index)
-        is_overdue = supervisor and supervisor.partitions.is_stalled
+        is_overdue = supervisor and supervisor.saver.partitions.is_stalled
         is_starved = is_overdue or (stage_index and is_step_empty(self._state, self._statuses))
         return bool(self._state.imposed_roots or is_starved or (status and status.pause_reason))
 

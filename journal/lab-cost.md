@@ -19,8 +19,6 @@ Three stages cannot show what grows with the number of stages times the number o
 
 ## Changes
 
-VARIANTS
-
 **One entry for all stages.** Supervisors paced their own entries, so the rate grew with the stages. Now the leader merges what is pending: routine outcomes once in 1/32 of a step and at most
 once a second, penalties and disputes five times a second. A routine check waits half as long on average. Longer delays for each stage would have cut the rate too, but delayed every check 24-fold.
 
@@ -61,9 +59,9 @@ That is 39 µs for each worker, spread over some 60 Python calls, none above a t
 was not worth a ledger that is half applied while supervisors draw audits from it.
 
 **Memory levels off, and disk does not.** That replay held 251 MB at step 10, 364 MB at step 60, when the escrows are full, and 378 MB at step 190. The rest follows the 70 new identities of each step.
-GROWTH
 Every process archives the whole log: 5.9 MB of records and 0.8 MB of the ledger's index a step, or 335 GB in 50,000 steps. Supervisor hosts need neither beyond their latest snapshot, but do not delete them yet.
 
 ## Workers that return at once
 
-RETURNS
+`python -m benchmarks.lab_cost.returns` kills the whole lab under real sessions, and starts it again after 20 s. With 1,500 workers, the lab and the workers on four shared cores, half had a session 8 s after the start,
+and all after 15 s, each with one registration. A coordinator spent 2 to 3 s of CPU time on that.

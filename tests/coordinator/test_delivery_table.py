@@ -47,11 +47,13 @@ def test_throttling_ends_without_traffic_and_lasts_longer_after_each_further_ste
     assert counts[0] <= 4 and all(later >= 2 * earlier for earlier, later in itertools.pairwise(counts))
 
 
-def test_only_returned_microbatches_restore_a_full_weight():
-    table = DeliveryTable()
-    run_step(table, lambda node_id, _: node_id == 0)
-    assert max(run_step(table, lambda *_: False, NODE_IDS[1:])[0] for _ in range(100)) < 1 / 8
-    assert [run_step(table, lambda *_: False)[0] for _ in range(3)][-1] > 0.8
+def test_returned_microbatches_restore_a_weight_much_sooner_than_time():
+    def list_weights(node_ids):
+        run_step(table := DeliveryTable(), lambda node_id, _: node_id == 0)
+        return [run_step(table, lambda *_: False, node_ids)[0] for _ in range(20)]
+
+    idle_weights = list_weights(NODE_IDS[1:])
+    assert idle_weights[5] < 1 / 8 and idle_weights[-1] > 1 / 2 and list_weights(NODE_IDS)[2] > 1 / 2
 
 
 def test_fast_node_with_many_partners_and_rare_failures_keeps_its_weight():

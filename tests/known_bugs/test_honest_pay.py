@@ -74,8 +74,9 @@ def test_victim_of_delays_keeps_most_of_its_credit(tmp_path):
 
 
 @pytest.mark.known_bug
-@mark_open("K42: 5% of the workers that drop every microbatch cost over 15% of the goodput", strict=False)
-def test_black_holes_leave_most_of_the_goodput(tmp_path):
-    """This run has 19 steps. Suspensions double, so the share rises in a longer one: it was 79% in 197 steps."""
+@mark_open("K42: in 19 steps, 5% of the workers that drop every microbatch leave over 3% unpaid", strict=False)
+def test_black_holes_leave_most_of_the_goodput_and_few_hops_unpaid(tmp_path):
     calm, attacked = compare_with_calm_run(tmp_path, "black_hole")
-    assert attacked["goodput"] >= MIN_GOODPUT_RATIO * calm["goodput"]
+    if attacked["goodput"] < MIN_GOODPUT_RATIO * calm["goodput"]:
+        pytest.fail(f"goodput={attacked['goodput']}, against {calm['goodput']} in the calm run")
+    assert attacked["honest_unpaid_fraction"] < 0.03

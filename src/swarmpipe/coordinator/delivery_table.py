@@ -7,9 +7,9 @@ from dataclasses import dataclass, field
 WEIGHT_BASE = 8.0  # Each further partner account whose microbatches all fail divides the weight by this.
 PRIOR_COUNT = 0.5  # of returned microbatches on each edge, so that a failure rate decays with its counts
 TYPICAL_DEGREE = 6  # The failure rates of more delivering partners are scaled to this many.
-PROBING_PENALTY = 1.7  # Time alone lowers a penalty to this, a weight of 1/34. The rest takes returned microbatches.
+# Below this penalty, a weight of 1/34, the failure counts decay at PROBING_SPEED until a microbatch returns.
+PROBING_PENALTY, PROBING_SPEED = 1.7, 0.25
 MAX_BACKOFF_LEVEL = 6
-RETENTION_STEPS = 256  # without an outcome
 MAX_THROTTLED_SHARE = 1 / 3  # of a stage. Failures of more replicas indicate an outage.
 MIN_COUNT = 0.02
 MIN_WEIGHT = 1e-4
@@ -27,7 +27,6 @@ class DeliveryRecord:
     backoff_level: int = 0  # The failure counts halve in 2 ** (backoff_level - 1) steps.
     has_failed: bool = False  # in the current step, like has_returned
     has_returned: bool = False
-    idle_step_count: int = 0
 
     def compute_penalty(self, pending_accounts: Collection[Hashable] = ()) -> float:
         """Return the sum of the partners' failure rates, without those that the partners can have caused.
@@ -54,13 +53,12 @@ class DeliveryRecord:
             self.backoff_level = min(self.backoff_level + 1, MAX_BACKOFF_LEVEL)
         elif self.has_returned:
             self.backoff_level = max(self.backoff_level - 1, 0)
-        is_recovering = self.has_returned or penalty > PROBING_PENALTY
-        retention = 0.5 ** (is_recovering / 2 ** max(0, self.backoff_level - 1))
+        speed = 1.0 if self.has_returned or penalty > PROBING_PENALTY else PROBING_SPEED
+        retention = 0.5 ** (speed / 2 ** max(0, self.backoff_level - 1))
         for account, edge in list(self.edges.items()):
             edge.failed, edge.returned = retention * edge.failed * (edge.failed > MIN_COUNT), edge.returned / 2
             if edge.failed + edge.returned < MIN_COUNT:
                 del self.edges[account]
-        self.idle_step_count = 0 if self.has_failed or self.has_returned else self.idle_step_count + 1
         self.has_failed = self.has_returned = False
 
 
@@ -82,7 +80,7 @@ class DeliveryTable:
     def close_step(self) -> None:
         for node_id, record in list(self._records.items()):
             record.close_step()
-            if not record.edges or record.idle_step_count > RETENTION_STEPS:
+            if not record.edges:
                 del self._records[node_id]
 
     def compute_weights(self, node_ids: Collection[int], pending: Iterable[tuple[int, Hashable]]) -> dict[int, float]:

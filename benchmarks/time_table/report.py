@@ -30,10 +30,16 @@ STAGE_PHASES = {
 }
 
 
+def format_cell(cell):
+    if not isinstance(cell, float):
+        return str(cell)
+    return f"{cell:,.0f}" if abs(cell) >= 100 else f"{cell:.3g}"
+
+
 def print_table(header, rows):
     print("\n| " + " | ".join(header) + " |\n" + "|---" * len(header) + "|")
     for row in rows:
-        cells = (f"{cell:.3g}" if isinstance(cell, float) and abs(cell) < 1000 else str(cell) for cell in row)
+        cells = (format_cell(cell) for cell in row)
         print("| " + " | ".join(cells) + " |")
 
 

@@ -54,3 +54,15 @@ def test_few_states_of_an_absent_holder_delay_no_round_and_are_kept_for_some_ste
     assert all(tile.aggregator_id for tile in stage.save_steps()[0].tiles)
     assert bool(get_lineage(stage).reset_count) == (step_count > MAX_FETCH_COUNT)
     assert not stage.list_offenses()
+
+
+def test_outage_during_a_fetch_does_not_give_up_the_state(stage):
+    stage.context.offenses.suspend_node("aggregating", HOLDER_ID, "")
+    for member in stage.members.values():
+        member.handle_plan = lambda plan: None
+    assert stage.prepare_record(timeout_s=0.5) is None
+    for member in stage.members.values():
+        del member.handle_plan
+        member.register()
+    assert all(tile.aggregator_id for tile in stage.save_steps()[0].tiles)
+    assert get_lineage(stage).reset_count == 0

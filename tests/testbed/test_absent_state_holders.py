@@ -42,4 +42,5 @@ def test_holders_that_never_return_delay_one_step(tmp_path):
         start_time = case.world.scheduler.now
         case.wait_for_steps(3)
         assert case.world.scheduler.now - start_time < 20.0
-        assert count_lost_states(case)[0] > 0
+        case.wait_for_steps(2)
+        assert all(tile.aggregator_id for tile in case.state.stages[0].optimizer.tiles)

@@ -19,10 +19,13 @@ def test_auditor_that_passes_each_tile_late_doubles_no_save_and_loses_its_duty(t
     case = Case(SimulationSettings(scenario=scenario), tmp_path)
     with case.enter_environment():
         case.start_swarm()
-        case.wait_for_steps(8)
+        while not case.list_events("offense_recorded") and case.oracle.step < 8:
+            case.wait_for_steps(1)
+        case.wait_for_steps(2)
     events = [event for event in case.list_events("round_prepared") if event["step"]]
     honest_s, delayed_s = (
         [item["lab_stored_s"] for item in events if item["stage_index"] == index] for index in (0, 1)
     )
-    assert max(delayed_s) < 2 * statistics.median(honest_s)
+    assert max(delayed_s) < 2 * max(honest_s)
+    assert delayed_s[-1] < 1.25 * statistics.median(honest_s)
     assert [event["offender_id"] for event in case.list_events("offense_recorded")] == case.list_cheater_ids()

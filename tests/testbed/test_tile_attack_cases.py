@@ -40,11 +40,15 @@ def test_pair_that_withdraws_a_forged_tile_from_a_new_auditor_is_flagged_or_forf
         return serve_tile(self, tile_index, requester_id)
 
     monkeypatch.setattr(DecoyWithdrawal, "serve_tile", record_exposure)
-    with start_case(tmp_path, "standing_auditor_forgery", STANDING_AUDITORS, [3, 6], seed, count=2) as case:
-        case.wait_until(lambda: exposed_ids, lambda: "an honest auditor of a forged tile")
-        subject_ids = set(exposed_ids)
-        case.wait_for_steps(2)
-        assert subject_ids <= {*case.state.flags, *(item["subject_id"] for item in case.list_events("audit_forfeited"))}
+    for run_seed in range(seed, seed + 8, 2):  # The check of another withdrawn tile can flag the pair first.
+        (directory := tmp_path / str(run_seed)).mkdir()
+        with start_case(directory, "standing_auditor_forgery", STANDING_AUDITORS, [3, 6], run_seed, count=2) as case:
+            case.wait_until(lambda: exposed_ids or case.state.flags, lambda: "an honest auditor of a forged tile")
+            if subject_ids := set(exposed_ids):
+                case.wait_for_steps(2)
+                break
+    assert subject_ids
+    assert subject_ids <= {*case.state.flags, *(item["subject_id"] for item in case.list_events("audit_forfeited"))}
 
 
 def test_pair_cannot_delay_most_saves_with_late_passes(tmp_path):

@@ -27,7 +27,7 @@ INCUMBENT_TOLERANCE = 1.15  # of an aggregator's rate and load, since moving a t
 MIN_ALLOWED_FRACTION = 0.25  # of the replicas; below it, barred ones aggregate too, or a few uplinks would carry all
 OTHER_CONNECTION_COUNT = 40  # of an aggregator: to the lab, the neighbouring stages and joiners
 MAX_SOURCE_COUNT = 2  # of a fetched state
-MAX_FETCH_COUNT = 3  # steps in which a tile's only state does not arrive, before the tile restarts from zero
+MAX_FETCH_COUNT = 3  # rounds in which a tile's only state does not arrive, before the tile restarts from zero
 MAX_ABSENT_SHARE = 0.1  # of the parameters. Churn and colluders hold less, so only an outage makes a round wait.
 RETURN_TIMEOUT_HEARTBEATS = 3  # in units of heartbeat_timeout_s; a worker repeats its registration at least every 8 s
 
@@ -93,8 +93,7 @@ class TileCustody:
         self._stage = stage
         self._assignments: list[TileAssignment] = []  # of the latest round
         self._fetch_counts: dict[int, int] = {}  # by tile index: the consecutive rounds whose fetch has failed
-        self._step = -1  # the saved step at the latest assignment
-        self._former_members: dict[int, Member] = {}  # at that time
+        self._former_members: dict[int, Member] = {}  # at the latest assignment
         self._connected_ids: set[int] = set()  # The replicas have connections to these, even if a flag discards states.
         self.first_aggregators: list[Member] = []  # from the commit of step 0 until the first assignment
 
@@ -134,7 +133,7 @@ class TileCustody:
         candidates = select_aggregators(stage, allowed, incumbent_ids)
         if not first_owners:
             self._count_failed_fetches()
-        self._step, self._former_members = stage.state.step, dict(stage.members)
+        self._former_members = dict(stage.members)
         all_holders, allowed_holders = index_state_holders(replicas), index_state_holders(allowed)
         parents, allowed_set = [], set(allowed)
         for tile, record in zip(stage.layout.tiles, previous, strict=True):
@@ -167,12 +166,15 @@ class TileCustody:
 
     def _count_failed_fetches(self) -> None:
         """Such a tile goes to a holder that may aggregate. Training never waits for several rounds that they fail."""
-        increment = MAX_FETCH_COUNT if self._step == self._stage.state.step else 1
-        self._fetch_counts = {
-            index: self._fetch_counts.get(index, 0) + increment
-            for index, item in enumerate(self._assignments)
+        stage = self._stage
+        tiles = [
+            tile
+            for tile, item in zip(stage.layout.tiles, self._assignments, strict=False)
             if item.source_ids and item.parent_root not in item.owner.state_roots
-        }
+            if stage.members.get(item.owner.node_id) is item.owner  # An outage says nothing about the sources.
+        ]
+        increment = MAX_FETCH_COUNT if 2 * sum(tile.size for tile in tiles) > stage.layout.parameter_count else 1
+        self._fetch_counts = {tile.index: self._fetch_counts.get(tile.index, 0) + increment for tile in tiles}
 
     def record_aggregators(self, members: Iterable[Member]) -> None:
         """These have aggregated the latest saved step."""

@@ -54,7 +54,11 @@ def test_states_survive_the_crash_of_one_replica_a_step(stage):
     assert stage.list_offenses() == set()
 
 
-def test_tiles_move_to_a_joiner_and_away_from_a_draining_replica_with_their_states(stage):
+@pytest.mark.parametrize("seed", range(6))
+def test_tiles_move_to_a_joiner_and_away_from_a_draining_replica_with_their_states(seed):
+    stage = ScriptedStage(member_count=5)  # In a larger stage, INCUMBENT_TOLERANCE can absorb the joiner's share.
+    stage.context.random.seed(seed)
+    stage.save_steps(4)
     stage.supervisor.roster.remove_member(100, "disconnected")
     stage.members[100].roots.clear()
     stage.members[101].is_accepting = False

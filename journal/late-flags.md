@@ -59,6 +59,18 @@ its tiles again, in about 25 s, which makes 2 to 4%. The price is about 3% of al
 
 The goal of 5% is missed there. The mean save grew by 37 s, which explains half of the rest. The forgers were also 7% of the workers, and nobody replaced them.
 
+Two later pairs of runs had 40 replicas a stage and one seed each:
+
+| Simulated | Flags | Steps | Their time without flags, s | With flags |
+|---|---|---|---|---|
+| 3 stages, `time_scale = 25`; the interval bounds the steps | 7 | 10 | 1,623 | 1,642 (+1%) |
+| 4 stages, `time_scale = 50` | 8 | 8 | 1,547 | 1,862 (+20%) |
+
+A repetition that only subtracts lengthened a save by about 14 s in the first pair. 8 s of that are real-time delays, which `time_scale` magnifies.
+In the second pair, **one wait for repeated passes took 217 s**, and new contributions 86 s more, which is about the whole difference. Only 29 of the first stage's 40 replicas had contributed.
+That wait is the maximum over all replicas of all stages, and grows with the age of a replica's oldest dropped update. Waiting only for the replicas that have most of the expiring hops is the next thing to try.
+With 10,008 workers and 8 flags a step, a save took 23 to 39 s instead of 14 to 15 (measured), since its 18 aggregators publish and prove everything again.
+
 | Other option | Why not |
 |---|---|
 | Send the new contributions with fewer bits | It gains about as much time as it costs in loss, and keeps the wait for the passes |

@@ -65,9 +65,10 @@ After a short partition of the only coordinator, 16 tiles restarted from zero (m
 |---|---|---|
 | A round started once three hosts had returned, and took their states for all that exist | Simulated with 8 replicas: 2 resets and 3 rollbacks after a partition of 6 s, and 2 resets after staggered restarts | The round waits for the log's holders |
 | A replica that was suspended from storing, for late proofs, counted as no holder | With a scripted stage | Any replica serves a state. It is verified by its hash |
-| One failed fetch gave up a state whose holder was suspended from aggregating | The same | Three steps try it, unless the round itself fails |
+| One failed fetch gave up a state whose holder was suspended from aggregating | The same | Three rounds try it, unless over half of the stage is affected |
+| That fix counted a round that an outage had ended as three failed fetches | By the same simulated partition, with other random draws | A fetch counts only if its aggregator kept its session |
 
-The last two need a state with one copy, which a replay by the referee leaves, and [pilots had many of those](pilot-saves.md). The pilot's own reset did not recur in two starved runs, so its cause is inferred.
+The second and third need a state with one copy, which a replay by the referee leaves, and [pilots had many of those](pilot-saves.md). The pilot's own reset did not recur in two starved runs, so its cause is inferred.
 
 | Option | Why not |
 |---|---|

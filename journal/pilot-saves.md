@@ -79,4 +79,51 @@ It now counts from the resumption.
 
 ## Replays that expired
 
-The next section has the figures.
+On an idle machine, 9ce214c4 saved 13, 14 and 14 steps in 110 s, against 6, 6 and 6 for 0.5.0 (measured, alternated). Goodput was 1,461 to 1,532 against 1,123 to 1,230 tokens/s, and the final loss 2.47 to 2.50 against 2.69 to 2.71.
+The median save took 4.5 to 7.4 s against 13.1 to 14.3, and 1.7 in 0.4.0. 0.8 to 1.3% of the honest hops were unpaid, against 0.2 to 0.8%.
+
+A trace of every frame showed a cycle. An uplink reports its rate for contributions, whose narrow tiles have 2.8 times their nominal size, so a state and a sum got too little time. The attempt expired, and the referee downloaded both again over the same uplink.
+It keeps no state, so the next step drew a new auditor, which expired too. Allowances are now multiples of a contribution.
+Stages of 5, 6 and 7 replicas also redrew their auditors in different steps, so some stage nearly always did. An emulation now gives all stages one period.
+
+| Simulated, 4 stages of 6, one seed | Steps in 80 s | Slowest save from step 9 on, s | Expired attempts | Tokens/s |
+|---|---|---|---|---|
+| Before | 13 | 341 to 371 | 15 | 2,319 |
+| Both changes, the second in an earlier form; not measured apart | 18 | 148 to 233 | 1 | 2,728 |
+
+**A late auditor** gains from any allowance, so a late pass now counts as a failure of both parties. With six replicas, it lengthens three to six saves from 80 s to between 105 and 140 s, or 160 s if auditors are redrawn, and is then suspended.
+I rejected a referee that starts beside the auditor, since both share the aggregator's uplink. A message with which the aggregator reports an idle uplink would end the attempt sooner, but is one more claim to distrust.
+
+## Where the time goes now
+
+Measured at b280b69f with `benchmarks/pilot.py --output-directory` and `benchmarks/time_table`: three runs of 24 stages of 6, on 32 cores that were 49% busy. They saved 16, 18 and 16 steps against 26, 28 and 26 for 0.4.0, at 99 to 101% of its goodput.
+**The goal of 80% of the steps is missed, with 62 to 64%.** The limit of a save is 94 s: 413 MB at 40 Mbps, of which hops take 12%.
+
+| Emulated seconds after the cutoff, median over the steps | 50% | 90% | Last |
+|---|---|---|---|
+| The plan has arrived | 4 | 6 | 6 |
+| Contribution sent | 50 to 51 | 63 to 64 | 127 to 138 |
+| Result announced | 64 to 65 | 77 to 86 | 95 to 105 |
+| Storage proven | 77 to 79 | 95 to 99 | 114 to 124 |
+| Tiles replayed | 135 to 138 | 161 to 167 | **229 to 313** |
+| Lab copy | 138 to 140 | 169 to 172 | 229 to 313 |
+
+Workers ran passes for 48% of the time, audits for 13 to 14% and updates for 4%, and waited for input for 31%. Disks took 2%. Uplinks carried evidence and other replies for 25 to 28%, hops for 12%, contributions for 9 to 11% and tiles for 3 to 4%.
+The median round trip took 160 s, and a step mostly lasted its save plus 50 s. The runs' first three saves took 160 to 195 s, which would meet the goal.
+
+**The tail is one stage, and the same one for up to seven steps.** It starts with the fifth step. In a simulation of all 24 stages, that is when the leader moves replicas. The slowest saves took 149 to 186 s before and after the moves, and 287 to 345 s during them:
+
+- A moved tile's state takes 60 s on the uplink of an aggregator that also serves its own evidence, which no allowance includes. The fetch and the replay then both miss their deadlines, and the move is tried again.
+- A replica was moved in the middle of a round, so the referee replayed its tiles, with their states.
+
+An emulated tile is a quarter of its stage, and one of `20b` a thousandth, so a real pilot can move states in small portions. Its tail was not measured.
+The next steps are to move replicas only directly after a commit, to count served states in the source's allowance, and to move no tile that alone exceeds a step's budget.
+I did not try serving a redrawn state from the previous auditor. Every uplink has a state to serve in such a step, and those steps, at 240 s, are not the slowest.
+
+## The tail of a wide stage
+
+With 10,008 workers, one replay had 26 s for its bytes and the referee about as long, while the other stages were prepared after 19 s (measured). Replays with at most an eighth of a stage now get three median attempts in all. That rule has only a scripted test.
+A prover also waited for sketches as if it had one replica's share of the stage, which is 2.6 times too little among 417 replicas. Its gain was not measured.
+
+Before the rule of an eighth, two simulated runs had 2 stages of 40 with the costs of `20b`, uplinks of 10 to 100 Mbps, churn, and six cheaters against rounds among 80 workers.
+Their slowest of 14 saves took 206 and 156 s, against medians of 100 and 106 s. The goal is twice the median. Each of the two had a flag.

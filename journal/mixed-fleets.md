@@ -38,6 +38,19 @@ Seed 2 reached 83% at 57cf3277, with steps of 193 s. The run of seed 1 lost the 
 
 A trial on 57cf3277 sent every contribution with the priority of a reduced one. Seed 1 then reached 81%, but seed 2 had 8,400 tokens/s instead of 9,700 until a fault of the simulator ended it. That is inconclusive, so it was not adopted.
 
+## A second attempt
+
+It is **unfinished**: a run needs 30 minutes of CPU time, and none reached the second half that the benchmark measures. These figures are simulated, from steps 5 to 8, one run each.
+
+| Finding | Change |
+|---|---|
+| In a late contribution, hops, the contribution and fetches had the uplink for 38, 7 and 22 s | Denying fetches their share did not suffice, since bursts of hops then took 109 s of 149. A late contribution now overtakes hops, and 97 to 100% of each class's hops were delivered |
+| A GPU's capacity was confirmed 1.6 times higher in each step, so the first plan moved it as a desktop. Seed 2 ended that plan with stages of 3.9 to 9.2 hops a second | A growing share is extrapolated by a step. The plan was still wrong, since the leader averages over four steps |
+| With stages of 5.8 to 7.3, seed 1 saved 3.7 to 4.2 hops a second. GPUs behind 300 Mbps ran at half of their reported capacity, and starts fell by 40% during rounds | None. A window of 2.4 times the size gave 3.9 against 3.8 in the one step that it reached |
+| On bare queues, routers reach 0.92 since they enforce shares by [credit](delivery.md), against 0.94 | None. Six constants of the router left it between 0.88 and 0.935 |
+
+`benchmarks/alternatives/fleet_window.patch` has the larger window, and an average that restarts when a capacity is confirmed. Neither has a result.
+
 ## What limits fast desktops
 
 A desktop of 2,400 GFLOP/s at 40 Mbps uploads 731 MB in a step of 164 s (projected): 384 for hops, 287 for its round, and 60 for checks. Joiners take 11 more.

@@ -29,3 +29,23 @@ has lost a replica within the last two steps. A join of a quarter of a step woul
 The leader now stores no plan. The log holds the set of draining nodes, so a new leader or supervisor continues them. A mover leaves after two
 commits if it reports no unsaved work, and otherwise after three. A calm real swarm of 192 made 14 moves in 150 s, which includes levelling
 its random start (one run). Before capacities were averaged, it had made 157 in 480 s.
+
+## A third of a stage, and a third of the swarm
+
+`python -m benchmarks.capacity_loss` runs the production placement on a model of capacities: 24 stages of 120, steps of 170 s, joins of 210 s, and an error of 1% that a stage's reports share.
+The limit is the remaining capacity, spread evenly at once. Cells are **simulated, one seed each**; "lost" is the goodput below the limit in two hours, in steps.
+
+| Tolerance, least gain of a plan, short drains | Stage 9 loses 40 in ten minutes: first 30 minutes; lost; steps with moves | A third of all leave in an hour: that hour; lost; steps with moves |
+|---|---|---|
+| 5%, none, no (before) | 0.867; 2.36; 10 | 0.943; 1.89; 24 |
+| 2%, 2%, no | 0.878; 1.92; 5 | |
+| 2%, 2%, yes | 0.915; 1.54; 4 | 0.948; 1.67; 19 |
+| 1%, 4%, yes | 0.923; 1.52; 3 | 0.938; 1.89; 13 |
+| 3%, 3%, yes | 0.913; 2.02; 3 | |
+| **2%, 3%, yes** | 0.919; 1.72; 3 | 0.940; 2.00; 14 |
+
+One tolerance used to decide both when a plan starts and where it ends, so each small error moved one more replica. A plan now starts only if it raises the weakest stage by 3%, and then levels to 2%.
+If the run gains ten times what the movers compute, as when one stage of 24 is short, they leave at the next commit. Their unsaved hops were 0.04% of two hours' work.
+
+I expected the tighter tolerance to gain everywhere. With an error of 3%, a tolerance of 1% chased it, and the second hour fell from 0.974 to 0.958. The time zone gained only fewer plans: its stages thin out at random,
+so the weakest is always a few percent short while its movers drain and download. What remains of both gaps is mostly the download, which could overlap the drain. That is not built.

@@ -11,4 +11,6 @@
 A second attempt also divided a successor's open microbatches by their relative round trip, so that delayed ones do not make it look busy. The victim earned 202, against 301 in that commit's calm run.
 The median credits were 208 and 229, so the victim loses mainly its advantage over its peers. It was not kept.
 
+With [delivery weights](../delivery.md#the-victim-of-a-coalition), the victim earned 197 against 282, and the median 224 against 236.
+
 **Test.** Not fixed; `test_victim_of_delays_keeps_most_of_its_credit` is an expected failure.

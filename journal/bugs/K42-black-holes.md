@@ -15,4 +15,6 @@ A second attempt wired fewer senders to a node as its score rose, and none from 
 cheaters also attract most of the traffic: they report no load, and routers discount the microbatches that do not return. Their first suspensions end at step 16, and the last three steps collapse again.
 Reaching 85% therefore needs both a reaction within about two steps, and a slow start after a suspension. Learning for each pair is too slow, since 42 pairs must each lose a microbatch from a window of 36 (arithmetic).
 
-**Test.** Not fixed; `test_black_holes_leave_most_of_the_goodput` is an expected failure.
+**Fix.** [A replica's share follows its deliveries](../delivery.md). The goodput is 91% of the calm run's, and 3.6% of the honest hops are unpaid, against a goal of 3%.
+
+**Test.** `tests/testbed/test_black_holes.py`. For the unpaid hops, `test_black_holes_leave_most_of_the_goodput_and_few_hops_unpaid` is an expected failure.

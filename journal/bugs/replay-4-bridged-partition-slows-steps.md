@@ -1,4 +1,4 @@
-# One worker that reaches both sides of a partition slows every step (open)
+# One worker that reaches both sides of a partition slows every step (partly fixed)
 
 **Found by** an independent test of the fix for partitions.
 
@@ -11,6 +11,6 @@ In five simulated cases, the longest step then took 9 to 13 s, and steps of 2 s 
 That is worse than slow steps, so the change was undone. Requiring a whole side to leave does not help, since colluders can refuse three replicas, and their probes then equal those of this partition.
 A fix must make rounds, screens and replays fast without isolating anybody. A relay removes the effect.
 
-**Cost.** None.
+**Fix.** [Nobody waits twice](../delivery.md#a-bridged-partition) for a peer that did not deliver. Steps take 4.8 s instead of 12 s, against 2 s without the partition (simulated).
 
-**Test.** `tests/known_bugs/test_bridged_partition.py` is an expected failure. `test_minority_that_refuses_*` in `tests/coordinator/test_sides.py` rule out that attempt.
+**Test.** `test_bridged_partition_*` in `tests/testbed/test_partition_sides.py`. `test_minority_that_refuses_*` in `tests/coordinator/test_sides.py` rule out that attempt.

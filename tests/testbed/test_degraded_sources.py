@@ -6,6 +6,7 @@ import pytest
 
 from swarmpipe.protocol.contact import REFEREE_IDS
 from swarmpipe.referee.stages import CACHE_DIRECTORY_NAME
+from swarmpipe.replication.download import create_sources
 from swarmpipe.runlog import follower
 from swarmpipe.runlog.entries import FlagOverturned, RollbackRequested
 from swarmpipe.testbed.scenario import CheaterGroup
@@ -89,7 +90,12 @@ def test_rollback_does_not_use_a_damaged_cache(tmp_path):
     assert paths and len(expected) == 2 and actual == expected
 
 
-def test_joiner_gets_the_saved_weights_although_two_of_its_sources_serve_wrong_chunks(tmp_path):
+def test_joiner_gets_the_saved_weights_although_two_of_its_sources_serve_wrong_chunks(tmp_path, monkeypatch):
+    def list_replicas_first(contacts):
+        """The first source gets a whole update of this size, and the order is otherwise random."""
+        return sorted(create_sources(contacts), key=lambda source: source.contact.node_id in REFEREE_IDS)
+
+    monkeypatch.setattr("swarmpipe.replication.catch_up.create_sources", list_replicas_first)
     with start_copy_case(tmp_path, 3, cheaters=[CheaterGroup(strategy="corrupt_snapshot", stage=1, count=2)]) as case:
         case.wait_for_steps(3)
         machine = next(item for item in case.list_workers(1) if not item.node.cheat)
@@ -99,6 +105,7 @@ def test_joiner_gets_the_saved_weights_although_two_of_its_sources_serve_wrong_c
         node_id = max(case.state.nodes)
         events = [event for event in case.list_events("step_applied") if event["node_id"] == node_id]
         expected = {(item.step, item.weights_root.hex()) for item in case.state.stages[1].history}
-        assert any(event["time"] > start_time for event in case.list_events("cheated"))
+        cheater_ids = {event["node_id"] for event in case.list_events("cheated") if event["time"] > start_time}
+        assert cheater_ids == set(case.list_cheater_ids())
     assert events and {(event["step"], event["weights_root"]) for event in events} <= expected
     assert set(case.state.flags) <= set(case.list_cheater_ids())

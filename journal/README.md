@@ -121,6 +121,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [hop-validity](hop-validity.md): one set of rules for receivers and the verifier
 - [round-offenses](round-offenses.md): making damage to a round cost the node that does it
 - [attribution](attribution.md): false paths, forks, omissions and restarts, which only one peer sees
+- [delivery](delivery.md): a share of the traffic that returned microbatches earn, against black holes and bridged partitions
 - [blame](blame.md): one statistical test for failures that nobody can prove
 - [ledger](ledger.md): credit as a function of the log
 - [account-names](account-names.md): one account for all spellings, and repeated imports

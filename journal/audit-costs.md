@@ -81,3 +81,6 @@ the repeated accusations (56 lines), the check of the last updates at the finish
 | Six slow colluders fill a stage's slots, so that no backlog counts | Accepted. The escrow stays held, and at the default rate a forger has no backlog |
 | Conflicting receipts across a failover | Open. A forger would not repeat its commitment, so only the log can keep it: a keyed hash of two bytes a hop suffices. The forger cannot foresee the failover, so it gains nothing on average |
 | An understated uplink | Open. The supervisor could bound a replica's capacity by its reported rate, which routers would enforce. A hop's bytes vary twofold with its entropy, and a wrong bound would starve honest thin uplinks |
+
+Late in this work, an equivocator kept its pay. It gave each forged gradient the oldest version, so its predecessor dropped all eight as stale, and no update named their receipts.
+Earlier it had been caught only because it kept its traffic until one forgery arrived in time; delivery weights took that traffic first. A receiver now reports the receipt of a gradient whose lowered version is expiring.

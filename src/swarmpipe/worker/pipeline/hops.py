@@ -110,6 +110,8 @@ class HopLifeCycle:
         if not message.segment_index:
             self.streams.begin_gradient(open_hop)
         is_harmful = receipt.version < state.get_min_version(open_hop)
+        if is_harmful and state.is_expiring(receipt.version):  # No update may name it, so nothing else would match it.
+            state.rejections.add_false_receipt(message.receipt)
         self._exchange.record_gradient(open_hop, sender_id, is_harmful)
         hop_inputs.attach_gradient(open_hop.hop, message.grant, message.receipt, gradient)
         self._start_backward(open_hop)

@@ -22,7 +22,6 @@ from swarmpipe.worker.pipeline.effects import Call, Effect, Reply, RunJob, SyncP
 from swarmpipe.worker.pipeline.exchange import Exchange
 from swarmpipe.worker.pipeline.feeder import Feeder
 from swarmpipe.worker.pipeline.hops import HopLifeCycle
-from swarmpipe.worker.pipeline.rejections import Rejections
 from swarmpipe.worker.pipeline.scheduler import Scheduler
 from swarmpipe.worker.pipeline.state import PipelineState, ReplicaView
 
@@ -38,7 +37,6 @@ class PipelineMachine:
         self.feeder = Feeder(state, self.hops) if state.layout.is_first else None
         self.scheduler.on_result, state.estimate_wait_s = self.hops.handle_job_result, self.scheduler.estimate_wait_s
         state.on_close = [part.handle_closed_hop for part in (self.hops, self.feeder) if part]
-        self._rejections = Rejections()
 
     def handle_message(
         self, sender_id: int, public_key: bytes, message: Message, now: float, request: object = None
@@ -88,12 +86,12 @@ class PipelineMachine:
             round_trip_s=round_trip.value if round_trip.sample_count else 0.0,
             failures=self.exchange.take_failures(),
             upload_rate=min(state.replica.get_upload_rate(), 1e15),
-            false_receipts=self._rejections.take_false_receipts(),
+            false_receipts=self.state.rejections.take_false_receipts(),
             core_wait_share=state.statistics.core_wait_share,
         )
 
     def _dispatch_message(self, sender_id: int, public_key: bytes, message: Message, request: object) -> list[Effect]:
-        is_refused = self._rejections.is_refused(sender_id, self.state.replica.saved_step)
+        is_refused = self.state.rejections.is_refused(sender_id, self.state.replica.saved_step)
         match message:
             case GetLoad() | Forward() | Repair() if is_refused:
                 return [Reply(request, self.state.create_ack(False))]
@@ -127,11 +125,11 @@ class PipelineMachine:
             signed = part.receipt
             is_possible = hop_rules.is_receipt_possible(signed, self.state.config.model.stage_count)
             if signed.signer_id == sender_id and (isinstance(message, Backward) or not is_possible):
-                self._rejections.add_false_receipt(signed)
+                self.state.rejections.add_false_receipt(signed)
 
     def _record_rejection(self, sender_id: int, reason: str) -> None:
         """Only counts that are powers of two are logged, so that a peer cannot fill the disk."""
-        if (count := self._rejections.add_rejection(sender_id, self.state.replica.saved_step)).bit_count() == 1:
+        if (count := self.state.rejections.add_rejection(sender_id, self.state.replica.saved_step)).bit_count() == 1:
             self.state.emit("message_rejected", sender_id=sender_id, count=count, reason=reason[:200])
         self.state.router.record_rejection(sender_id, self.state.now)
 

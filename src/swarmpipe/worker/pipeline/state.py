@@ -13,6 +13,7 @@ from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS
 from swarmpipe.worker.pipeline.effects import Effect, Emit, ReleasePass, Reply, Send
 from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
+from swarmpipe.worker.pipeline.rejections import Rejections
 from swarmpipe.worker.pipeline.routing import Router
 from swarmpipe.worker.pipeline.statistics import HopStatistics
 
@@ -67,6 +68,7 @@ class PipelineState:
             0.4 * remaining_stage_count,
         )
         self.router = Router(generator, self.initial_latency_s, initial_round_trip_s)
+        self.rejections = Rejections()
         self.on_close: list[Callable[[OpenHop, bool], None]] = []  # with whether a node's failure lost the hop
         self.estimate_wait_s: Callable[[], float] = float
 

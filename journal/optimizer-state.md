@@ -77,6 +77,7 @@ The second and third need a state with one copy, which a replay by the referee l
 | Never wait, and give such tiles no update | After an outage that is most of the stage, which fails the round |
 | **No update for up to three steps if at most a tenth of the stage is affected, and otherwise that wait** | Chosen. 5% of the workers hold both copies of 0.25% of the states |
 
+At first that wait always lasted its 12 s, and the majority of a partition of 14 s saved nothing in a fault test. It now ends one timeout after the last replica has returned.
 A partition among the workers that outlasts the wait still resets the tiles whose copies are all on the other side, if they are over a tenth.
 
 ## Bounds

@@ -107,7 +107,7 @@ class TileCustody:
     def awaits_holders(self, replicas: Sequence[Member], cutoff_time: float) -> bool:
         """Return whether a round should wait, since many of the latest states are only on nodes that may return.
 
-        The timeout counts from their last heartbeat, or from the return of most replicas after an outage.
+        It waits one heartbeat_timeout_s beyond the expiry of their sessions, and while replicas return after an outage.
         """
         stage, held_roots = self._stage, set().union(*(member.state_roots for member in replicas))
         absent = _find_absent_holders(stage, replicas, lambda record: record.state_root not in held_roots)
@@ -116,8 +116,9 @@ class TileCustody:
         members = self._former_members | stage.members
         heard_times = (members[key].heard_time for node_ids in absent.values() for key in node_ids if key in members)
         heard_time = min(cutoff_time, max(heard_times, default=0.0))
-        start_time = max(heard_time, statistics.median_low(member.join_time for member in replicas))
-        return stage.now < start_time + RETURN_TIMEOUT_HEARTBEATS * stage.config.membership.heartbeat_timeout_s
+        timeout_s, join_times = stage.config.membership.heartbeat_timeout_s, [item.join_time for item in replicas]
+        max_time = statistics.median_low(join_times) + RETURN_TIMEOUT_HEARTBEATS * timeout_s
+        return stage.now < max(heard_time + 2 * timeout_s, min(max(join_times) + timeout_s, max_time))
 
     def assign_tiles(
         self, replicas: Sequence[Member], excluded_ids: Collection[int], first_owners: Sequence[Member] = ()

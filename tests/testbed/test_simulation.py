@@ -32,6 +32,7 @@ def pool():
         yield pool
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
 def test_promises_and_rules_hold_and_training_recovers(pool, first_seed):
     seeds = range(first_seed, first_seed + SEEDS_PER_TEST)

@@ -39,21 +39,27 @@ def main():
     parser.add_argument("--step-count", type=int, default=3000)
     step_count, samples = parser.parse_args().step_count, []
     run = MINIMAL_MODEL | {"stage_count": 2, "step_interval_s": 1.0, "total_seconds": 0.0, "max_window_size": 1}
-    swarm = SwarmTable(replicas_per_stage=5, churn_per_hour=10)
-    scenario = Scenario(seed=1, duration_s=step_count, run=run, swarm=swarm)
+    swarm = SwarmTable(replicas_per_stage=7, churn_per_hour=3)
+    duration_s = 4.0 * step_count  # at most
+    scenario = Scenario(seed=1, duration_s=duration_s, run=run, swarm=swarm)
 
     def sample_containers(entry, records):
         if records and entry.step and entry.step % (step_count // SAMPLE_COUNT) == 0:
             samples.append(count_items())
             print(f"step {entry.step}, {len(simulation.oracle.state.nodes)} nodes admitted", flush=True)
-            for name, count in samples[-1].most_common() if len(samples) > 1 else ():
+            for name, count in samples[-1].most_common() if len(samples) > SAMPLE_COUNT // 2 else ():
                 if count > max(sample[name] for sample in samples[:-1]) + 5:
                     print(f"  {name}: {[sample[name] for sample in samples]}", flush=True)
 
     with tempfile.TemporaryDirectory() as directory:
-        simulation = Simulation(SimulationSettings(scenario=scenario, job_s=0.1), Path(directory))
+        # On the default data, the model overfits and the run pauses itself after 300 steps.
+        simulation = Simulation(SimulationSettings(scenario=scenario, has_real_text=True), Path(directory))
+        simulation.oracle.listeners.remove(simulation.boundary.check_entry)
         simulation.oracle.listeners.append(sample_containers)
-        simulation.run_unchecked()
+        with simulation.enter_environment():
+            simulation.start_swarm()
+            simulation.world.scheduler.environment.call_soon(simulation.faults.start_faults)
+            simulation.wait_until(lambda: len(samples) == SAMPLE_COUNT, lambda: "the last step", duration_s)
 
 
 if __name__ == "__main__":

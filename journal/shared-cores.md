@@ -40,9 +40,24 @@ A replica now reports the share of its passes' duration that it waited for a cor
 
 With 96 workers in three stages on 3 cores, steps then took 8 to 9 s, after a first two of 14 and 22 s. Before, 126 workers on 4 cores had failed rounds, and saved two steps in 70 s.
 
+## At full size
+
+The comparison with 0.5.0 includes every other change of this release. Other tenants slowed two runs of 0.5.0, so its second run is the fair control.
+
+| | 0.5.0, second run | 3e6edcce, three runs |
+|---|---|---|
+| First step; longest later one, s | 51; 54 | 28, 36, 46; 14, 31, 45 |
+| Median round trip; median save, s | 28; 16 | 10, 11, 11; 5.8, 7.1, 9.4 |
+| Failed rounds | 2 | 0 |
+| Honest hops unpaid, % | 27 | 1.5, 1.5, 3.5 |
+| Cores of the workers | 31 | 28, 26, 29 |
+| CPU seconds in passes; audits; event loops | 1,493; 1,047; 1,957 | 1,585, 1,434, 1,473; 553, 620, 804; 1,960, 1,904, 2,083 |
+
+The round trip is now steady, and the long steps are long saves, of up to 44 s. **I did not find their cause.** The third run lost almost no time to other tenants, and its refused claims show that a stage changed its supervisor.
+
 ## What stands in the way
 
-The first two steps wait for the first gradients, for the handshakes and for audits of every update. Later steps follow from 39 ms a hop, whose profile is flat:
+The event loops still take more CPU time than the passes. The first two steps wait for the first gradients, for the handshakes and for audits of every update. Later steps follow from 39 ms a hop, whose profile is flat:
 
 | Option | Gain | Why not |
 |---|---|---|

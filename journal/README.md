@@ -36,6 +36,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [deep-pipelines](deep-pipelines.md): the oscillating loss of 24 stages
 - [long-runs](long-runs.md): the token multiplier, the preconditioner, the budget of bytes, and rates for 1,000 steps or more
 - [token-ladder](token-ladder.md): what each part of the swarm costs against synchronous Muon, and the output preconditioner
+- [half-the-time](half-the-time.md): the days for tokens and for steps, the window, what a discard costs, and why small swarms lose with experts
 - [run-length-multiplier](run-length-multiplier.md): why the multiplier rises up to 16,000 steps, what a flag costs, and the critical batch
 - [learning-rates](learning-rates.md): one rule for the rates, from width, tiles and run length
 - [short-step-tuning](short-step-tuning.md): retuning for short steps and discarded state

@@ -54,4 +54,24 @@ Projected by `plan` at f4c63769: days to the loss of `20b`, which takes 225, wit
 - **No measured shape reaches half of 0.5.0's 233 days.** The preset would need a ratio of 1.37.
 - At 2,400 GFLOP/s the uplink limits the mixture. It then takes 94 days, and the dense model 80.
 
-**Next.** Compare a dense model of width 256 with mixtures of widths 128 and 192, on English, at 20 tokens a parameter. The penalty of a narrow model decides the preset.
+## Narrower mixtures
+
+Emulated in 4 stages of 4 replicas on Java source, with 32-row tiles and the formats, delays and faults of `20b`. Each mixture has the dense model's total parameters, and took 1,000 steps of the same size.
+The ratio interpolates the dense model's two lengths in the logarithm of its tokens, which understates it slightly. The first row averages two seeds and extrapolates; the others have one seed.
+
+| Dense width | Parameters | Tokens a parameter | Dense, 550; 1,000 steps | Half the width | Three quarters | The same width |
+|---|---|---|---|---|---|---|
+| 64 | 0.34M | 15 | 2.280; 2.149 | 2.371: **2.8** (2 of 21) | | |
+| 128 | 1.1M | 9 | 1.800; 1.635 | 1.791: **1.76** (4 of 37) | 1.659: 1.09 (4 of 21) | 1.627: 0.97 (3 of 12) |
+| 256 | 3.9M | 4 | 1.517; 1.412 | 1.450: **1.24** (4 of 35) | 1.421: 1.05 (4 of 20) | |
+
+**The penalty of half the width falls with the size.** But the larger models also have fewer tokens a parameter, which favours a model with less active capacity, and this series cannot separate the two.
+Twenty tokens a parameter at width 256 would take 5.5 core-hours for the dense run alone.
+
+| Projected days to the loss of 0.5.0's 233 | With the last row's ratios | With less favourable ones |
+|---|---|---|
+| Width 3,072, the preset | 105 at 1.24 | 116 at 1.42; **139 at the published 1.8** |
+| Width 4,096, 4 of 30 experts | 106 at 1.1, since it has 70% of the width | 120 at 1.3 |
+
+The two shapes tie at the largest measured size, and the trend favours the narrower one, so **the preset stays.** `plan` keeps 1.8, the only figure from a large model at 20 tokens a parameter.
+Width 4,096 is the safer shape if that figure is right, but nothing measures it at that size. At 800 GFLOP/s the mixture beats `20b` with any of these ratios.

@@ -94,5 +94,7 @@ The extrapolation still spans four orders of magnitude.
 
 ## Next
 
+[A later study](half-the-time.md#what-a-discard-costs) found that with steps of 10,240 tokens the first moments cost more than the second, against the second item.
+
 1. Grow the model, the steps and their size together: widths 64, 128 and 256 at 20 tokens a parameter. Only that series can show the trend toward `20b`. The largest run takes about 12 core-hours.
 2. Keep the second moments for each cohort too. They are small, and that might double the gain of cohorts.

@@ -43,7 +43,7 @@ def get_window_size(
 
     capacity is that stage's, in microbatches a second. service_s and link_s are sums over the stages. Queues add
     goodput but lengthen the steps, so they are shortened if a step exceeds both its minimum and the critical batch.
-    Chunks keep a stage busy with shorter queues, so they divide that bound; journal/time-to-loss.md.
+    Chunks keep a stage busy with shorter queues, so they divide that bound; journal/half-the-time.md.
     A round trip then lasts about a step, in which the uplinks carry no hops for step_upload_s.
     The core_wait_share of those times, which replicas wait for shared cores, is such a queue too.
     """

@@ -109,7 +109,7 @@ class _ChunkReader:
 
 
 class _ChunkGroups:
-    """Thread-safe. Reads and verifies several small chunks at once; journal/step-costs.md.
+    """Thread-safe. Reads and verifies several small chunks at once; journal/half-the-time.md.
 
     Every read and hash releases the interpreter lock, and a load of weights needs 50,000 chunks on several threads.
     """

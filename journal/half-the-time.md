@@ -69,13 +69,14 @@ Emulated: C source, 1,000 steps of 10,240 tokens, and a flag in 10% of a stage's
 | All second moments | 2.136, 2.143 | 0.008 |
 | The momentum and the residual | 2.110, 2.107 | **0.039** |
 | The momentum alone | 2.118 | 0.029 |
+| The residual alone | 2.139 | 0.008 |
 | Nothing, with the flags of 4,000 workers | 2.120 | 0.027 |
 
 **At this step size the first moments are the cost,** and I had expected the second. Protecting second moments, by a bound or by an older copy, can gain only 0.008. The earlier opposite result came from steps a quarter as large.
 
 | Rule that would keep the promise | Why it was not built |
 |---|---|
-| Momentum by cohort | It gained 0.010 earlier, and needs a verified sum for each cohort |
+| Momentum by cohort | The best candidate: four cohorts could keep three quarters of the 0.029, and gained 0.010 earlier. It needs a verified sum for each cohort |
 | Two staggered states | A flagged node has contributed to every recent step, so both contain it. An older momentum is [worse than none](optimizer-state.md#what-a-flag-discards) |
 | Newcomers enter the weights, but not the state | Error feedback would then retract their work, so it equals dropping it. A node that cheats later still causes a discard |
 | Each contributor keeps its own momentum | It is exact and sends no byte, but needs a checked state on every worker and a new wording of promises 2 and 3 |

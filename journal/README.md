@@ -172,6 +172,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [mutation-search](mutation-search.md): production workers in the simulator, with mutated messages
 - [independent-check](independent-check.md): checking the promises without the implementation
 - [independent-check-0.4.0](independent-check-0.4.0.md): the production commands on ten machines, with power losses, partitions and cheaters
+- [independent-check-0.6.0](independent-check-0.6.0.md): the five promises from one summary a machine, and a real lab under random faults
 - [independent-strategies](independent-strategies.md): cheats written from the description alone
 - [fault-attribution](fault-attribution.md): signed proofs that a gradient was lost or delayed beyond a successor
 - [one-checker](one-checker.md): one checker, and strategies against the trust boundary

@@ -43,11 +43,24 @@ Meanwhile it polls `status`, `ledger export` and `export`. Partitions, power cut
 
 ## Results
 
-RESULTS
+Each run is one measurement. Apart from the findings and errors below, neither checker reported a violation, an honest flag, honest void credit or final credit for a detected forgery.
+
+| Commits | Runs | Steps | Saved hops |
+|---|---|---|---|
+| 9ce214c4 to 65158734 | 13 of `swarmpipe local`, one of them as 12 machines on loopback; 6 of `lab.py`; over 180 simulated seeds | | |
+| 0009d783 | 4 of `swarmpipe local`, two with sketches and one with a bucket; 2 of `lab.py`, one with a bucket | 115 | 22,579 |
+| d135d2f0 and e754d025, with the last fixes | 2 of `swarmpipe local`; 1 of `lab.py` with a bucket; 40 simulated seeds; the planted violations | 62 | 17,225 |
+| 42af1a2c, 10,008 workers on 86 machines without faults | Every hop was traced, and the join took 177 s | 48 | 2,836,544 |
+
+The three labs of the second and third rows also answered 179 polls of the ledger, 442 of the status and 66 exports of the model.
+In the two short runs with sketches on 0009d783, the contributions of `sketch_collusion`, which no check found, earned 65 of 3,844 and 110 of 3,678 final credits. In the other runs of those rows, they earned nothing.
+[The run with 10,008 workers and faults](where-the-time-goes.md) is reported with its other figures.
+
+One early run of `lab.py` saved only two steps in 150 s, while its workers missed heartbeats for lack of CPU time. It was stopped, and counts as no evidence of progress.
 
 ## Findings
 
-None broke one of the five promises. All three were in changes of the same day, and were fixed within minutes.
+None broke one of the five promises. These three were found while 0.6.0 was still changing.
 
 | Found by | Fault | Fix |
 |---|---|---|
@@ -56,6 +69,8 @@ None broke one of the five promises. All three were in changes of the same day, 
 | Seed 7300047 on 9077745d | An honest aggregator was suspended at once for a late report, in a stage with a silent, suspended holder of states | 7022558a: one that fetches a state is suspended only after repeated failures |
 
 Both seeds passed on later commits before their fixes, because any change of the protocol changes what a seed draws. So they do not confirm the fixes.
+
+A testbed node once printed a traceback from its shaped link as it exited, with status 0. That is open, as `tests/known_bugs/test_shaper_exit.py`.
 
 Review also found that a penalty for late replays blamed only the auditor, although the aggregator can cause the same delay (fixed by 81b42c85), and that the test
 which replaced an expected failure had dropped its bound of 1.25 times (restored). One limit remains unmeasured: colluders who withhold their sketches from chosen aggregators

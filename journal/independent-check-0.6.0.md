@@ -49,12 +49,16 @@ Each run is one measurement. Apart from the findings and errors below, neither c
 |---|---|---|---|
 | 9ce214c4 to 65158734 | 13 of `swarmpipe local`, one of them as 12 machines on loopback; 6 of `lab.py`; over 180 simulated seeds | | |
 | 0009d783 | 4 of `swarmpipe local`, two with sketches and one with a bucket; 2 of `lab.py`, one with a bucket | 115 | 22,579 |
-| d135d2f0 and e754d025, with the last fixes | 2 of `swarmpipe local`; 1 of `lab.py` with a bucket; 40 simulated seeds; the planted violations | 62 | 17,225 |
+| d135d2f0 and e754d025, with the last fixes | 3 of `swarmpipe local`; 1 of `lab.py` with a bucket; 40 simulated seeds; the planted violations | 81 | 22,149 |
 | 42af1a2c, 10,008 workers on 86 machines without faults | Every hop was traced, and the join took 177 s | 48 | 2,836,544 |
+| 42af1a2c, the same with churn, lab failures and 744 keys of cheaters | One batch in 16 was traced, and the join took 178 s | 92 | 6,304,434 |
 
 The three labs of the second and third rows also answered 179 polls of the ledger, 442 of the status and 66 exports of the model.
 In the two short runs with sketches on 0009d783, the contributions of `sketch_collusion`, which no check found, earned 65 of 3,844 and 110 of 3,678 final credits. In the other runs of those rows, they earned nothing.
-[The run with 10,008 workers and faults](where-the-time-goes.md) is reported with its other figures.
+
+[The run with 10,008 workers and faults](where-the-time-goes.md) finished with 423 flags, and 97.5% of the honest credit for hops was final. The rest was held, for 584 nodes with an open check.
+1.7% of the traced honest hops were never paid. Undetected forgeries earned 5,628 of 6,276,125 final credits. Of those, 5,584 went to three strategies that compute true hops and forge
+their contributions: `restart_when_checked`, `withheld_contribution` and `bad_contribution`. Only two such keys were flagged, so that sample is too sparse for a run of this length.
 
 One early run of `lab.py` saved only two steps in 150 s, while its workers missed heartbeats for lack of CPU time. It was stopped, and counts as no evidence of progress.
 

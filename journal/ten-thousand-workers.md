@@ -86,7 +86,25 @@ moves were lost to the crash, the needless change and the partition. The entry t
 
 ## The run of 0.4.0
 
-[The benchmarks](../docs/benchmarks.md#scale) have its table. At most 500 machines were available. No rehearsal had a violation or an honest flag.
+`scenarios/scale/faults_10000.toml` has real `tiny` workers with emulated hop times and a fixed window, 5% cheaters of every strategy, churn, a leader crash, the loss of a third of
+stage 9, and a partition. It ran once, at 0079c87, on 331 machines instead of 1,000. It was cut to 240 s, with the partition at 180 s.
+`faults_240.toml` ran for 360 s, with ten workers on each core instead of fifteen. `benchmarks/scale_summary.py` prints the figures.
+
+| Workers | 10,008 | 240 | Ratio (goal: 90%) |
+|---|---|---|---|
+| Tokens/s a worker, from 41 to 169 s, where both have the same faults | 1.75 | 1.86 | 94% |
+| From 0 to 169 s | 1.47 | 1.69 | **87%** |
+| Over the whole run, whose lengths differ | 1.19 | 1.48 | **81%** |
+| Save p50 / maximum, s | 8.5 / 24 | 1.6 / 20 | |
+| Honest hops unpaid | 8.9% | 7.0% | |
+| Violations; honest flags | **2**; 0 | 0; 0 | |
+
+In both violations, an `unknown_path_node` cheater did damage in seven or more steps without a penalty. The five promises held, and no dishonest credit became final.
+
+That run had the launcher's `WORKER_STARTS_PER_S` set to 70; its default of 400 is not measured at this size with the present admission.
+On one machine, a coordinator with a quarter of a core admitted a burst of 720 workers in 70 and 151 s.
+
+At most 500 machines were available. No rehearsal had a violation or an honest flag.
 
 | Rehearsal, one run each | Result |
 |---|---|

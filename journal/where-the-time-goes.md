@@ -106,3 +106,70 @@ The bottleneck moved to the replays of tiles: the median stage had its proof at 
 
 Two parts of that were the scenario's. A step of 21 s was the slowest round trip divided by `max_staleness`, which is now 14. And each of 18 aggregators was charged nine times too much for its publications and states, so `aggregator_count = 160` now divides those.
 That also undercharges the relays, by 0.7 s a step. With it, three stages saved in 10 to 13 s without flags. `queue_factor` rose from 0.5 to 0.8, because workers had waited for microbatches 23% of the time.
+
+## The second table: the long run and its twin
+
+Both ran side by side at 42af1a2c, each on 86 machines of 8 cores. The coordinators had the five least disturbed of eight machines. Median run-queue waits were 0.026 and 0.017, so neither run is void.
+The run trained until 2,016 s and then finished; the twin was stopped at 880 s, to fit the machines' budget. Both lifted the audit cap at 400 s. The tables start at 300 s, when the pipeline is full.
+The 500 cheaters started in groups from 420 to 1,320 s, and returned 600 s after a flag. They had every strategy but the seven that need a particular swarm.
+The leader crashed at 330 s, a third of stage 9 fell silent at 700 s, a directory of the store failed at 900 s, a referee at 1,100 s, and the partition began at 1,400 s.
+
+| | Twin | With faults | Limit |
+|---|---|---|---|
+| A step: median; longest | 17.1; 23 s | 19.3; 156 s | 16 s, the configured interval |
+| A save: median; longest | 12.0; 15.1 s | 16.2; 154 s | 4.5 s, counted as above |
+| Microbatches saved a second | 146 | 122 | About 240: the measured hops for each second of passes, with 94% of the time in passes |
+
+| Seconds after the first cutoff: 50%, 90%, last; medians over the steps | Twin | With faults | Why the last were last |
+|---|---|---|---|
+| Hops: the last update is submitted | -1.8, -0.9, 0.3 | -1.5, -0.7, 0.2 | Their stage's cutoff was later |
+| Cutoff and admission of updates | 0.1, 0.4, 0.5 | 0.1, 0.3, 0.4 | |
+| The plan arrives | 0.2, 0.5, 1.9 | 3.3, 3.9, 6.8 | A fault: 59% of the rounds were repeated for a flag |
+| Contribution | 4.0, 4.5, 10.2 | 4.3, 5.3, 11.4 | Thin uplinks and the busiest machines, each twice as often as others in the twin |
+| Aggregation | 4.9, 6.0, 8.6 | 5.6, 7.2, 10.8 | A slower machine: three times as often on the busiest tenth in the twin |
+| The result is announced | 6.7, 8.1, 8.8 | 7.6, 9.5, 11.4 | Waiting for the stage's slowest aggregator |
+| Storage proof | 7.0, 8.4, 9.1 | 7.9, 10.1, 11.8 | The same |
+| Publication: the result is stored | 6.9, 8.5, 11.6 | 8.3, 12.2, 15.9 | The same, and revised results |
+| Verification, and the lab's copy | 9.2, 10.2, 11.4 | 10.9, 13.3, 15.6 | More work: in the twin, the first stage was last in about half of the steps |
+| Commit, at each lab process | 12.1, 12.3, 12.5 | 16.3, 16.4, 16.8 | |
+| Apply | 12.4, 12.9, 17.4 | 16.7, 17.2, 44.8 | Arrivals, four times as often as others |
+
+| | Twin | With faults |
+|---|---|---|
+| Round trip: 50%; 99% | 111; 158 s | 113; 186 s |
+| Admission of an arrival; its first complete hop: 50% and 99% | | 0.4 and 10 s; 46 and 121 s |
+| Computing: passes; updates; audits; repeated passes | 59%; 6%; 4.5%; 0 | 56%; 5%; 5.4%; 3.3% |
+| Waiting: for a microbatch; for the own uplink | 19%; 10% | 21%; 7% |
+| Sending, concurrently: hops; rounds; evidence and other replies | 6%; 19%; 5% | 6%; 15%; 7% |
+| Disk, concurrently | 0.8% | 0.8% |
+| Mean cores: a coordinator; a host; the last stage's host | 0.19 to 0.33; 0.29 to 0.55; 0.64 | 0.27 to 0.43; 0.33 to 0.45; 0.48 |
+
+### Against the goals
+
+| Goal | Result | |
+|---|---|---|
+| 100 steps, at 70% of the capacity | 92 steps. Workers computed 70% of the time, but passes alone took 56% | **Missed** |
+| No violation, honest flag or honest void credit | None, in both checkers. The independent one traced all 6.3M saved hops. One tile lost its optimizer state | Met |
+| Most credit is final, and none for a detected forgery | 98% of the honest credit is final. Undetected forgeries earned 5,628 of 6.3M credits | Met |
+| 85% of the twin's steps and goodput | 96% and 93% while the twin ran; 88% and 92% from 900 to 1,200 s; **78% and 83% over the whole run**, against the twin's rates | **Missed** |
+| The twin's loss within 1.25 times its time | 0.7 to 1.05 times at four losses. Both curves swing by up to 1.0 nats, and the twin ended before the partition | Inconclusive |
+| Under 3% of honest hops unpaid | 1.7% of those with a backward pass (twin: 0.1%). **13.6% of those begun**, with those in flight at the finish (twin: 4.9%, without those in flight) | **Missed** |
+| Traffic leaves a failed replica within 3 s | At most 1.6 s, in 2,797 failures, of which 145 were silent | Met |
+| The slowest save takes at most twice the median | 9.5 times, in the partition. Three later saves took 2.2 to 3.3 times. Before it, at most 1.6 times | **Missed** |
+| A failover costs at most one step | Steps of 18 s at the leader's crash, up to 28 s without a directory of the store, and up to 26 s without a referee | Met |
+| Audits under 5% once keys have their escrow | In the twin, 4.2% of the compute from 800 s, and falling. With churn and cheaters, 5.3% at best, and 13% after the partition | **Missed** with faults |
+
+Stage 9 lost 145 replicas silently within 50 s, and was back above 400 after five steps. 423 of 744 cheating keys were flagged; many strategies earn only penalties, or nothing if they never aggregate.
+
+### What stands in the way
+
+1. **The partition.** It cut off a quarter of the hosts for 60 s, from 3 s before a cutoff. Most stages were prepared within 25 s, but two rounds failed only after about 145 s, long after it had healed, with "no 3 hosts could exchange most tiles".
+   Why they waited so long is not diagnosed. 39 flags then applied at once, repeated passes took 13 to 16% of the time for 200 s, and the next four steps lasted 30 to 56 s.
+2. **Lost microbatches.** A round trip of six steps exposes each to every departure and flag in that time, far more than in a real run. But even the twin dropped 110,000 hops, mostly as `lost_downstream` and `gradient_timeout`.
+   Its only disturbance was 521 dismissals, probably all moves between stages. That is not diagnosed either.
+3. **A save is 2.7 times its limit without faults.** The median contribution, at 4.0 s, is at the limit. The rest is four waits for the slowest of several: aggregators (2.7 s), replays (2.5 s), stages (2.2 s), and then the commit (0.7 s).
+4. **Forged contributions pay.** `bad_contribution`, `restart_when_checked` and `withheld_contribution` earned 99% of the forged final credit. Only 2 of their 21 keys were flagged.
+5. **The lab's memory had not levelled off.** A host grew from 310 to 600 MiB in 1,700 s, in which 5,000 nodes arrived. Every lab process stores 6.2 MB of log a step.
+
+The report's `honest_unpaid_fraction` was 0 for this run, which is wrong: after a finish it still omits the hops of the last leases, but counts their pay. The 13.6% is from the same counts, 7,034,538 begun and 6,076,927 paid.
+The finish took over 100 s, and completed only when the launchers stopped the workers.

@@ -171,5 +171,5 @@ Stage 9 lost 145 replicas silently within 50 s, and was back above 400 after fiv
 4. **Forged contributions pay.** `bad_contribution`, `restart_when_checked` and `withheld_contribution` earned 99% of the forged final credit. Only 2 of their 21 keys were flagged.
 5. **The lab's memory had not levelled off.** A host grew from 310 to 600 MiB in 1,700 s, in which 5,000 nodes arrived. Every lab process stores 6.2 MB of log a step.
 
-The report's `honest_unpaid_fraction` was 0 for this run, which is wrong: after a finish it still omits the hops of the last leases, but counts their pay. The 13.6% is from the same counts, 7,034,538 begun and 6,076,927 paid.
+The report's `honest_unpaid_fraction` was 0 for this run, which is wrong: after a finish it omitted the hops of the last leases, but counted their pay. It now omits only those of open leases. The 13.6% is from the same counts, 7,034,538 begun and 6,076,927 paid.
 The finish took over 100 s, and completed only when the launchers stopped the workers.

@@ -109,6 +109,13 @@ def test_cheating_and_credit_figures(report):
     assert report["audit_compute_fraction"] == pytest.approx(0.1)
 
 
+def test_hops_of_the_last_leases_count_once_training_has_ended(report, tmp_path):
+    archive = Archive(tmp_path / "lab/coordinator-0/archive.sqlite")
+    archive.append_entries(archive.count_entries(), [encode(entries.TrainingEnded())])
+    archive.close()
+    assert build_report(tmp_path)["honest_unpaid_fraction"] == pytest.approx(2 / 7, abs=1e-6)
+
+
 @pytest.mark.parametrize(("is_honest", "expected_waits"), [(True, [("rejoin", None)]), (False, [])])
 def test_only_an_honest_worker_counts_as_never_useful(tmp_path, is_honest, expected_waits):
     (path := tmp_path / "events.jsonl").touch()

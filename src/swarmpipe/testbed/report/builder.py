@@ -149,7 +149,7 @@ class ReportBuilder:
         final_credit = sum(ledger.get_credit(node_id).final for node_id in ledger.balances)
         paid_hops = self._saved.paid_hops - self._saved.open_hops
         paid_count = sum(count for node_id, count in paid_hops.items() if node_id not in self._cheater_ids)
-        oldest_open_step = self.state.step - self.state.config.pipeline.max_staleness
+        oldest_open_step = min(self.state.batches.leases, default=self.state.next_step)
         hop_counts = self._activity.get_counts("honest_hops")
         hop_count = sum(count for lease_step, count in hop_counts.items() if int(lease_step) < oldest_open_step)
         return {

@@ -43,3 +43,23 @@ suspension: 72 hours are about 18,000 hops for each machine at 14 s a hop (proje
 
 A flag closes its node's checks in the log. An overturn restores the escrow without the updates under those checks, since they never passed. A second
 referee may still be replaying the same statement, so each flag names the length of the log at its assignment, and the leader drops one that predates an overturn.
+
+## The rules of 0.6.0
+
+A flag excludes its node, and **suspends** the account for `holding_steps`. A suspended account can add no node. Its other nodes
+keep their credit and answer their checks, but lose all duties, unless their own invite is trusted. Each further incident doubles the
+suspension, and flags during a suspension belong to the same incident. A flag that is logged together with a step also voids the node's credit for that step.
+
+A fault in a computer's memory looks like cheating, so a volunteer has two ways back. One is to join with a new `--directory` after the
+suspension; flagged nodes do not count against the invite's limit. The other is `swarmpipe volunteer appeal`, after which the operator decides:
+
+```sh
+swarmpipe admin appeals RUN
+swarmpipe admin evidence RUN NODE    # repeats the replay on this machine
+swarmpipe admin overturn RUN NODE    # or: admin answer RUN NODE TEXT
+```
+
+An overturn removes the incident and makes the void credit pending again, except that of the disputed updates, which `admin compensate --node` can pay.
+It is final: work from before the flag is not checked again, and what was unsaved stays refused.
+
+The store keeps a flag's evidence for `holding_steps`, and while an appeal from that time is open. Older evidence is deleted, oldest first, once it exceeds 64 GiB.

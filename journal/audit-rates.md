@@ -89,3 +89,21 @@ referee. Upload includes the referee's download of each step, whose share falls 
 | | steady, 50-150 s | 1.4% | 3.0% | 0.6% | 5.0% | 10.4% |
 
 These runs screened every replica at every cutoff, which is a fixed cost a step. A screen takes about 0.5 s.
+
+## The rules of 0.6.0
+
+| Statement | Checked with probability |
+|---|---|
+| An update worth `c` credits, of a node with `s` in escrow | `2c / (s + c)`, between `audit_rate` and `probation_audit_rate` |
+| Each connected node's latest update, when training ends | 1 |
+| One pass of an update that was not sampled | `pass_audit_share` times `audit_rate` for each hop: a half, and a quarter in `20b` |
+| A paid attestation | `4c / (s + 2c)` with the auditor's escrow, since a false pass pays two nodes. It is 1 until the subject has passed a check |
+| An unmatched receipt, or an unpaid attestation | Like an update of one hop |
+| A tile's attestation, and a quarter of its contributions | `audit_rate`, and more if the held-out loss rises |
+| A screen | One hop in `screen_interval_hops`, and each node at least every third step |
+
+A failed or abandoned check costs `s + c`, so forging an update changes a node's expected credit by `-c`. Held credit pays as little as void credit.
+`audit_rate = 0` turns sampling and the escrow off, so a forged update can be paid before its screen fails.
+
+**Pathway scores** compare the loss of the paths through each node, on training data and on held-out probes. A high score raises the node's rate to 50%,
+and penalizes nobody. `probe_rate = 0` turns them off.

@@ -105,3 +105,14 @@ Locating delays as losses are located would need each replica's timing of each m
 
 Workers outside a stage now share eight peers' fetch limits. A common limit for all peers was rejected, because flooders could then make a node fail its auditors.
 A fetch over the limit waits, since a refusal counted as an unanswered check.
+
+## The rules of 0.6.0
+
+Each supervisor keeps a table of outcomes by pair of workers, and scores the evidence that a worker has eight times its peers' odds of failure. Among peers that
+never fail, the score grows if more than 3.3% of its outcomes are failures. An outage makes the peers fail too, so it raises no score. A suspension needs failures in at least three steps.
+Either worker of a pair can cause its failures, so the worse half of a worker's partner accounts is ignored, and at least two. A single pair that keeps failing is no longer wired together.
+Each worker's score is saved with every step, so it outlasts a failover.
+
+A lost microbatch is missed by every replica before the fault, and each reports it. If replicas A, B and C report it and C's successor D does not, the
+failure counts for the pair of C and D. Had D reported it falsely, it would count for D and its own successor instead. A gradient counts as lost once it exceeds
+the stage's median round trip by half of a step and a round trip. Routers do not hold such a loss against their successor, which may be the victim of later workers.

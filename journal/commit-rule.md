@@ -52,3 +52,14 @@ nor apart from this release's other changes.
   and a replica keeps each proven update, so its disk grew. Challenges also need three hosts.
 - A file that a listing shows seemed durable. A majority store can list an object that only one machine has, so a release or a rollback first puts the file's first part again.
 - A held check seemed to need the lab's copy of its steps. The subject pins them anyway, and supplies them. Evidence on such steps keeps its weights, since the store cannot rebuild them.
+
+## The rules of 0.6.0
+
+Once a round has its result, a referee downloads the update through the supervisor, puts it in the store and computes the weights root. The leader commits the step when
+every stage has that root proven on three hosts, passed tiles and no flagged dependency. Otherwise saving waits, and `status` says for what. Snapshots follow their commit.
+
+| Event | What happens |
+|---|---|
+| A worker's or a referee's file is damaged or deleted | Every read is checked against the log's hashes, and so are the latest step's files every 5 s. The node writes a new snapshot, or downloads the step |
+| A stage has fewer than 32 working replicas, or no step is saved | A referee also serves its joiners, through the supervisor if they cannot dial it: to each at most 8 bytes a parameter in a snapshot interval |
+| A referee convicts a node | It compares the evidence with the subject's commitments and the log's weights, and stores it. Any referee then sends the flag |

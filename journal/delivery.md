@@ -76,3 +76,26 @@ This does not replace the link survey. Without it, three of the five tests in `t
 ## What remains of the statistical test
 
 It still suspends for `sending` and `receiving`. It finds rates too low for the weights, outlasts a failover, covers an account's later keys, and tells placement. Weights are soft state, so a new supervisor learns them again.
+
+## The rules of 0.6.0
+
+### Delivery weights
+
+A suspension needs certainty, so a supervisor first lowers a replica's **weight**, a factor of its share of the traffic. It does so within two heartbeats of the reports.
+Each partner account whose microbatches all fail divides the weight by 8, except the worst one, or one for every two that are served. At most a third of a stage is throttled.
+Returned microbatches restore a weight in a few steps. Time restores it slowly, and half as fast after each further step with failures.
+
+### What one worker can make others do
+
+| Attempt | Bound |
+|---|---|
+| Flood a peer with fetches | After a burst of about two downloads of the stage, it gets one replica's share of that peer's uplink. All workers outside the stage share eight such limits |
+| Hoard the window, or overstate its speed | It gets the median share, or twice what its saved hops confirm, or four times while they grow. Its leases are limited to 64 plus eight times the median |
+| Report a false load | Supervisors use medians. A router sends it its share, and half a microbatch more for each gradient that it returns |
+| Send unfinished or duplicate segments | Once 30% of its activations are unfinished, a successor accepts only whole ones for a few steps |
+| Drop a microbatch | It leaves the window after 1.5 round trips, and lowers the weight |
+| Delay gradients too little to count as a failure | Routers avoid it |
+| Send an invalid message to a peer | That peer refuses it for 4 steps, doubling |
+
+A coalition that drops or delays only one honest worker's microbatches is suspended if those exceed 3.3% of its own, which needs a stage of fewer than 30 replicas.
+The guarantees say what the victim can lose otherwise.

@@ -162,3 +162,19 @@ The recomputation first queued behind the audits of others, and in small models 
 
 After 1,000 steps of a model of width 128 in 2 stages of 10, the held-out loss was 2.999 with the summed offset and 3.002 with one for each update (emulated, one seed).
 A trial with offsets of half a bit ended at 2.977. That would save 55 GB a day and half of the checks' bytes, but it needs more seeds and is not in the source.
+
+## The rules of 0.6.0
+
+A replica writes only what it cannot recompute after a crash. For a middle stage of 167 replicas with 2,400 GFLOP/s, `plan` projects:
+
+| Writes | MB a step | GB a day |
+|---|---|---|
+| The input tensors of 29 hops | 384 | 202 |
+| The offsets of two local updates | 209 | 110 |
+| A snapshot every 48 steps | 69 | 37 |
+| The published update | 53 | 28 |
+| Proofs and optimizer states of its tiles | 36 | 19 |
+| All | 751 | 396 |
+
+That uses up an SSD rated for 600 TB in four years. Below about 10.7 GB for the worker, a replay does not fit in memory, so local updates are written too,
+which adds 450 GB a day (computed). A faster uplink, or a stage with few replicas, also writes more.

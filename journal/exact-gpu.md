@@ -113,3 +113,29 @@ A replay on a GPU may only acquit, and the CPU repeats whatever would convict. R
 
 `inexact_accounts`, the torch operations, seven tolerances with their control replays, and the kernel that measured a tensor's distance from its cells.
 Stored statements can still say `inexact`. They decode, and count as no evidence. A run of 0.5.0 with torch workers and a flag was upgraded, exported and checked (measured once).
+
+## The rules of 0.6.0
+
+### What runs where
+
+The card holds the weights, the gradient sums and the traces, and computes every pass. The CPU keeps the codecs, hashes, expert routing, local updates and averaging.
+While it encodes, the card adds an earlier hop's weight gradient.
+
+At its start, a worker measures a hop's memory and gives the rest of the card to traces; an 8 GB card keeps 3 of `20b` (computed). 
+It audits on the card if a replay fits there, which for `20b` takes 12 GB, and otherwise on the CPU.
+An update of a GPU can have more hops than a slow peer replays in time, and a referee then gets it, so give the referees GPUs too.
+The machine needs as much memory as without a GPU, since the CPU can take over. A paused or suspended worker gives the card's memory back. If an allocation fails, the worker says so, drains and exits.
+
+### Faulty cards
+
+| When | Test against the machine's CPU |
+|---|---|
+| Before the first pass of a stage | A whole hop at the run's shapes |
+| Before each signature | A norm, a product and attention at the run's widths, repeated for 5% of a pass's operations |
+| Before an accusation or a conviction | The whole replay: a GPU can only acquit |
+
+After a mismatch or a driver error, the process logs `gpu_failed`, drops the hops that are not in an update yet, and continues on the CPU.
+A fault that lasts therefore gets no signature. **A single wrong bit between two tests can still reach a pass or an audit, which is flagged if it is replayed**, so do not overclock the card.
+The operator can overturn such a flag.
+
+The journal has [the design and its alternatives](exact-gpu.md).

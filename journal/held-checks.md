@@ -63,3 +63,53 @@ In fault seed 25, a forger answered no check. It kept working during its auditor
 
 The change exposed an older fault of the routers. A replica whose last acknowledgement named a long queue got no further microbatch, so that report was never replaced.
 A reported wait now expires after ten steps, like a reported service time.
+
+## The rules of 0.6.0
+
+### The life of a check
+
+Every kind of check follows one table, `audit/transitions.py`.
+
+| State | Event | Next state |
+|---|---|---|
+| With a peer | It passes | Closed, unless a second replay is sampled |
+| With a peer | No result, or no eligible peer | With the referee. A subject that did not serve its screener, or its auditor for a whole timeout, is paused meanwhile |
+| With a peer or the referee | A replay fails | Disputed |
+| With the referee, disputed or held | The referee passes it | Closed |
+| With the referee, disputed or held | The referee convicts | Disputed, until the log has the flag |
+| With the referee, disputed or held | No referee answers | The same: a fault of the lab only means waiting |
+| Any | The subject does not serve the referee, or is absent for a timeout | Held |
+| Held | The subject signs a forfeit | Closed, and the escrow is void |
+
+A node with a disputed or held check is **paused**: it gets no work, and its own updates wait. So is one whose open checks of passes exceed six steps' updates, unless they wait for the lab.
+Nobody else waits for it. A paused node keeps its place among its invite's machines.
+
+The referee gets one check of a subject at a time, besides disputes, because a second one would time out behind the first one's evidence. A stage gives it six routine checks, and the others wait at the supervisor.
+A check whose peer is busy waits for that peer, unless the referee can start it at once.
+
+A held check outlasts restarts, restores and the end of the run. The referee tries again whenever the subject is connected, alternately on its own route
+and through the supervisor. Only `join --forfeit-audits` signs a forfeit, and only after the node has failed to supply the evidence.
+
+| Kind | What is replayed | In the log |
+|---|---|---|
+| Update | All its passes, and the update | From before its first attempt |
+| Pass, contribution | One statement | The same |
+| Screen | 32 tokens of a pass, approximately. It finds gross forgeries in seconds, where a check at `20b` takes minutes | Only if it does not pass |
+| Tile | Every aggregation, before it is saved | If it is omitted or sampled |
+
+A screen convicts nobody: after an alarm or a silence, an exact check continues in the same state. With experts, it excuses the error that near ties of the router can cause. A screener whose alarm was false gets no screens for 256 steps.
+An auditor earns the price of each hop that it replays. Screens, tiles and contributions are unpaid duties, like aggregation.
+
+A check of a node that is already absent opens when the node returns, unless a replay has failed or the node has signed two gradients for one hop.
+Leaving therefore evades nothing, and holds only what was being checked.
+
+### Evidence and crashes
+
+A cheater would always crash when a forgery is checked, so no crash excuses missing evidence. A worker syncs the evidence of each statement before it sends it,
+and keeps it, with the saved steps that it names, until its supervisor releases it. At `20b`, this wears the disk.
+
+That evidence is only what cannot be recomputed: the inputs of passes, and offsets. An update's tiles, which the check of a contribution reads, stay in memory.
+After a crash the worker replays the update's passes to serve them, and the check waits meanwhile. A forged update has no such replay, so its check stays held.
+
+An auditor keeps the evidence of a failed replay on its disk for 32 steps. The referee fetches that copy first, and puts it in the store if it cannot judge it at once.
+A forger that leaves is therefore still flagged, and it cannot forfeit that check during those steps.

@@ -43,3 +43,15 @@ Fixing that paid for twice the sequences.
 | Pipeline the sequences through several referees | Not needed up to three datasets, and not built |
 
 The difference between the int8 and the fp32 loss of a trained `20b` is not measured. It is the arithmetic that the model is trained in.
+
+## The rules of 0.6.0
+
+The referees evaluate the latest saved step on a fixed sample of each dataset's private `report` split, which no worker ever receives. The run key
+`heldout_token_count` sets the size of each sample. Its default is 256 sequences for small models, and falls to 32 for large ones, which is 65,536 tokens in `20b`.
+
+Every evaluation uses the same sequences, so a change of the loss is far more precise than the loss itself. `status` shows the standard
+error of the latest change. If that is too large, raise `heldout_token_count` with `admin update`: four times the tokens halve the error. The curve then shifts once, because the sample differs. The referee measures that shift on one step, so it neither causes nor hides a divergence.
+
+A referee uses all of its cores (`referee --threads` changes that), and waits between evaluations for three times their duration, but starts one at least every 45 minutes.
+Large models that train in int8 are evaluated in int8, and all others in fp32. Stages are evaluated one after another, so more referees do not shorten an evaluation.
+Eight cores give `20b` an hourly loss for up to three datasets.

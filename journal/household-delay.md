@@ -62,3 +62,16 @@ That gave 69 against 5 Mbps in one such pair, whose sources were starved too, an
 ## What remains
 
 One of two starts with 40 peers at once peaked at 399 ms, for a reason that was not found. A worker with only circuits has no probes.
+
+## The rules of 0.6.0
+
+One queue serves all of a node's connections, with control messages first and bulk transfers last. A worker sends from that queue no faster than its modem
+forwards packets, so that the priorities hold and the household's other traffic is not delayed.
+
+It finds that rate by sending timestamped probes to other workers, 40 a second while it has traffic. When their one-way delay is 25 ms above its recent minimum,
+a queue has formed in the modem, and the worker lowers its rate in proportion. Otherwise it raises the rate slowly. It does not matter who caused the queue, so the worker
+gives way to a video call, and falls to 1 Mbps behind an upload that fills the modem. It starts at 8 Mbps, or at `--upload-mbps`, which it does not exceed.
+Probes and acknowledgements take up to half of that cap, so it also limits downloads, to about 20 times its rate.
+
+The replies to the probes measure the downlink's queue in the same way. A worker that fetches weights or evidence tells its sources how fast they may send, starting at 16 Mbps in all.
+A worker whose connections are all circuits has no probes, so it is not paced and should set `--upload-mbps`.

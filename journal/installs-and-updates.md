@@ -53,3 +53,15 @@ The step and the spread are signed fields, not log entries. A release is then a 
 ## Not run
 
 podman built the image, but could start no container on the test machine: crun does not support its hybrid cgroups. `buildah run --isolation chroot` needs no cgroups, and ran it on a base from `debootstrap --variant=minbase`: as user 1000, with the invite in its environment and a volume, it worked for 12 steps of a real lab, drained 3.2 s after SIGTERM, and exited 0 with 126 credits pending and none refused (one run). It was not process 1 there. No download used HTTPS.
+
+## The rules of 0.6.0
+
+1. Every 10 minutes or 10 steps, it asks for the latest release. It refuses one that is altered, expired, older than one that it has seen, or signed by another key or for another URL. It never installs a lower version.
+2. While it works, it unpacks the build and runs its self-test.
+3. At its turn it drains, which loses no credit, and starts the new build with the same directory.
+4. If that build fails or hangs before its first hop, it returns to the previous one, and tries again after 6 hours. A release must therefore not convert the directory before its first hop.
+
+A worker that the lab refuses switches at once, whatever the step. So **for a new wire version**, sign with an `--at-step` that the run will not reach, publish, and then
+pause and upgrade the lab. A new volunteer always gets the latest release, so upgrade soon after publishing.
+
+To withdraw a release, sign the earlier builds again and publish them with `--yes`. Workers that have switched need a higher version.

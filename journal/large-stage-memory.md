@@ -61,3 +61,40 @@ node, and the checker found no violation.
 - Step 0's snapshot is written twice, once a run.
 - With very few replicas an aggregator loads the optimizer states of all its tiles at once: 0.4 GB each for the old and
   new states at three replicas. That case was not run under the limit.
+
+## The rules of 0.6.0
+
+### A hop
+
+1. The forward pass decodes an activation from the previous stage, computes the blocks in 8-bit integers, and sends the result on.
+   It keeps its intermediate values, the **trace**, in 6 bits.
+2. The gradient returns minutes later. The replica computes other microbatches meanwhile, and its local weights may change.
+3. The backward pass combines the trace with the *current* weights, so no earlier copy of them is needed. If the trace was evicted, the replica first repeats the forward pass.
+4. The weight gradient is added to the local update when no other pass is waiting.
+
+Weights may also change between the four segments of a pass. Its receipt therefore names the weights of each segment, and an auditor can still replay it bit for bit.
+An audit loads its own copy of the weights, and runs in slices that alternate with the replica's passes.
+
+For averaging, a replica sends 2 bits a parameter and aggregators publish half a bit (`contribution_bits`, `published_bits`), which is 270 MB of upload a step.
+The embedding and the head take 4 and 2 bits (`published_vocabulary_bits`), so an end stage uploads 350 MB.
+The replay of its tiles adds 19 MB with 167 replicas, 76 MB with 20, and about 190 MB with 3 to 6.
+Replicas with thin uplinks send fewer bits and aggregate no tiles.
+
+### Memory
+
+A worker uses up to 70% of its machine's memory, which is 12 GB of 16 GiB. `--max-memory-gb` lowers that, or raises it to at most 85%.
+
+| Use | GB | When memory is short |
+|---|---|---|
+| Local weights in int8, once for each direction | 1.7 | Required |
+| Gradient sums in bfloat16 | 1.7 | Required |
+| Passes in progress, messages and the process | 3.4 | Required |
+| Each trace | 0.24 | Evicted first |
+| Each unsaved local update; its offset | 0.42; 0.10 | Written to files next |
+| An audit, while it runs | 3.5 | Waits for up to one step, and then displaces the two rows above, except for three traces. A worker that cannot hold it even then leaves the audit to another |
+| The saved step in float32 | 3.3 | Mapped from a file and not counted, so the disk must be an SSD |
+
+An audit may take the process to 85% of the machine's memory, within its cap. In `bf16`, a replica needs 11.7 GB and an audit 6 to 9.4 GB more,
+so a machine of 16 GB trains but leaves the audits of passes to larger machines and the referees.
+
+An early stage waits longest for its gradients, so it has the most traces and recomputes most often.

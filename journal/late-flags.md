@@ -75,3 +75,17 @@ With 10,008 workers and 8 flags a step, a save took 23 to 39 s instead of 14 to 
 |---|---|
 | Send the new contributions with fewer bits | It gains about as much time as it costs in loss, and keeps the wait for the passes |
 | Time the verdicts so that they follow a commit | The step would knowingly save forged work |
+
+## The rules of 0.6.0
+
+A step that is ready waits until each verdict that a referee has announced by then is in the log. Flags repeat a step's rounds at most once:
+
+1. `NodesFlagged` abandons the rounds that use the node's work, or an optimizer state that the flag discards. The other rounds continue.
+2. Replicas drop the updates that depend on the node, and repeat the backward passes of their valid hops. If no later step could save those, and they are over a tenth of a step's hops,
+   the stage waits for as long as those passes take, but at most 0.4 times the step interval or their age. The wait counts from the first flag, and later ones join the same repetition.
+3. The leader logs `RoundsRepeated`, and the abandoned rounds start again. Aggregators keep their tiles and inputs, less those of the changed contributors.
+   Other updates join only if that many hops would otherwise be stale, or if the round has lost half of its hops.
+4. Each further verdict is logged as `NodesConvicted`, which dismisses its node at once. A round that starts later omits its work if the next step can salvage the valid hops. The step lists these verdicts in `late_flags`, which apply atomically with it and directly after it.
+
+Such a step can contain work that is known to be false. The node earns nothing for it and does not count as its holder, and `check` and `ledger explain` name the step.
+All of this is in the log, so a failover changes nothing.

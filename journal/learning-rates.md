@@ -96,3 +96,19 @@ Width 64, text, 100 steps, one seed. Wider models were not run with either.
 | 2 blocks, 49,152 tokens | Embedding ratio 8 / 32 / 96; the rule has 24 | 5.054 / **5.012** / 5.072 |
 | The same, ratio 8 | Twice the head's rate; 8 times its local rate | 5.067; 5.051 |
 | The same, ratio 32 | 0.55 times the head's rate | 5.102 |
+
+## The rules of 0.6.0
+
+One rule, in `config/rates.py`, derives a new run's rates from its width, depth, vocabulary and length. It sets `weight_decay` so that the total decay is the same
+for every long run, so **set the length and `start_worker_count` when you create a run**. A value in the run file overrides the rule, and a stored run keeps its own values.
+
+A deep model without `query_key_norm` gets lower rates. A long run of `tiny` gets [wider formats](small-hops.md).
+The rule was [fitted on long runs](long-runs.md) up to width 256 and 4,000 steps, it [held at 16,000 steps](run-length-multiplier.md), and its exponent of the width was [checked on short runs](learning-rates.md) up to width 2,048.
+[Runs of 1,000 steps](token-ladder.md#wider-models) are stable up to width 1,024. **For `20b` it is an extrapolation.** A vocabulary of 49,152 tokens was checked only in short runs of width 64.
+
+- If the held-out loss oscillates between steps, lower `learning_rate` alone.
+- If the training loss stalls or rises over many steps, halve `local_learning_rate`. Also halve it with `local_steps = 1`.
+- In long runs, `local_steps` above 2 gains almost nothing. Raising `max_staleness` above 2 [did not help](staleness-and-local-steps.md).
+- Keep `contribution_bits` at 4 or more, or at 2 with `whiten_contributions`, which [entropy-codes principal components](contribution-coding.md). Keep `update_bits` at 4 or more. Fewer bits cost at least 0.06 nats.
+- A low `tile_rows` costs loss: about 0.04 nats at 1/16 of the width, against 1/4.
+- When data is scarcer than time, [limit `max_window_size`](token-efficiency.md), which makes steps smaller.

@@ -1,7 +1,7 @@
 # Fewer tokens in a long run
 
 **Problem.** Every default of 0.3.0 was chosen on about 100 steps. Over 1,000 steps with the formats of `20b`, it ended at 2.984 in 8 stages and 2.602 in 24,
-and over 4,000 steps at 2.824. The goal was a [token multiplier](../docs/design/convergence.md) of 1.3 at 1,000 steps in 24 stages, and of 1.6 at 4,000 steps.
+and over 4,000 steps at 2.824. The goal was a [token multiplier](../docs/design/architecture.md#the-optimizer) of 1.3 at 1,000 steps in 24 stages, and of 1.6 at 4,000 steps.
 **Both goals are missed.** In 24 stages the multiplier fell from 2.9 to 1.7; the 2.9 is that one earlier run, without crashes, against today's reference.
 [A second study](token-ladder.md) has since changed several of the choices below.
 

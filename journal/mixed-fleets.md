@@ -62,3 +62,12 @@ A desktop of 2,400 GFLOP/s at 40 Mbps uploads 731 MB in a step of 164 s (project
 | No churn and no flags | 6% more goodput. `plan` had 14%, since it charged every update that a flag drops as lost, although replicas repeat those backward passes |
 
 What remains is the hops' bits and the contribution's. Checks could save at most another 8% of the uplink.
+
+## The rules of 0.6.0
+
+A replica's **capacity** is the hops a second that its compute or its uplink allows, whichever is lower. Long passes overtake a round's uploads, so they get
+only the share of the uplink that lets a full contribution and publication finish within 75% of `step_interval_s`, at most two thirds, and in a middle stage at least 53%.
+A GPU behind 40 Mbps therefore counts as one fast desktop, and behind 300 Mbps as seven.
+
+The leader balances the stages' summed capacities, and a replica that it moves keeps its capacity until the new stage has confirmed it. A supervisor gives a fast sender up to 32 successors,
+and tells each sender the **share** of its microbatches that each successor should get, so that every receiver's load follows its capacity.

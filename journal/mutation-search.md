@@ -1,7 +1,7 @@
 # The production worker in the simulator, and the mutation search
 
 All figures are simulated. CPU times are from one core of a shared AMD EPYC machine. Current results are in
-docs/reference/simulation.md; journal/simulation.md describes the first simulator.
+docs/reference/testbed.md#the-simulator; journal/simulation.md describes the first simulator.
 
 ## The problem
 
@@ -79,7 +79,7 @@ About half needed no cheater. The most productive oracle was the cheapest: an ho
 honest node's message, and must get no penalty in a run without faults. It fires at the first wrong attribution, long
 before a flag or a loss of credit would.
 
-The open findings are in docs/reference/simulation.md. In three of the six seeds in which an honest aggregator lost its duty,
+The open findings are in docs/reference/testbed.md#the-simulator. In three of the six seeds in which an honest aggregator lost its duty,
 a cheater had signed a false `state_root`. The supervisor finds a tile's holders by root alone, so another tile's root
 probably assigns an honest node a state that does not fit. That is not confirmed. A replica that reconnects leaves the
 wiring, and `Router.set_successors` then discards its record, which probably explains the aborts that stay unpunished (seed 1040476).

@@ -180,3 +180,18 @@ A `relayed` node reaches only `open` nodes directly, so the supervisor limits it
 
 Traversal is tested only on Linux, behind nftables and miniupnpd routers that see no link delay; that does not predict
 success on consumer routers. `python -m benchmarks.nat.topology --help` builds such routers for other experiments.
+
+## The rules of 0.6.0
+
+A worker asks a relay to dial it, if necessary after mapping its port by UPnP. It is `open` if that works, `punchable` if
+its router preserves source ports, and `relayed` otherwise. It asks again every 20 to 30 s, another relay if its own does not answer, and registers any change.
+
+| Pair | Connection |
+|---|---|
+| Either is `open` | Direct, if necessary dialled in reverse; after a failure or 2 s, as in the other rows |
+| Both are `punchable`, or both have IPv6 | TCP simultaneous open |
+| Any other, or after a failed attempt | A circuit through the relay or, beyond its rate, a forwarder |
+
+TLS is always end to end. A `relayed` node is wired to `open` ones where possible, and does not aggregate. An outage of
+the relays affects only their circuits and new dials to nodes behind NAT. A worker that changes to another relay keeps its session. A worker that starts during an outage registers its observed address. Traversal has been tested only
+behind Linux routers with nftables and miniupnpd.

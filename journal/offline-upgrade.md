@@ -50,3 +50,9 @@ Otherwise two old coordinators could train on after an interruption, and a repea
   Only a run with real workers showed it. The receipt's key now depends on the log format.
 - A backup and its lab get different logs, since each import ends at its own last entry. A restore took the lab for another run, and did not fence it. It now recognizes the lab by its authority.
 - The first version left the archives without a snapshot, so each process would have replayed the whole log at its first start. The verification now saves them on its way.
+
+## The rules of 0.6.0
+
+An upgraded run keeps every balance, row and closed period, with the void reasons of its release: `expired`, `unverified`, `restored`, `mismatch` and `waived`.
+Every form of `admin compensate` pays what is `unverified` or `restored`, and `--node` also what is `expired`, or what that release had marked for review.
+Credit behind an audit that this release cannot replay is held until it is compensated. A period may start, but not end, at a step number that an earlier restore skipped.

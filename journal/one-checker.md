@@ -82,7 +82,7 @@ machine has rebuilt its own disks. `tests/testbed/test_checker*.py` plant each v
 `scenarios/stress/` and `benchmarks/random_scenario.py` have runs with a fault about every 20 s.
 `python -m benchmarks.independent_check.verify RUN` checks such a run a second time, from its raw files.
 
-The [simulator](../docs/reference/simulation.md) applies the same checks to seeded runs with faults and mutated messages.
+The [simulator](../docs/reference/testbed.md#the-simulator) applies the same checks to seeded runs with faults and mutated messages.
 
 A flag leaves earlier steps standing, because removing them would mean going back, which promise 1 forbids. It would also let one
 cheater undo hours of training by getting caught late. `tests/testbed/test_refused_work.py` covers promises 2 to 4 on the tensors: it

@@ -157,3 +157,19 @@ tile to a replica that reports holding it. An inherited state is clipped to four
 | Every copy is lost | Zero | `optimizer_state_reset_count` |
 | A node that took part in this stage's rounds is flagged | Zero, in all tiles | `optimizer_state_discard_count` |
 | The operator rolls back | Zero, in all stages | |
+
+## The rules of 0.6.0
+
+A tile's momentum and residual are on its aggregator and on its auditor, which computes and syncs them too. The supervisor names the state from which each tile continues.
+A new aggregator fetches it from those two, even if they are suspended. If that fails, the tile gets no update, and goes to one of them in the next step.
+If over a tenth of the latest states are only on absent replicas, as after an outage, the round waits until none has returned for `heartbeat_timeout_s`, and at most three times as long.
+
+A state has seven times the bytes of a contribution, so a tile keeps its auditor. In each step, a secret one in `state_backup_steps` of each aggregator's tiles, and at least one, gets a new random auditor instead.
+By default, these transfers add an eighth to a round's bytes: `20b` redraws one tile in 8 with 6 replicas, and all with 45 or more.
+
+| Event | The tile continues from | Report key |
+|---|---|---|
+| Its aggregator or its auditor leaves | The same state | |
+| Both leave, or the aggregator leaves after a referee has replayed the tile | The newest earlier state that a replica holds | `optimizer_state_rollback_count` |
+| Every copy is absent or withheld | The same state if one returns within three steps, which give the tile no update | |
+| Every copy is lost, or unavailable for longer | Zero | `optimizer_state_reset_count` |

@@ -202,3 +202,69 @@ exist only in the supervisor's memory, and a node's score is logged one step lat
 | Log the scores of pairs | The first seed would still reach only 0.40, and the second had none to log |
 | Treat an unknown id as a proven offense | A supervisor whose log is behind would penalize an honest node, and the cheater could append a known id instead |
 | Treat a receipt that contradicts its grant as a proven offense | A receipt does not name its grant, so a reporter could pair an honest receipt with another grant of the batch. Naming it changes the wire format |
+
+## The rules of 0.6.0
+
+### What a seed runs
+
+A seed fixes a small swarm, its settings, its faults and its cheaters, and repeats exactly at one commit. Seeds vary the arithmetic, the length of a pass, the number of tiles
+and the number of replicas in a stage. Faults of the store include outages, and empty, old and damaged directories. The faults stop after 14 to 40 s, and the cheaters continue.
+
+| Share of seeds | Cheaters | Faults |
+|---|---|---|
+| 25% | None | Always |
+| 15% | One scripted strategy | In 30% |
+| 45% | `mutate_messages` or `mutate_and_forge`, which change, drop, delay, repeat and invent messages | In 30% |
+| 15% | `combine_tactics`, whose messages are all valid but contradict each other | In 30% |
+| One in 64 | Any one strategy among 20 workers, for 100 s, beside a **control**: the same swarm without that worker | Never |
+
+The seed gives `combine_tactics` some of these tactics, and sometimes a subtle forgery to hide with them. Like the mutations, the tactics find their targets by the fields of
+the message types, so they cover a new message without an edit.
+
+| Tactic | The cheater |
+|---|---|
+| Equivocation | Sends and signs one value, and commits to another in all its other messages |
+| Resubmission | Signs an earlier statement again with a changed counter, up to 50 times a step |
+| Selective withholding | Refuses the evidence of one type of statement to one kind of request, with an empty reply, silence or a feigned crash |
+| Collusion | As an auditor, passes its partners, and passes, accuses or defers the others |
+
+### Seeds with only honest workers
+
+`honest` runs ten workers, three of them behind NAT. To the other faults it adds restarts of the relay, a pause of the lab for 71 s, drains, revoked invites, workers that vanish,
+and settings that change before step 0. It loses no disk, and ends with `admin finish`. A seed fails at the first flag or void credit, or if the return of the workers leaves any credit held.
+
+### What a seed must show
+
+`swarmpipe check` examines each seed, and the simulator adds these requirements. A failure names the seed and the tactics or fields that the cheaters used.
+
+- No honest process crashes, rejects an honest message, or loses credit unless it lost its own evidence.
+- An honest worker is suspended only during or shortly after a fault, at first for at most 10 steps, and is never penalized for a proven offense.
+- Once the faults stop, training continues at a useful rate, every honest worker saves work, and `admin finish` ends.
+- Against a control, the goodput is at least 85%, and the loss at equal tokens is at most 0.02 nats higher.
+
+A seed is too short to measure expected pay, so `seeds` adds it up. For each strategy, it prints the cheaters' final credit over what honest workers earned for as many honest hops.
+
+### Checking a run
+
+`swarmpipe check RUN` tests a real run, live or stopped, or a stopped testbed run, and exits 1 on a violation. It shares no
+decision code with the coordinator or the ledger. A **warning** is a finding that an overloaded machine can also cause, such as 30 s without a step.
+It does not change the exit status. If `RUN` lacks what would decide a promise or a rule, `check` prints `NOT VERIFIED` with the reason, and exits 3.
+
+| It reads | To test |
+|---|---|
+| The log and the ledger | The five promises, as far as the log shows them, that every credit has its work and its checks, and that no payout covers a credit twice. Held credit causes a warning |
+| The causes that the log gives | Only a flag or a signed forfeit voided credit. An unsaved batch waits only for its own dataset, or to keep the mix |
+| The store | That it rebuilds the latest step, and that the evidence of each flag replays. If `RUN` lacks a majority of the store, what is missing is `NOT VERIFIED`. Evidence that only an earlier release replays causes a warning |
+| The events of the lab's nodes, if `RUN` has them | Rule 6: the run paid no node whose failed replay no referee had judged |
+| In a testbed run, the workers' disks and events, and what each cheater really forged | The copies on disk, the true version of each gradient, and rules 1 to 5 |
+
+Rules 2 to 5 are judged by outcome, whatever a strategy is called. A forged update must not pass an honest audit, a node that sent a forgery must not keep its
+pay after such an audit, and no node may cause many more checks than it computed updates. Forgeries must stop entering saved steps within 8 steps if a
+screen can recognize them. Subtler ones must end in a flag before chance no longer explains them, which takes 700 steps at the default `audit_rate`, and 9 at a rate of 1.
+
+### Long runs
+
+Once a real run's log has 250,000 updates, `check` keeps sums in place of the updates that have left the escrow. It then compares each node's balance with those sums,
+and no longer exports the ledger hop by hop. It also saves its state under `~/.cache/swarmpipe/check` (or `$XDG_CACHE_HOME`), so the next `check` on that machine
+examines only the new entries, and still reports earlier violations. It verifies the hashes of the earlier entries and stage records, and starts again by itself if one has changed, or after an upgrade.
+`--full` examines everything again.

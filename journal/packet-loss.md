@@ -115,3 +115,12 @@ the round trip, so their backlog excluded the node, and its waiting updates beca
 
 The rest is the start, in which the lossy swarm falls about ten seconds behind, and a window that is still slightly short. A save takes 2.6 s instead of 0.9 s, because each of
 its exchanges waits for the slowest replica. A run with steps of a second therefore has a third of the steps, and a higher loss after the same time.
+
+## The rules of 0.6.0
+
+With the default congestion control of desktops, one TCP connection carries about 1 Mbps at 1% packet loss. When a connection has much traffic,
+its two ends therefore open 8 to 32 parallel sockets, called subflows, and spread the same TLS stream over them. Subflows pass a NAT as their connection did,
+without a relay, and close with it. A circuit has none. The receiver acknowledges each segment, so the sender can avoid a subflow that waits for a retransmission.
+When a node runs out of subflows, it closes the connections that no longer need theirs.
+
+Subflows count against `--max-connections`. In a stage with 160 aggregators, a limit of 200 leaves only about 20, so packet loss slows such a worker's hops more than those of others.

@@ -44,3 +44,14 @@ hash of all totals and of the time of step 0. Order, delimiter, decimal comma an
 ## Cost
 
 For 50,000 accounts a payout takes 0.9 to 1.1 CPU seconds, or 1.7 with `--last-payout`, and five entries. Its file has 3.8 MB (measured in one process, with the leader's rules and without a network).
+
+## The rules of 0.6.0
+
+A period is the steps `--from-step` to `--to-step`, inclusive: the log's entries from the save before it to the save of its last step. It must have
+ended, so its rows never change, and consecutive periods add up to the totals. Without an end, it ends at the latest closed step, which the command prints.
+The period of a run's last step closes with the finish. A finish without a last step, and each later answer, compensation or overturn, takes the next step number.
+
+A date stands for the first step saved at or after it, in UTC by default. It must have passed on the exporting machine, unless the run has finished and no balance can still change.
+An export logs the step that `--before` stands for, so no clock can move it later. Without a leader, it writes `period-end-*.json` beside the log, which that coordinator logs when it starts.
+After an export from any other copy, start the next period with the `--from-step` that it printed.
+For a date that was never exported, the times of a clock that was ahead are ignored once the later steps before the date outnumber them.

@@ -32,3 +32,16 @@ Keeping only the steps that flags name seemed cheaper than all 1,620. But each s
 All steps of the holding period therefore stay, and any of them can be the target of a rollback.
 
 `plan` prints 4.4 TB, with the log. It assumes that the best step is recent and that appeals are answered.
+
+## The rules of 0.6.0
+
+Rollbacks and `export --step` need a retained step; `admin steps` lists them. The store keeps:
+
+- the latest `retained_steps` steps: by default `holding_steps`, or 64 if that is below 64 or above 2,048;
+- step 0, and the latest two multiples of 8, 64 and 512 times `snapshot_steps`;
+- the step with the best held-out loss since the latest rollback or accepted divergence, and the best recent step, which none of the latest 256 evaluations beats;
+- a rollback's target, and the steps of open checks that are not held;
+- a flag's evidence and the weights that it names, while it can be appealed or has an open appeal, and up to 64 GB for older flags.
+
+The leader logs and deletes the rest once in `snapshot_steps`, but not during a backup. `plan` gives the size, without open appeals (up to 14 GB each for `20b`) and a best step before the latest ones (320 GB).
+A full store cannot log a deletion, so saving waits until you enlarge it.

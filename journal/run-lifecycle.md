@@ -84,3 +84,18 @@ A backup cannot know what the old lab did afterwards.
 | Use a later log, and roll it back to the backup's weights | Chosen where one survives; the backup records where to look |
 
 Without a later log, pending credit is void and listed: paying it again cannot be undone, and compensating it can be done at any time.
+
+## The rules of 0.6.0
+
+### Pauses
+
+`admin pause` and a divergence stop the leases, and save one last step. Its cutoff moves behind the microbatches in flight, so a worker that then leaves loses no hop.
+It waits up to one more interval for slow microbatches and for a paused node's updates. A worker that is disconnected at that cutoff keeps its hops for the step after the resumption.
+
+### Divergence
+
+The run saves one last step and pauses when the first dataset's held-out loss is not finite, or when three in a row exceed the best of the latest 256 by 25% and by
+0.5 nats. The low rate after a rollback lowers the loss for a while, so the alert says if the best loss is from that warmup.
+A new mix keeps that reference, so one that raises the first dataset's loss that much pauses the run too.
+The alert names a retained step with a low loss. Roll back, or accept the loss with `admin resume`. `pause_on_divergence = false` turns this off. Nothing watches
+the loss while every referee is down.

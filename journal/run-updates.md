@@ -42,3 +42,28 @@ The CA and the run secret are not rotated in place. Workers pin the CA, and gran
 
 `tensorboardX` imports torch when it is installed: 2.0 s, **measured**. `tensorboard.summary.Writer` does not need it. Workers
 rescale gradients at every stage, and could lie, so the referee computes the norms on one held-out microbatch.
+
+## The rules of 0.6.0
+
+Edit `run.toml`, and run `swarmpipe admin update RUN run.toml`. It applies every change, or refuses all. A key that the file omits
+keeps its value, and only these keys can change:
+
+| Keys | Apply |
+|---|---|
+| `[[datasets]]`, each with `location` and a relative `weight` | To the next new batch |
+| `total_tokens`, `total_steps`, `total_seconds`, `decay_fraction`, `decay_start_step`, `learning_rate` | After the step in progress |
+| `pause_on_divergence`, `heldout_token_count`, `audit_rate`, `probation_audit_rate`, `queue_factor`, `critical_batch_tokens` | At once |
+| `alert_webhook`, and the keys of the public page, which an omission removes | At once |
+| `step_interval_s`, `sequence_length`, `microbatch_size`, `arithmetic`, `gradient_dither`, `min_wire_version`, `sequence_chunk_count`, `weight_gradient_slice_count`, `max_open_pass_count`, `kept_activation_mib` | When the next step is saved; work in flight is discarded |
+
+- Further datasets need the run's tokenizer and `--heldout-fraction`, and the same absolute path or URL on every coordinator, supervisor host and referee. Weight 0 stops one.
+  `[lab] dataset` has weight 1 unless a table names it, and supplies the probes and the loss that decides on a divergence.
+- A new `sequence_length` skips the rest of each dataset's shuffle window, so a dataset of up to
+  1B tokens starts its next epoch. The event `settings_changed` counts the batches that were in flight. The held-out loss keeps the first shape.
+- `total_steps` and `decay_start_step` count saved steps, so they exclude the numbers that a restore before 0.6.0 skipped.
+- `audit_rate` cannot change to or from 0. A higher rate needs less escrow, so the next step releases the surplus, although it was sampled at the lower rate.
+  `holding_steps` stays a number of steps, so a new `step_interval_s` changes its duration.
+- A change needs `--yes` if it ends the run, changes the rate by more than a factor of 2, or adds over 1 GB to each worker's memory.
+
+`swarmpipe admin learning-rate RUN RATE` changes only the rate, and `admin update` keeps that rate until the file's value changes.
+It needs `--yes` above 2 times or below a tenth of the current rate.

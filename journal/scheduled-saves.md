@@ -198,3 +198,62 @@ that costs three rounds' tiles. In 24 cases of `benchmarks/partitions.py` (simul
 without a recovery from two to none. The median gap rose from 12 to 15 s, and the median recovery from 27 to 39 s. The routers changed in between too.
 
 A sole contributor could also fail rounds until another replica had work (seed 1770150). After three failed rounds, the stage now prepares the step without one or two such contributors.
+
+## The rules of 0.6.0
+
+### Phases
+
+| The supervisor's phase | What happens | It ends when |
+|---|---|---|
+| `Aggregating` | Replicas contribute. Aggregators publish each tile, also to a referee that computes its weights, and report their tiles | Every aggregator has reported, or at the deadline |
+| `Storing` | Replicas store the result, auditors replay the tiles, and a referee downloads any missing tile, puts the update in the store and names the weights root | Three hosts have proven that root, every tile has passed, and the store has the update |
+| `Prepared` | The supervisor sends the stage's record to the leader | The leader commits the step |
+| `Failed` | The supervisor reports why the stage cannot save | It starts another round |
+
+A round fails only if fewer than three hosts can store it, if they do not serve it to the referee, or if it has lost more than half of the stage's parameters. It waits for the lab without a limit.
+The updates of a failed round stay submitted. After three failed rounds with fewer contributors than three, or than a quarter of the replicas, the stage prepares the step without those.
+
+A cutoff waits for no screen and no check. Only the updates of a paused node wait, and never those that depend on it. A step in which no stage has work is not saved.
+
+### Deadlines
+
+The plan gives each phase the time of its bytes at 85% of the pace. Once 60% of a phase's messages have arrived, a node also
+projects the end from their pace, and adds 20%. Its deadline is the later of the two times, plus half a second, so a minority
+cannot move it. An aggregator does not count the contributors that it has missed since an earlier round. If 60% never arrive, a timeout ends the phase. It is sized for links of 10 Mbps, is at least 1.5 times
+`heartbeat_timeout_s`, and doubles up to four times once three rounds of one step have reached it.
+
+| What is late | Consequence |
+|---|---|
+| Part of a contribution | The tile is computed without it, or omitted if it has under half the contributors of the median tile. If over a tenth is missing, the hops' price falls in proportion, except for what 5% of the replicas may have omitted as aggregators |
+| A whole contribution | Its updates wait for the next step |
+| An aggregator's report | The supervisor first tells it to close its tiles. If it still does not report, they get a zero update and keep their optimizer state |
+| A published tile, at a few replicas | They fetch it from other replicas, or download the step after its commit |
+| A published tile, at most replicas | The supervisor announces a revised result without that tile |
+| A storage proof | Five hosts are challenged, and another one replaces each that is silent for 1.5 s |
+
+A revised result keeps the set of tiles that has the most copies among those that three hosts hold completely. This drops withheld
+tiles, and in a partition it keeps those of one side. If no step has had work in every stage for
+24 step intervals, the first stage changes to the other side, provided that this side has a quarter of its ready replicas.
+
+### The plan and the result
+
+Both are the same for all replicas. With 417 replicas of `20b`, they have 150 and 31 KB. The supervisor sends each to
+as many replicas as 200 KB allow, but at least three, and its hash to the others. The replicas relay it through a tree in
+which each has two parents, and ask the supervisor if it is late.
+
+### Partitions
+
+If the lab is split, only the side with a majority of the coordinators saves. Workers that cannot reach it lose their unsaved work once that is stale.
+
+Workers can also be cut off from each other while all of them still reach the lab. A round then keeps the tiles of one side.
+Once no step has had work in every stage for three step intervals, the supervisors start a **link survey**: each worker probes 32 others, most of them in its own and the adjacent stages.
+A **group** is a connected set of one stage's replicas, each of which reaches most of the others.
+
+| The survey finds | The side that trains |
+|---|---|
+| A group with three hosts in every stage, each linked to the next | Those groups. Of several such chains, the one with an unpaused replica in most stages, then that with the saved step in most, and then the largest |
+| No such chain | The largest connected set of workers, if it has three for each stage. Placement refills its stages |
+
+The other replicas are **isolated**. They are shown as `suspended`, get no work, audits or screens, and count neither as hosts nor as voters on a weights root. Their credit is not affected.
+Only a replica's own report can isolate it, so colluders that feign a partition isolate themselves. The survey repeats in every step interval while any replica is isolated.
+A side that lacks the saved step downloads it from a referee. If a stall lasts for 24 intervals although the survey isolates nobody, the first stage tries the replicas that its rounds left out.

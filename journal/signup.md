@@ -34,3 +34,20 @@ A signup that was submitted as the leader was killed got its invite after 2.6 s,
 - The first queue applied the current `daily_limit` to past days, so raising it from 0 after ten days would have admitted ten days' worth at once. The queue now stores its limit.
 - `oidc-provider-mock` looked like the obvious test provider. Its last release for Python 3.11 fails with Authlib 1.10, and it is built on the same library as the client. Django OAuth Toolkit is independent, and checks the secret, the redirect URI and PKCE.
 - `create_repo(exist_ok=True)` of the Hub's client succeeds with a wrong token if the repository exists, so `export --push-to-hub` failed only after the export. It now checks write access first.
+
+## The rules of 0.6.0
+
+A visitor logs in, accepts the terms, and gets an invite and the command to install. `[lab] download_url` replaces `PUBLIC_URL/releases` in that command, which needs a published release.
+
+| Case | Result |
+|---|---|
+| The identity has signed up before | Refused, unless the visitor says that the invite is lost. That gives a further invite for the same account, up to three times a day. Earlier ones stay valid, so `invite revoke --id` a leaked one |
+| Its account is suspended after a flag | Refused until the suspension ends |
+| You have revoked its latest invite | Refused until you run `invite create` for the account |
+| The daily limit is reached | A position on the waiting list, and the date on which to sign up again. No email is sent, and a turn does not expire |
+
+The account's name is `volunteer-` and a hash of the issuer and the subject, so changing `issuer` gives everyone a second account, and needs `--yes`.
+The log has each consent with its time, the hash of its terms, and their text. New terms apply to later signups.
+`swarmpipe invite signups RUN` prints each account's subject, verified email address, state and consent, which you need to pay it.
+
+Signup was tested in Chromium against Django OAuth Toolkit on loopback, but against no public provider.

@@ -99,3 +99,30 @@ With the leader frozen for good and one cheater, 3 stages of 5 replicas on three
 | Second step after the failover, s | 3.4, 3.3, 3.4 | 1.4, 1.3, 1.6 |
 | From the first forgery to the flag, s | 10.8, 8.0, 9.7 | 3.3, 2.2, 2.8 |
 
+
+## The rules of 0.6.0
+
+### Directories
+
+By default, each coordinator has a copy in `store/objects`, and an object is durable once a majority has synced it. Each one also copies its peers' changes,
+deletions included, and rereads 16 MiB a second to repair damage. Its index keeps 0.4 kB for each deleted key, a projected 7 GB by the end of a `20b` run.
+
+| A coordinator starts with | It counts towards a majority after it has caught up with |
+|---|---|
+| Its current disk | Enough peers for a majority |
+| An empty disk, or a lost index | Both peers, or three of four |
+| An old image | The same, once a peer has seen a change that the image lacks |
+
+A store with one copy repairs only log entries and stage records, from the archive. The alert `store` reports other damage.
+An old image passes for current if every machine that saw its later changes is down. That is a second fault, and the checks below then stop the lab.
+
+### The log's copy
+
+SQLite or etcd orders an entry, the store gets it, and only then does anyone apply it. A follower stores an entry whose writer has crashed.
+Every SQLite file is a cache: one that is lost, old or corrupt is rebuilt from the objects at the next start. An empty etcd cluster also continues from the store.
+
+A restore writes a marker with a higher **generation**, and then reads the log's end. A lab stores an entry, and then checks for a higher marker
+before it acknowledges. So either the restore has the entry, or nobody was told of it. A fenced coordinator only serves its store.
+
+A disk cannot show that it is an old image. So referees and supervisor hosts show their position in each read of the log, and workers show
+the receipt of their latest step. A coordinator whose log lacks one exits. A single coordinator without a bucket appends nothing until a referee has done so since its start.

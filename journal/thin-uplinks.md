@@ -56,3 +56,24 @@ This flatters the thin workers: the cores limited the others, and the entropy-co
 In a mixed fleet, loaded replicas delivered only 17 to 95% of some reduced contributions (simulated). [late-contributions.md](late-contributions.md) has the cause and the fix.
 
 Pay ignores the bits, so an upload-bound worker gains by understating its uplink. The supervisor could infer a minimum rate from the saved hops, and aggregators could refuse fewer bits than the plan's.
+
+## The rules of 0.6.0
+
+### Unequal uplinks
+
+Each replica reports its uplink and the share that its hops take. The **full rate** is the stage's median uplink. It rises towards the upper quartile while a contribution takes over a quarter of
+`step_interval_s`, and falls while one takes under a tenth. The **pace** is what the median replica's hops leave of the full rate.
+
+| A replica that has | Does this |
+|---|---|
+| Less than 85% of the pace to spare | Contributes proportionally fewer bits, down to an eighth. Its pay is the same |
+| Less than 70% of the full rate | Aggregates nothing |
+| A faster uplink | Aggregates proportionally more, up to twice the median and 40% of the stage |
+
+ Long passes overtake a contribution, except while it is [behind its schedule](late-contributions.md).
+
+### Limits
+
+- Rounds wait for the lower quartile of the uplinks. If fewer replicas are much slower, they deliver and are paid for only a part of each contribution. One that delivers no tile in time is suspended for `contributing`.
+- If one replica of each stage bridges a partition among workers, and no relay answers, the first step of 2 s takes 12 s, and later ones 5 s (simulated).
+- The timeouts of `20b` are calculated. Only a kill and a flag were measured at that width.

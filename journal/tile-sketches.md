@@ -115,3 +115,22 @@ Their damage is probably in tiles whose honest sum is smaller than one clip boun
 Tighter clip bounds would limit both attacks; tighter sketches would not, since a forged contribution needs none.
 
 None of 84,346 real inputs was opened in the two runs with quantized sums, of which 46,228 belonged to tiles of the vocabulary.
+
+## The rules of 0.6.0
+
+No tile is saved before an **auditor** has checked its sum and replayed its optimizer, whatever `audit_rate` is. Like any check, a replay goes to one replica, and then to a referee.
+An attempt gets the time of its aggregator's remaining upload at half the median uplink, or twice the median attempt if that is longer. It also gets the phase's timeout while over 40% of the replays are open. An overdue one is cancelled, and its late result is ignored.
+If the open replays have at most an eighth of the stage, a replica gets twice the median attempt and the referee once, whatever their bytes. Colluders that withhold sketches can thus cost chosen aggregators their tiles and that duty.
+An auditor or aggregator whose replays pass a fifth of a round after the median one loses that duty after three to six steps, whose saves it can nearly double.
+
+If a tile fails, its aggregator leaves, or the referee's attempt is late, the result is revised without that aggregator's tiles, and those with a new auditor stay open checks.
+The round waits for the referee instead if several aggregators with most of its tiles would be lost.
+
+The auditor downloads the tile's inputs, except its own, unless sketches save each aggregator at least 1 MiB. With `20b`, they do from 6 contributors on:
+
+1. The aggregator quantizes its sum to 8 bits, and runs the optimizer on that. It signs the hashes of the inputs, the sum, the published tile and the next state.
+2. The supervisor then gives it a random seed. Each contributor signs the RMS of its input, and a **sketch**: a seeded projection to 512 numbers, which is linear and preserves norms.
+3. The aggregator **opens** each input whose sketch is late, false or too large, by serving the input itself. It syncs this proof, and signs its hash. It also reports one false sketch, whose signer is then checked.
+4. Only now are the auditors assigned. Each clipped sketch must be within 1.25 times its clip bound, and together they must be within 1.5% of the sum's sketch. If every input is opened, the sum must be exact.
+
+An aggregator runs that check itself before it signs, so no contributor can frame it. Without a proof, its tiles are omitted. The check of a contribution recomputes the sketch.

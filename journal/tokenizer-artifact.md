@@ -41,3 +41,14 @@ For 11 MB with GPT-2 on 3 cores, 0.5.0 took 8.9, 9.1 and 11.4 s, and this versio
 
 An existing test asserted that a Qwen3 model with a SentencePiece vocabulary gets the ids of `AutoTokenizer`. Those ids had no spaces either.
 I also took every `LocalEntryNotFoundError` for an unreachable Hub, but a mirror's plain 404 raises it too, which refused BERT.
+
+## The rules of 0.6.0
+
+`--tokenizer` is a Hugging Face Hub name, a model directory or a `tokenizer.json`. A name or a directory gives the ids that `AutoTokenizer` gives, which also depend on
+`tokenizer_config.json`; a file is used as it is. A class in `auto_map` is never run, and tokens that `AutoTokenizer` appends beyond the model's `vocab_size` are left out.
+Each document ends with `--end-token`, by default the declared `eos_token`, which must be in the model's own vocabulary. There is no start token. Text that spells a special token is ordinary text. An exported model
+includes the tokenizer, with the end token as `eos_token`; pass `split_special_tokens=True` to read prompts as training did. Without a tokenizer, tokens are UTF-8 bytes and documents end with a newline.
+
+Before anything is written, the start of up to 16 files must get the ids of `AutoTokenizer`. Every document must also decode to its text, up to Unicode's canonical equivalence and one leading space.
+Otherwise the command stops and shows the change. `--allow-text-loss` accepts and counts such documents, as T5's tokenizer needs, or a rare character without a token.
+Always refused are a class that loses text which `tokenizer.json` keeps (pass that file instead), and an incomplete Hub cache while offline.

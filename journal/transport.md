@@ -181,3 +181,28 @@ Pacing stops for 30 s if the queue outlasts it by 4 s, because that queue belong
 | The peer restarts, or its contact has a new address | The new connection supersedes the old one |
 | Data is unacknowledged for 4-5 s, or for 2-3 s after a call timed out | The next call dials again |
 | Data is unacknowledged for 11-12 s | The connection closes |
+
+## The rules of 0.6.0
+
+### Exclusion
+
+Certificates do not expire. Instead, every node has the **access list**: the flagged and revoked workers, and the lab's retired keys. Coordinators,
+supervisor hosts and referees derive it from the log. A worker gets it from its supervisor in each session and at each change, and a relay from the coordinators every second.
+
+The endpoint checks the list before any handler runs. A retired key gets no connection. A flagged or revoked worker may register, which tells it of its exclusion,
+ask for its credit and stay reachable, and it may reply, so that it can serve the evidence of its open audits. Every other message is refused, and a relay gives it no circuit to
+another worker and no traffic to forward. Its ledger and appeal requests are signed, and need no certificate. So is the request to join, by the key that it names.
+
+### Time
+
+A node charges the time that its event loop spends on decrypting, forwarding and handling a peer's bytes to that peer, on any number of connections.
+Beyond a share, the peer's input waits and TCP slows it down. The peer that has used the least is served first, in turns of about 5 ms.
+
+| Peers | Each | Together |
+|---|---|---|
+| Without a certificate, and inbound handshakes | 25% for an IPv4 address or an IPv6 /64, after a burst of 1 s | 50% |
+| Workers | 33%, after a burst of 1 s | 80% |
+| The lab's processes and commands | 50%, after a burst of 5 s | No limit |
+
+A connection without a certificate closes when more than 64 KiB of its input wait. A node that cannot keep up with its dials finishes the handshakes that it has begun, and then answers the newest.
+A joining worker retries until it is admitted or refused. These limits do not cover a flood of packets or of TCP connection attempts, which needs a firewall.

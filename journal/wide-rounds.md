@@ -59,3 +59,9 @@ New connections a step, computed for 417 replicas of which three are replaced:
 | 160 | 251 | 15 |
 
 If the replicas that get the plan from the supervisor were 60% of the contributors, their pace closed the tiles before the others had asked for a plan that was not relayed. The schedule of such a round now includes that wait.
+
+## The rules of 0.6.0
+
+At most 160 replicas of a stage aggregate, so any other replica needs only 160 connections for its rounds. The supervisor prefers replicas that allow a connection
+to every replica, need no relay, are not about to leave, and are not much slower than the median. Aggregating earns no credit. A dispute about a pass takes no tiles from a replica.
+The other replicas form groups of six. An aggregator publishes to one member of each, which relays to the other five; they fetch what it withholds.

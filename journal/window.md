@@ -110,3 +110,25 @@ The settings that left 24% of the hops unpaid [now leave 0.4%](lab-faults.md#the
 - **A lag of 0.2 steps** in loading a step counted as a lowered version, and suspended two honest workers on kernel links. The allowance is now half a step and two round trips.
 - **A round trip of one whole `step_interval_s`** was first exempt from the critical batch. On `peer.toml` with 8 cores, that gave the goodput of 0.3.0 in 126 steps instead of 144,
   and a loss of 1.122 against 1.071. The exemption is now three quarters of a step.
+
+## The rules of 0.6.0
+
+The **window** is the number of microbatches that have started and not yet returned. Too few leave workers idle. Too many wait in
+queues, which ages their gradients and lengthens the steps. The first stage's supervisor computes it from measured speeds:
+
+    window = capacity of the slowest stage * (time in passes + allowed time in queues + 2 * delay of the links)
+
+For example, 24 stages of 167 replicas that need 6.3 s a hop have a capacity of 26.5 microbatches a second. The 24 hops take 151 s, of which 38 s are on the
+microbatch's path, because its four chunks overlap. `queue_factor`, which is 1 for such passes and otherwise 2, allows another 151 s in queues, and 23 links of 125 ms add 6 s, so the window is 5,160.
+A stage that loses a few replicas shrinks the window only over eight steps, since it is usually refilled sooner.
+Each first-stage replica gets a share in proportion to its speed. A replica that reports more than the median speed is believed only as far as its saved hops confirm it.
+
+The **critical batch** is the number of tokens in a step beyond which more steps teach the model more than more tokens do. It grows with the square root of the
+tokens trained so far, and `critical_batch_tokens` overrides it. If the window exceeds it divided by `sequence_chunk_count`, and steps exceed `step_interval_s`, the allowance for queues shrinks, at most to zero.
+The window then also omits the time for which averaging occupies the uplinks, and the share that passes [wait for shared cores](shared-cores.md).
+
+Long passes, as in `20b`, keep work off the critical path. A stage sends each chunk of a sequence while it computes the next
+(`sequence_chunk_count`). It uses idle time to add weight gradients (`weight_gradient_slice_count`), whose memory `max_open_pass_count` bounds.
+
+In short passes, as in `tiny`, the interpreter would take most of the time. A replica with one thread and floating-point arithmetic therefore records the kernel
+calls of a pass once, and then runs them from a table. Audits interpret the same pass, and expect the same bits.

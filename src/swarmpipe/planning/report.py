@@ -14,7 +14,7 @@ from swarmpipe.runtime.formatting import format_bytes, format_duration, format_t
 
 # Goodput over its projection: the lowest of a real swarm, and the highest of a simulated one; journal/planning.md.
 GOODPUT_RATIOS = (0.63, 1.1)
-# The swarm's tokens over those that synchronous Muon needs for the same loss; docs/design/convergence.md.
+# The swarm's tokens over those that synchronous Muon needs for the same loss; docs/benchmarks.md.
 TOKEN_MULTIPLIERS = (1.5, 2.1)
 SECONDS_PER_MONTH = 30 * 86400
 # Pairs that need a relay if 10% of workers are behind symmetric NATs and 70% behind port-preserving ones.

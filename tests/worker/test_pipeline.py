@@ -12,6 +12,7 @@ from swarmpipe.protocol.peer_messages import Backward, Forward, GetLoad, Repair
 from swarmpipe.protocol.session_messages import FlowControl
 from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.worker.pipeline.exchange import MAX_SEND_ATTEMPTS
 from swarmpipe.worker.pipeline.open_hop import Phase
 from swarmpipe.worker.pipeline.rejections import REFUSAL_STEPS
 from swarmpipe.worker.pipeline.routing import MAX_REPORT_AGE_S
@@ -92,10 +93,30 @@ def test_gradient_that_a_killed_replica_had_acknowledged_goes_to_a_substitute(tm
     assert network.list_saved_batches() == [[0]] * 3
 
 
+@pytest.mark.parametrize("sender_id", [200, 300])
+def test_gradient_that_times_out_behind_a_contribution_is_sent_again(tmp_path, sender_id):
+    network = Network(tmp_path, [1, 1, 1], 1)
+    sender = network.nodes[sender_id]
+    sender.intercept = lambda _, message: None if isinstance(message, Backward) and network.now < 7 else message
+    network.run_until()
+    assert network.list_saved_batches() == [[0]] * 3
+    assert network.message_counts["Backward"] == 2 and not network.events["hop_dropped"]
+
+
+def test_predecessor_that_never_acknowledges_gets_a_bounded_number_of_gradients(tmp_path):
+    network, messages = Network(tmp_path, [1, 1], 1, max_staleness=16), []
+    network.nodes[100].view = replace(network.nodes[100].view, step_interval_s=10.0)
+    network.nodes[200].intercept = lambda _, item: messages.append(item) if isinstance(item, Backward) else item
+    network.run_until(lambda: messages and not list_phases(network.nodes[200]))
+    assert len(messages) == MAX_SEND_ATTEMPTS and list_phases(network.nodes[100]) == [Phase.AWAITING]
+
+
 def test_lost_gradient_frees_the_window(tmp_path):
+    def drop_first_gradient(_, message):
+        return None if isinstance(message, Backward) and message.receipt.read(Receipt).batch_id == 0 else message
+
     network = Network(tmp_path, [1, 1], 2, max_window_size=1)
-    last = network.nodes[200]
-    last.intercept = lambda _, message: None if isinstance(message, Backward) and network.now < 1 else message
+    network.nodes[200].intercept = drop_first_gradient
     network.run_until()
     assert network.list_saved_batches() == [[1], [0, 1]]
     assert [fields["reason"] for _, fields in network.events["hop_dropped"]] == ["gradient_timeout"]

@@ -169,21 +169,34 @@ class Exchange:
             self._returned.remove((contacts, message))
             self._state.effects += [Send(contact, message) for contact in contacts[1:]]
 
-    def _send_gradient(self, open_hop: OpenHop, attempts: list[tuple[Contact, Backward]]) -> None:
+    def _send_gradient(self, open_hop: OpenHop, attempts: list[tuple[Contact, Backward]], send_count: int = 1) -> None:
+        """Repeat it to a node that still holds the hop: a contribution may have overtaken it on this uplink."""
         state, send_time, backlog_s = self._state, self._state.now, self._state.replica.get_upload_backlog_s()
-        upload_s = backlog_s + sum(map(len, attempts[0][1].chunks)) / state.replica.get_upload_rate()
+        contact, message = attempts[0]
+        upload_s = backlog_s + sum(map(len, message.chunks)) / state.replica.get_upload_rate()
+
+        def handle_check(error: UnavailableError | None) -> None:
+            if error is None:
+                self._send_gradient(open_hop, attempts, send_count + 1)
+            elif len(attempts) > 1:
+                self._send_gradient(open_hop, attempts[1:])
+            else:
+                state.close_hop(open_hop)
 
         def handle_reply(reply: UnavailableError | None) -> None:
             if reply is None:
                 self._return_latency.add(state.now - send_time)
                 self._returned.append((open_hop.return_contacts, attempts[-1][1]))
                 state.statistics.link_time.add(max(0.0, state.now - send_time - upload_s))
-            elif len(attempts) > 1:
-                return self._send_gradient(open_hop, attempts[1:])
-            state.close_hop(open_hop)
+                state.close_hop(open_hop)
+            elif message.segment_index or send_count == MAX_SEND_ATTEMPTS:
+                handle_check(reply)
+            else:
+                check = CheckHop(open_hop.batch_id)
+                state.effects.append(Call(contact, check, type(None), CHECK_TIMEOUT_S, handle_check))
 
         timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + backlog_s
-        state.effects.append(Call(*attempts[0], type(None), timeout_s, handle_reply))
+        state.effects.append(Call(contact, message, type(None), timeout_s, handle_reply))
 
     def _list_outdated(self) -> list[Successor]:
         """With a short heartbeat_timeout_s, the supervisor unwires a silent successor as soon, and no hop waits."""

@@ -75,7 +75,7 @@ def check_only_in_verifier(original, *arguments):
 
 
 def trust_reported_step(original, sampler, statement, hop_count):
-    member = sampler._stage.members.get(statement.signer_id)
+    member = sampler._count_unsaved_hops.__self__._members.get(statement.signer_id)
     return (member is None or member.step >= 0) and original(sampler, statement, hop_count)
 
 

@@ -29,12 +29,14 @@ from benchmarks.averaging.protocol import (
 )
 from swarmpipe.config.run import RunConfig
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
-from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member, Sessions, SubmittedUpdate
+from swarmpipe.coordinator.stage_environment import Clock, StageEnvironment
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.round import Failed, Round, Storing
 from swarmpipe.coordinator.supervisor.state_records import create_tile_records
-from swarmpipe.model.layout import create_layout, get_published_size
+from swarmpipe.model.layout import get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, REFEREE_ID, WORKERS, Contact
@@ -103,19 +105,21 @@ class Driver:
         self.experiment = experiment
         self.endpoint = endpoint
         config = experiment.config
-        self.stage = StageContext(
+        self.stage = StageEnvironment(
             state=RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 1 << 30, b"")),
-            layout=create_layout(config, STAGE_INDEX),
+            stage_index=STAGE_INDEX,
             secret=RunSecret(bytes(32)),
             random=random.Random(experiment.seed),
             send=self.send_message,
             emit=lambda event, **fields: None,
-            now=time.monotonic(),
+            clock=Clock(time.monotonic()),
         )
         self.contacts: dict[int, Contact] = {}
         self.round: Round | None = None
-        self.custody = TileCustody(self.stage)
-        self.audits = AuditScheduler(self.stage)
+        self.members: dict[int, Member] = {}
+        self.offenses = OffenseTracker(self.stage.state, self.stage.emit, STAGE_INDEX)
+        self.custody = TileCustody(self.stage, self.members, self.offenses)
+        self.audits = AuditScheduler(self.stage, Sessions(self.members, {}), self.offenses, {})
         self.observations = Observations(0.0)
         endpoint.register(Publish, lambda *_: None, WORKERS)  # A supervisor forwards these to the referee.
         endpoint.register(AuditReport, self.handle_report, WORKERS)
@@ -132,7 +136,7 @@ class Driver:
         self.observations.referee_count += node_id == REFEREE_ID and isinstance(message, AuditAssignment)
 
     def handle_report(self, connection: Connection, message: AuditReport) -> None:
-        self.stage.now = time.monotonic()
+        self.stage.clock.now = time.monotonic()
         self.record_phase("audited", connection.peer.node_id)
         self.audits.handle(connection.peer.node_id, message)
 
@@ -140,7 +144,7 @@ class Driver:
         self.observations.phase_times_s[phase][node_id] = self.stage.now - self.observations.cutoff_time
 
     def handle_states(self, connection: Connection, message: StatesHeld) -> None:
-        if member := self.stage.members.get(connection.peer.node_id):
+        if member := self.members.get(connection.peer.node_id):
             member.state_roots = set(message.roots)
 
     def handle_enrol(self, connection: Connection, message: Enrol) -> Setup:
@@ -163,8 +167,8 @@ class Driver:
 
     def handle_alive(self, connection: Connection, message: Alive) -> None:
         stage, node_id = self.stage, connection.peer.node_id
-        if self.round is None and node_id not in stage.members:
-            member = stage.members[node_id] = Member(self.contacts[node_id], str(node_id), "", 0, 0, is_accepting=True)
+        if self.round is None and node_id not in self.members:
+            member = self.members[node_id] = Member(self.contacts[node_id], str(node_id), "", 0, 0, is_accepting=True)
             member.step = self.experiment.round_count
             member.pipeline = PipelineReport(upload_rate=message.upload_rate)
             member.max_connection_count = message.max_connection_count
@@ -174,8 +178,8 @@ class Driver:
                 header = UpdateHeader(STAGE_INDEX, sequence, 0, batch_ids, b"", b"", b"", stage.config.model.arithmetic)
                 member.submitted[sequence] = SubmittedUpdate(node_id, update_id, header)
         self.observations.upload_rates.append(message.upload_rate)
-        if node_id in stage.members:
-            stage.members[node_id].heard_time = time.monotonic()
+        if node_id in self.members:
+            self.members[node_id].heard_time = time.monotonic()
         if self.round and message.is_reconnected:
             self.round.resend_documents(node_id)
 
@@ -187,7 +191,7 @@ class Driver:
         current, observations, node_id = self.round, self.observations, connection.peer.node_id
         if current is None or message.round_id != current.round_id or node_id not in current.replicas:
             return
-        self.stage.now = time.monotonic()
+        self.stage.clock.now = time.monotonic()
         if isinstance(message, TilesAggregated):
             current.handle_aggregates(node_id, message)
             self.record_phase("aggregated", node_id)
@@ -205,10 +209,10 @@ class Driver:
     async def run(self) -> None:
         experiment, stage = self.experiment, self.stage
         deadline = time.monotonic() + ENROL_TIMEOUT_S
-        while len(stage.members) < experiment.replica_count and time.monotonic() < deadline:
+        while len(self.members) < experiment.replica_count and time.monotonic() < deadline:
             await asyncio.sleep(TICK_S)
-        excluded_count = round((1 - experiment.aggregator_fraction) * len(stage.members))
-        for member in stage.random.sample(list(stage.members.values()), excluded_count):
+        excluded_count = round((1 - experiment.aggregator_fraction) * len(self.members))
+        for member in stage.random.sample(list(self.members.values()), excluded_count):
             member.is_accepting = False
         await self.create_states()
         for step in range(experiment.round_count):
@@ -217,7 +221,7 @@ class Driver:
 
     async def create_states(self) -> None:
         """Each tile's state is on its first aggregator and on a random other replica, its auditor."""
-        stage, members, indices = self.stage, list(self.stage.members.values()), defaultdict(list)
+        stage, members, indices = self.stage, list(self.members.values()), defaultdict(list)
         for tile, item in zip(stage.layout.tiles, self.custody.assign_tiles(members, ()), strict=True):
             state, owner = create_state(tile), item.owner
             auditor = stage.random.choice([member for member in members if member is not owner])
@@ -233,12 +237,13 @@ class Driver:
     async def run_round(self, parent_step: int) -> dict[str, object]:
         stage, config = self.stage, self.experiment.config
         stage.state.last_saved = entries.StepSaved(parent_step, [], 0.0, config.optimizer.step_interval_s, 0.0, 1.0)
-        stage.now = time.monotonic()
+        stage.clock.now = time.monotonic()
         self.observations = observations = Observations(stage.now)
-        replicas = list(stage.members.values())
+        replicas = list(self.members.values())
         admissions = {member.node_id: NodeAdmission(0, list(member.submitted.values())) for member in replicas}
-        self.round = current = Round(stage, replicas, admissions, self.custody.assign_tiles(replicas, ()))
-        replica_count, departure_times_s = len(stage.members), sorted(self.experiment.departure_times_s)
+        assignments = self.custody.assign_tiles(replicas, ())
+        self.round = current = Round(stage, self.members, self.offenses, replicas, admissions, assignments)
+        replica_count, departure_times_s = len(self.members), sorted(self.experiment.departure_times_s)
         self.audits.follow_replays(current.replays)
 
         def is_waiting() -> bool:
@@ -248,13 +253,13 @@ class Driver:
 
         while not isinstance(current.phase, Failed) and is_waiting():
             await asyncio.sleep(TICK_S)
-            stage.now = time.monotonic()
+            stage.clock.now = time.monotonic()
             if departure_times_s and stage.now >= observations.cutoff_time + departure_times_s[0]:
                 del departure_times_s[0]
                 self.remove_aggregator()
-            for member in list(stage.members.values()):
+            for member in list(self.members.values()):
                 if stage.now > member.heard_time + config.membership.heartbeat_timeout_s:
-                    del stage.members[member.node_id]
+                    del self.members[member.node_id]
                     current.remove_replica(member.node_id)
             current.advance_phase()
             self.audits.tick()
@@ -266,11 +271,11 @@ class Driver:
                 if stage.now > observations.cutoff_time + COLLECTION_TIMEOUT_RATIO * current.phase_times["result_s"]:
                     break
         for node_id in observations.departed_ids:
-            stage.members.pop(node_id, None)
+            self.members.pop(node_id, None)
         lineage = stage.state.stages[STAGE_INDEX].optimizer  # the next round starts from this one's states
         previous = lineage.list_tiles(len(stage.layout.tiles))
         lineage.tiles = create_tile_records(
-            stage, previous, current.assignments, current.statements, current.replays.auditor_ids
+            self.members.values(), previous, current.assignments, current.statements, current.replays.auditor_ids
         )
         failure = current.phase.reason if isinstance(current.phase, Failed) else ""
         usage = await self.summarize_usage()
@@ -278,7 +283,7 @@ class Driver:
 
     async def summarize_usage(self) -> dict[str, object]:
         """The bound is the time of the mean replica's contributions and publications at the nominal upload rate."""
-        calls = (self.endpoint.call(item.contact, GetUsage(), Usage, 30.0) for item in self.stage.members.values())
+        calls = (self.endpoint.call(item.contact, GetUsage(), Usage, 30.0) for item in self.members.values())
         usages, observations = await asyncio.gather(*calls), self.observations
         sent_mb = _average_fields([dict(usage.sent_bytes) for usage in usages], 1e6)
         averaging_mb, verification_mb = (
@@ -294,7 +299,7 @@ class Driver:
 
     def remove_aggregator(self) -> None:
         departed_ids = self.observations.departed_ids
-        candidates = [m for m in self.stage.members.values() if m.is_accepting and m.node_id not in departed_ids]
+        candidates = [m for m in self.members.values() if m.is_accepting and m.node_id not in departed_ids]
         member = self.stage.random.choice(candidates)
         departed_ids.add(member.node_id)
         self.endpoint.send(member.contact, Depart())
@@ -308,7 +313,7 @@ class Driver:
         summary: dict[str, object] = {
             "parameter_count": layout.parameter_count,
             "departed_count": len(observations.departed_ids),
-            "remaining_count": len(self.stage.members),
+            "remaining_count": len(self.members),
             "aggregator_count": len({duty.aggregator_id for duty in current.plan.tiles}),
             "result_s": round(current.phase_times.get("result_s", 0.0), 1),
             "is_sketched": current.plan.is_sketched,

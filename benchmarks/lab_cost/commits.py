@@ -36,15 +36,18 @@ RESULTS = FORK.Queue()
 
 class SyntheticSupervisor:
     def __init__(self, stage, statuses, publish_status, cutoff_time):
-        self.stage, self.audits = stage, self
+        self.stage, self.members, self.audits, self.roster = stage, {}, self, self
         self._publish_status = publish_status
         self._node_ids = range(FIRST_WORKER_ID + stage.stage_index, FIRST_WORKER_ID + WORKER_COUNT, STAGE_COUNT)
         self._replicas = [
             ReplicaStatus(Contact(key, "127.0.0.1", 1), f"host-{key}", 0, 0.5, "working") for key in self._node_ids
         ]
-        self._recorder = OutcomeRecorder(stage, self)
+        self._recorder = OutcomeRecorder(stage, self.members, self)
         self._checks, self._record = [], None
         self._cutoff_time, self._status_time, self._check_time, self._send_time = cutoff_time, 0.0, stage.now, 0.0
+
+    def handle_stall(self, stall_s):
+        pass
 
     def on_referee_started(self, running_ids):
         pass

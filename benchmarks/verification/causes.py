@@ -84,8 +84,8 @@ def main() -> None:
 
     def count_pauses(audits: AuditScheduler) -> None:
         tick(audits)
-        tick_counts["all"] += len(audits._stage.members)
-        for node_id in audits.excluded_ids & audits._stage.members.keys():
+        tick_counts["all"] += len(audits._members)
+        for node_id in audits.excluded_ids & audits._members.keys():
             states = (check.state for check in audits._table.list_checks(node_id) if check.pauses_subject)
             pauses[node_id, next(states, "backlog")] += 1
 

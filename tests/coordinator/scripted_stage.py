@@ -8,7 +8,8 @@ import msgspec
 from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.leader.commit_rule import find_blocker
 from swarmpipe.coordinator.leader.decisions import Leader
-from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
+from swarmpipe.coordinator.sessions import SubmittedUpdate
+from swarmpipe.coordinator.stage_environment import Clock, StageEnvironment
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol import session_messages as messages
@@ -48,7 +49,7 @@ class ScriptedMember:
         self.is_accepting = True
 
     def send(self, message):
-        if self.node_id in self.stage.context.members:
+        if self.node_id in self.stage.supervisor.members:
             try:
                 self.stage.supervisor.handle(self.node_id, message)
             except ProtocolError as error:
@@ -113,7 +114,7 @@ class ScriptedMember:
 
     def get_replay_outcome(self, verifier_id):
         """Return what verifier_id finds for this member's tiles, or None if it gets no reply."""
-        return "passed" if self.node_id in self.stage.context.members else None
+        return "passed" if self.node_id in self.stage.supervisor.members else None
 
     def report_replay(self, signed, outcome):
         statement, witness = signed.read(AggregateStatement), b"witness" * (outcome == "passed")
@@ -147,14 +148,14 @@ class ScriptedStage:
         self.events, self.refusals, self.statuses = [], [], {}
         self.record, self.logs_repetitions = None, True
         self._outbox, self._documents = deque(), {}
-        self.context = StageContext(
+        self.context = StageEnvironment(
             state=self.state,
-            layout=LAYOUT,
+            stage_index=1,
             secret=RunSecret(bytes(32)),
             random=random.Random(0),
             send=lambda node_id, message: self._outbox.append((node_id, message)),
             emit=lambda event, **fields: self.events.append({"event": event, **fields}),
-            now=100.0,
+            clock=Clock(100.0),
         )
         self.supervisor = Supervisor(self.context, self.statuses, lambda status: self.statuses.update({1: status}))
         for member in self.members.values():
@@ -174,7 +175,7 @@ class ScriptedStage:
         """Return the next prepared record, or None after timeout_s."""
         self.record, deadline = None, self.context.now + timeout_s
         while self.record is None and self.context.now < deadline:
-            self.context.now += TICK_S
+            self.context.clock.now += TICK_S
             for node_id, member in self.members.items():
                 member.send(member.create_heartbeat())
                 self._submit_update(node_id)
@@ -210,7 +211,7 @@ class ScriptedStage:
         header = UpdateHeader(1, sequence, version, batch_ids, dependencies, b"", b"", CONFIG.model.arithmetic)
         update = SubmittedUpdate(node_id, hash_bytes(encode(header)), header, arrival_time=self.context.now)
         update.grants = [Grant(0, version, pack_ids([node_id]), b"")] * valid_count
-        self.context.members[node_id].submitted[sequence] = update
+        self.supervisor.members[node_id].submitted[sequence] = update
         return update
 
     def handle_candidate(self, request):
@@ -219,7 +220,7 @@ class ScriptedStage:
         self.supervisor.saver.handle_candidate_status(CandidateStatus(request.candidate, root, "", False))
 
     def _submit_update(self, node_id):
-        member, step = self.context.members.get(node_id), self.state.step
+        member, step = self.supervisor.members.get(node_id), self.state.step
         if member and not member.submitted and step >= 0:
             self.submit_update(node_id, step, step)
 

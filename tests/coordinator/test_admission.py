@@ -26,7 +26,7 @@ def submit_update(stage, sequence, paths):
     header = UpdateHeader(0, sequence, 0, list(paths), dependencies, b"", b"", CONFIG.model.arithmetic)
     grants = [stage.context.secret.sign_grant(Grant(key, 0, pack_ids(path), b"")) for key, path in paths.items()]
     stage.supervisor.handle(100, create_submission(stage.signers[100], header, grants))
-    return stage.context.members[100].submitted[sequence].refusal
+    return stage.supervisor.members[100].submitted[sequence].refusal
 
 
 @pytest.mark.parametrize("is_saved", [False, True])

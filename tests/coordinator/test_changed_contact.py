@@ -15,7 +15,7 @@ def test_another_relay_keeps_the_session_and_another_address_ends_it(reachabilit
     def register_member(port, relay_id):
         contact = Contact(node_id, "", port, reachability, Contact(relay_id, "", 1))
         stage.supervisor.roster.register(contact, script.get_host_id(), script.incarnation)
-        assert stage.context.members[node_id].contact == contact
-        return stage.context.members[node_id]
+        assert stage.supervisor.members[node_id].contact == contact
+        return stage.supervisor.members[node_id]
 
     assert (register_member(1, FIRST_RELAY_ID) is register_member(port, FIRST_RELAY_ID + 1)) == keeps_session

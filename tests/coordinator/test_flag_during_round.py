@@ -61,7 +61,7 @@ def test_conviction_dismisses_its_node_at_once_and_repeats_no_round():
     first = stage.prepare_record()
     node_id = first.holders[0].node_id
     stage.apply_entry(entries.NodesConvicted([entries.Flag(node_id, "forward", b"")]))
-    assert node_id not in stage.context.members and "is flagged" in stage.state.get_rejection(node_id)
+    assert node_id not in stage.supervisor.members and "is flagged" in stage.state.get_rejection(node_id)
     (record,) = stage.save_steps()
     assert record.round_id == first.round_id and node_id not in {holder.node_id for holder in record.holders}
     assert node_id in stage.state.flags and not stage.state.convictions and not stage.state.is_step_repeated
@@ -94,10 +94,10 @@ def test_wait_for_repeated_passes_counts_from_the_first_flag_and_grows_with_the_
     stage = ScriptedStage()
     stage.save_steps(4)
     stage.prepare_record()
-    stage.context.now += 2.0  # The scheduled cutoff is long past, as after a failover.
+    stage.context.clock.now += 2.0  # The scheduled cutoff is long past, as after a failover.
     stage.prepare_record(timeout_s=0.1)
     flag_time, version = stage.context.now, stage.state.step - is_expiring * CONFIG.pipeline.max_staleness
-    for member in stage.context.members.values():
+    for member in stage.supervisor.members.values():
         member.submitted.clear()
     stage.submit_update(101, sequence=50, version=version, valid_count=valid_count).arrival_time = flag_time - age_s
     flag_node(stage, UPSTREAM_ID)

@@ -4,7 +4,7 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from swarmpipe.config.defaults import create_config
-from swarmpipe.coordinator.stage_context import Member
+from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.supervisor.flow_control import PACING_GAIN, FlowController
 from swarmpipe.coordinator.supervisor.stage_status import describe_replicas, describe_traffic
 from swarmpipe.protocol.contact import Contact
@@ -19,8 +19,8 @@ def list_messages(
     config = create_config({"model": "tiny", "stage_count": len(capacities), "microbatch_size": 1, **settings})
     state = SimpleNamespace(token_count=token_count, step_interval_s=1.0)
     members = [create_member(pipeline=PipelineReport(core_wait_share=share)) for share in wait_shares]
-    stage = SimpleNamespace(config=config, state=state, members=dict(enumerate(members)), emit=Mock(), now=0.0)
-    controller, statuses = FlowController(stage), {}
+    stage = SimpleNamespace(config=config, state=state, emit=Mock(), now=0.0)
+    controller, statuses = FlowController(stage, dict(enumerate(members))), {}
     for step_capacities in [*earlier, capacities]:
         for index, values in enumerate(step_capacities):
             replicas = [ReplicaStatus(Contact(key, "", 0), "", 0, value, "working") for key, value in enumerate(values)]
@@ -97,7 +97,7 @@ def test_capacity_above_the_median_counts_only_as_far_as_saved_hops_confirm_it()
     members = [create_member(service_s=service_s) for service_s in (1e-6, 0.2, 2.0, 1.0, 1.0)]
     for member, hop_count in zip(members, (1, 50, 5, 10, 10), strict=True):
         member.saved_hops.add(hop_count)
-    replicas = describe_replicas(MagicMock(typical_service_s=1.0), members, lambda _: "working")
+    replicas = describe_replicas(members, MagicMock(), 1.0, {}, lambda _: "working")
     assert [replica.capacity for replica in replicas] == pytest.approx([1.0, 5.0, 0.5, 1.0, 1.0])
 
 

@@ -14,11 +14,13 @@ from tests.worker.pipeline_network import Network
 def list_failed_edges(network, false_reports=None):
     """Each stage has one replica. false_reports replaces the reports of the node ids that are its keys."""
     record_edge, downstream_failures = Mock(), []
-    for (node,), context in reversed(list(zip(network.stages, network.contexts, strict=True))):
-        node_id, failures, context.offenses.record_edge = node.node_id, HopFailures(context), record_edge
+    for (node,), context, offenses in reversed(
+        list(zip(network.stages, network.contexts, network.offenses, strict=True))
+    ):
+        node_id, failures, offenses.record_edge = node.node_id, HopFailures(context, offenses), record_edge
         reports = (false_reports or {}).get(node_id, node.machine.create_report(network.now).failures)
         failures.add_reports(node_id, reports, [node_id + 100])
-        context.now += network.config.membership.heartbeat_timeout_s
+        context.clock.now += network.config.membership.heartbeat_timeout_s
         failures.evaluate_reports(downstream_failures)
         downstream_failures = failures.list_failures({node_id: [node_id + 100]})
     return sorted(call.args for call in record_edge.call_args_list)
@@ -63,7 +65,8 @@ def test_report_against_unwired_node_is_ignored(tmp_path):
 
 @pytest.mark.parametrize(("blamed_count", "expected_count"), [(1, 2), (3, 6), (4, 24), (6, 24)])
 def test_minority_of_successors_accounts_for_few_failures(tmp_path, blamed_count, expected_count):
-    failures, successor_ids = HopFailures(Network(tmp_path, [1, 1], 1).contexts[0]), range(200, 206)
+    network = Network(tmp_path, [1, 1], 1)
+    failures, successor_ids = HopFailures(network.contexts[0], network.offenses[0]), range(200, 206)
     failures.add_reports(100, [HopFailure(index, 0, 200 + index % blamed_count) for index in range(24)], successor_ids)
     assert len(failures.list_failures({100: successor_ids})) == expected_count
 

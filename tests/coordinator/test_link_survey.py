@@ -12,13 +12,17 @@ def test_replica_with_the_slowest_possible_dials_rejoins_its_group_once_the_run_
     stage.save_steps(2)
     context, requests = stage.context, {}
     context.send = requests.__setitem__
-    survey = LinkSurvey(context, {1: StageStatus(1, stage.statuses[1].replicas, "", 0.0, 0.0, isolated_count=1)})
+    survey = LinkSurvey(
+        context,
+        stage.supervisor.members,
+        {1: StageStatus(1, stage.statuses[1].replicas, "", 0.0, 0.0, isolated_count=1)},
+    )
     survey.advance_survey(is_stalled=False)
-    context.now += DIAL_TIMEOUT_S
+    context.clock.now += DIAL_TIMEOUT_S
     assert not survey.advance_survey(is_stalled=False)
     for node_id, request in requests.items():
         assert request.timeout_s > DIAL_TIMEOUT_S
         report = PeersReached(request.survey_id, [contact.node_id for contact in request.contacts])
-        survey.handle_report(context.members[node_id], report)
+        survey.handle_report(stage.supervisor.members[node_id], report)
     assert survey.advance_survey(is_stalled=False)
-    assert [group.member_ids for group in survey.groups] == [sorted(context.members)]
+    assert [group.member_ids for group in survey.groups] == [sorted(stage.supervisor.members)]

@@ -6,7 +6,6 @@ import pytest
 from swarmpipe.coordinator.leader import rebalancing
 from swarmpipe.coordinator.leader.rebalancing import DRAIN_STEPS, MAX_DRAIN_STEPS
 from swarmpipe.coordinator.supervisor import aggregators
-from swarmpipe.model.layout import create_layout
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.session_messages import Heartbeat, StatesHeld
@@ -81,8 +80,8 @@ def test_move_waits_for_a_second_copy_but_not_forever(monkeypatch, has_auditors,
     stage = ScriptedStage()
     if not has_auditors:
         pass_referee_replays(stage)
-        monkeypatch.setattr("swarmpipe.coordinator.audit.check_table.select_peer", lambda *_: 0)
-        monkeypatch.setattr(aggregators, "select_aggregators", lambda _, members, __: members)  # It keeps its tiles.
+        monkeypatch.setattr("swarmpipe.coordinator.audit.check_table.CheckTable._select_peer", lambda *_: 0)
+        monkeypatch.setattr(aggregators, "select_aggregators", lambda _, members, *__: members)  # It keeps its tiles.
     stage.save_steps(2)
     stage.state.training_s = 1e9
     monkeypatch.setattr(rebalancing, "plan_moves", lambda *_: {100: 0})
@@ -174,7 +173,6 @@ def test_auditors_change_within_the_budget_for_states_and_no_tile_keeps_one_for_
 def test_tiles_that_exceed_the_budget_of_an_emulation_are_redrawn_at_their_mean_rate():
     stage, redrawn_count = ScriptedStage(member_count=len(LAYOUT.tiles)), 0
     stage.state.config = stage.state.config.replace_values(emulated_size_ratio=1e4, state_backup_steps=4)
-    stage.context.layout = create_layout(stage.state.config, 1)
     stage.save_steps(3)
     for _ in range(8):
         stage.prepare_record()
@@ -217,7 +215,7 @@ def test_states_survive_the_crash_of_an_aggregator_and_its_auditor(stage):
 
 def test_outage_that_penalizes_every_aggregator_loses_no_state(stage):
     for node_id in stage.members:
-        stage.context.offenses.suspend_node("aggregating", node_id, "")
+        stage.supervisor.offenses.suspend_node("aggregating", node_id, "")
     save_continuous_step(stage)
     save_continuous_step(stage)
 
@@ -288,7 +286,7 @@ def test_flag_in_another_stage_refuses_the_unsaved_work_and_keeps_the_states(sta
     flag_node(stage, UPSTREAM_ID)
     assert "flagged" in stage.state.find_record_fault(prepared)
     stage.apply_entry(entries.FlagOverturned(UPSTREAM_ID))
-    for member in stage.context.members.values():
+    for member in stage.supervisor.members.values():
         assert [update.refusal for update in member.submitted.values()] == ["flagged_dependency"]
     assert not stage.save_steps()[0].has_work  # An overturn admits no work of the same version either.
     save_continuous_step(stage)

@@ -15,10 +15,10 @@ def test_updates_that_workers_dropped_at_a_flag_are_refused_after_its_overturn()
     stage.save_steps(2)
     stage.apply_entry(entries.PauseChanged(True))
     assert stage.prepare_record(timeout_s=0.01) is None
-    assert all(member.submitted for member in stage.context.members.values())
+    assert all(member.submitted for member in stage.supervisor.members.values())
     stage.apply_entry(entries.NodesFlagged([entries.Flag(UPSTREAM_ID, "forward", b"")]))
     stage.apply_entry(entries.FlagOverturned(UPSTREAM_ID))
-    admissions = stage.supervisor.admission.select_updates(stage.context.members.values())
+    admissions = stage.supervisor.admission.select_updates(stage.supervisor.members.values())
     assert [(item.admitted, item.refused_hops) for item in admissions.values()] == [([], {"flagged_dependency": 1})] * 8
 
 

@@ -13,7 +13,7 @@ def test_stall_is_measured_in_the_step_interval_before_it():
     tracker.handle_step_saved(set(), [])
     interval_s = state.step_interval_s
     state.last_saved = replace(state.last_saved, step_interval_s=10 * interval_s)
-    stage.context.now += (STALLED_STEP_COUNT - 1) * interval_s
+    stage.context.clock.now += (STALLED_STEP_COUNT - 1) * interval_s
     assert not tracker.is_stalled
-    stage.context.now += 2 * interval_s
+    stage.context.clock.now += 2 * interval_s
     assert tracker.is_stalled

@@ -22,8 +22,8 @@ class LastStage:
 
     def __init__(self, directory):
         self.network = Network(directory, [1, 4, 4, 1, 1], 1)
-        self.context = self.network.contexts[-1]
-        self.path_check = PathCheck(self.context)
+        self.context, self.offenses = self.network.contexts[-1], self.network.offenses[-1]
+        self.path_check = PathCheck(self.context, self.offenses)
         self.batch_ids = itertools.count()
 
     def create_claim(self, batch_id, node_ids, forged_path=(), secret=SECRET):
@@ -45,7 +45,7 @@ class LastStage:
         state = self.context.state
         state.last_saved = replace(state.last_saved, step=state.step + 1)
         self.path_check.handle_step_saved()
-        self.context.offenses.handle_step_saved()
+        self.offenses.handle_step_saved()
 
     def list_offenses(self):
         for _ in range(DEFERRAL_STEPS):
@@ -121,14 +121,14 @@ def test_path_through_an_absent_or_barred_node_gets_no_grant(tmp_path, condition
     network = Network(tmp_path, [2, 1], 1)
     network.statuses[0] = create_status(network.stages[0][condition == "absent" :])
     if condition == "barred":
-        network.contexts[1].offenses.penalize_node(100, "")
+        network.offenses[1].penalize_node(100, "")
     network.run_until()
     assert network.list_saved_batches() == [expected_ids] * 2
 
 
 def test_departed_node_may_be_on_a_path_for_max_staleness_steps(stage):
     statuses, results = {0: create_status(stage.network.stages[0])}, []
-    senders = RecentSenders(stage.context, statuses)
+    senders = RecentSenders(stage.context, stage.offenses, statuses)
     for _ in range(4):
         results.append(senders.contains_path([100]))
         statuses[0] = create_status([])

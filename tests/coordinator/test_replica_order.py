@@ -1,6 +1,6 @@
 import random
 
-from swarmpipe.coordinator.stage_context import Member
+from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.supervisor.round_plan import order_replicas
 from swarmpipe.protocol.contact import Contact
 

@@ -1,5 +1,3 @@
-import dataclasses
-
 import msgspec
 import pytest
 
@@ -124,7 +122,7 @@ def test_reconnecting_in_every_step_costs_the_wiring_unless_the_whole_stage_does
             member.register()
     stage.save_steps()
     assert stage.list_offenses() == expected
-    assert stage.context.offenses.is_allowed(CHEATER_ID, "wire") == (not expected)
+    assert stage.supervisor.offenses.is_allowed(CHEATER_ID, "wire") == (not expected)
 
 
 def test_contributor_that_withholds_its_contributions_loses_its_wiring(stage):
@@ -241,14 +239,14 @@ def test_holders_that_leave_during_a_late_commit_are_replaced_within_the_round(s
 
 
 def test_first_receivers_are_a_fast_majority_with_three_hosts(stage):
-    members = list(stage.context.members.values())
+    members = list(stage.supervisor.members.values())
     for index, member in enumerate(members):
         member.service_s = 1.0 + index
-    assert select_deferred_ids(stage.context, members) == [105, 106, 107]
+    assert select_deferred_ids(stage.supervisor.offenses, members) == [105, 106, 107]
     for member in members[:6]:
         member.host_id = "shared"
-    assert select_deferred_ids(stage.context, members) == [103, 104, 105]
-    assert select_deferred_ids(stage.context, members[5:]) == []
+    assert select_deferred_ids(stage.supervisor.offenses, members) == [103, 104, 105]
+    assert select_deferred_ids(stage.supervisor.offenses, members[5:]) == []
 
 
 def delay_reports(stage, delays_s):
@@ -281,7 +279,7 @@ def test_scores_outlast_a_failover(stage):
     stage.members[CHEATER_ID].contributes_to = lambda aggregator_id: aggregator_id == CHEATER_ID
     for _ in range(3):
         stage.save_steps(2)
-        stage.context.offenses = dataclasses.replace(stage.context).offenses
+        stage.supervisor.offenses.__init__(stage.state, stage.context.emit, 1)  # It now knows only the log.
     assert stage.list_offenses() == {(CHEATER_ID, "contributing")}
 
 
@@ -313,8 +311,8 @@ def test_sole_contributor_fails_three_rounds_at_most(stage):
 
 
 def test_unwired_replica_is_not_reported_as_working_capacity(stage):
-    stage.context.offenses.suspend_node("receiving", CHEATER_ID, "")
-    stage.context.now += 1.0
+    stage.supervisor.offenses.suspend_node("receiving", CHEATER_ID, "")
+    stage.context.clock.now += 1.0
     stage.supervisor.tick()
     assert [replica.condition for replica in stage.statuses[1].replicas] == ["idle", *7 * ["working"]]
 
@@ -337,7 +335,7 @@ def test_flags_postpone_a_cutoff_by_one_wait_at_most():
     stage.apply_entry(entries.NodesFlagged([entries.Flag(UPSTREAM_ID, "forward", b"")]))
     for node_id in (100, 101):
         stage.apply_entry(entries.NodesFlagged([entries.Flag(node_id, "forward", b"")]))
-        context.now = supervisor.saver.cutoff_time
+        context.clock.now = supervisor.saver.cutoff_time
     assert context.now == pytest.approx(cutoff_time + SALVAGE_RATIO * stage.state.step_interval_s)
 
 

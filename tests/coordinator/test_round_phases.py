@@ -1,17 +1,19 @@
 """What a round omits when replicas fail, and what its plan costs the lab."""
 
+import dataclasses
 import random
 
 import pytest
 
 from swarmpipe.config.defaults import create_config
-from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member, SubmittedUpdate
+from swarmpipe.coordinator.stage_environment import Clock, StageEnvironment
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.holders import select_stored_tiles
 from swarmpipe.coordinator.supervisor.partitions import STALLED_STEP_COUNT, PartitionTracker
 from swarmpipe.coordinator.supervisor.round import Round
-from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode
@@ -74,12 +76,11 @@ def test_colluders_that_withhold_their_tiles_cannot_choose_the_root():
 
 def test_first_stage_tries_the_other_side_once_no_step_has_had_work_in_every_stage():
     stage = ScriptedStage()
-    context, members = stage.context, list(stage.context.members.values())
-    context.layout = create_layout(context.config, 0)
+    context, members = dataclasses.replace(stage.context, stage_index=0), list(stage.supervisor.members.values())
     tracker = PartitionTracker(context)
     tracker.handle_unsaved_round(set(members[:3]))
     assert tracker.select_replicas(members) == members[3:] and not tracker.is_stalled
-    context.now += (STALLED_STEP_COUNT + 1) * stage.state.step_interval_s
+    context.clock.now += (STALLED_STEP_COUNT + 1) * stage.state.step_interval_s
     assert tracker.is_stalled and not tracker.try_other_side(members, has_work=lambda _: False)
     assert tracker.try_other_side(members, has_work=lambda _: True)
     assert tracker.select_replicas(members) == members[:3] and not tracker.is_stalled
@@ -88,7 +89,7 @@ def test_first_stage_tries_the_other_side_once_no_step_has_had_work_in_every_sta
 def test_sole_contributors_of_a_large_stage_cannot_take_all_tiles_with_one_timeout():
     stage = ScriptedStage(member_count=60)
     stage.save_steps(2)
-    submit_update, stage.context.timeout_count = stage._submit_update, 1
+    submit_update, stage.supervisor.saver._timeout_count = stage._submit_update, 1
     stage._submit_update = lambda node_id: node_id < 103 and submit_update(node_id)
     record = stage.prepare_record()
     assert {work.node_id for work in record.work} == {100, 101, 102}
@@ -144,7 +145,7 @@ def create_stage_with_barred_holder():
     for node_id, member in stage.members.items():
         member.roots = roots if node_id == CHEATER_ID else set()
         member.send(messages.StatesHeld(list(member.roots)))
-    stage.context.offenses.suspend_node("aggregating", CHEATER_ID, "")
+    stage.supervisor.offenses.suspend_node("aggregating", CHEATER_ID, "")
     stage.events.clear()
     return stage, stage.members[CHEATER_ID]
 
@@ -212,27 +213,33 @@ def test_every_replica_but_the_seeds_has_two_earlier_relays(document_size):
 
 
 def test_round_of_417_replicas_of_20b_costs_the_lab_under_a_megabyte():
-    config, generator, sizes = create_config({"model": "20b", "stage_count": 24}), random.Random(0), []
+    config, generator, sizes = (
+        create_config({"model": "20b", "stage_count": 24, "tile_rows": 128}),
+        random.Random(0),
+        [],
+    )
     state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 10**6, b""))
-    stage = StageContext(
+    stage = StageEnvironment(
         state=state,
-        layout=create_layout(config.replace_values(tile_rows=128), 1),
+        stage_index=1,
         secret=ScriptedStage(3).context.secret,
         random=generator,
         send=lambda node_id, message: sizes.append(len(encode(message))),
         emit=lambda event, **fields: None,
-        now=0.0,
-        members={node_id: create_member(node_id) for node_id in range(10_000, 10_417)},
+        clock=Clock(0.0),
     )
-    apply_entry(state, entries.NodesAdmitted([entries.NodeRecord(i, b"", str(i), b"", "", 1) for i in stage.members]))
-    replicas = list(stage.members.values())
+    members = {node_id: create_member(node_id) for node_id in range(10_000, 10_417)}
+    offenses = OffenseTracker(state, stage.emit, 1)
+    apply_entry(state, entries.NodesAdmitted([entries.NodeRecord(i, b"", str(i), b"", "", 1) for i in members]))
+    replicas = list(members.values())
     for tile in stage.layout.tiles:
         holder, root = replicas[tile.index % MAX_AGGREGATOR_COUNT], generator.randbytes(32)
         state.stages[1].optimizer.tiles.append(entries.TileRecord(0, root, holder.node_id, generator.randbytes(32)))
         holder.state_roots.add(root)
     update = SubmittedUpdate(0, bytes(32), UpdateHeader(1, 0, 0, [0, 1, 2], b"", b"", b""))
-    admissions = {node_id: NodeAdmission(0, [update] * 4) for node_id in stage.members}
-    current = Round(stage, replicas, admissions, TileCustody(stage).assign_tiles(replicas, ()))
+    admissions = {node_id: NodeAdmission(0, [update] * 4) for node_id in members}
+    assignments = TileCustody(stage, members, offenses).assign_tiles(replicas, ())
+    current = Round(stage, members, offenses, replicas, admissions, assignments)
     statement = AggregateStatement(b"", 1, 0, b"", b"", b"", b"", bytes(32))
     current._announce_result(dict.fromkeys(range(len(stage.layout.tiles)), statement))
     assert len(stage.layout.tiles) == 960 and len(sizes) == 2 * len(replicas)
@@ -243,7 +250,7 @@ def test_round_of_417_replicas_of_20b_costs_the_lab_under_a_megabyte():
 def test_three_colluders_never_aggregate_a_whole_large_stage():
     stage = ScriptedStage(member_count=60)
     stage.save_steps(2)
-    submit_update, stage.context.timeout_count = stage._submit_update, 4
+    submit_update, stage.supervisor.saver._timeout_count = stage._submit_update, 4
     stage._submit_update = lambda node_id: node_id in COLLUDER_IDS and submit_update(node_id)
     aggregator_ids = {tile.aggregator_id for tile in stage.prepare_record().tiles}
     assert not aggregator_ids <= COLLUDER_IDS
@@ -252,7 +259,7 @@ def test_three_colluders_never_aggregate_a_whole_large_stage():
 def test_three_of_sixty_replicas_that_are_alone_in_a_round_cannot_choose_its_root():
     stage = ScriptedStage(member_count=60)
     stage.save_steps(2)
-    others = {member for node_id, member in stage.context.members.items() if node_id not in COLLUDER_IDS}
+    others = {member for node_id, member in stage.supervisor.members.items() if node_id not in COLLUDER_IDS}
     stage.supervisor.saver.partitions.handle_unsaved_round(others)
     for member in map(stage.members.get, COLLUDER_IDS):
         member.handle_result = lambda result, send=member.send: send(messages.StepStored(result.round_id, bytes(32)))

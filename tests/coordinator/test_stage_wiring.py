@@ -18,11 +18,12 @@ class WiredStage:
         network, self.messages = Network(directory, [3, 4], 1), {}
         self.network, self.hop_failures = network, []
         self.context, self.receiver_context = network.contexts
+        (self.offenses, self.receiver_offenses), (members, self.receivers) = network.offenses, network.members
         self.context.send = self.messages.__setitem__
-        for member in self.context.members.values():
+        for member in members.values():
             member.is_accepting = True
         self.replicas = [ReplicaStatus(node.contact, "", 0, 1.0, "working") for node in network.stages[1]]
-        self.wiring = StageWiring(self.context)
+        self.wiring = StageWiring(self.context, members, self.offenses, {})
         self.list_successor_ids()
 
     def list_successor_ids(self):
@@ -36,18 +37,18 @@ def stage(tmp_path):
 
 
 def test_suspended_successor_is_unwired(stage):
-    stage.context.offenses.suspend_node("receiving", 201, "")
+    stage.offenses.suspend_node("receiving", 201, "")
     assert stage.list_successor_ids() == [200, 202, 203]
 
 
 def test_suspensions_never_unwire_more_than_half_of_a_stage(stage):
     for node_id in RECEIVER_IDS:
-        stage.context.offenses.suspend_node("receiving", node_id, "")
+        stage.offenses.suspend_node("receiving", node_id, "")
     assert len(stage.list_successor_ids()) == 2
 
 
 def test_failing_pair_is_separated_without_a_suspension(stage):
-    offenses = stage.context.offenses
+    offenses = stage.offenses
     for _ in range(3):
         for edge in itertools.product(SENDER_IDS, RECEIVER_IDS):
             offenses.record_edge(*edge, has_failed=edge == (100, 201))
@@ -58,12 +59,12 @@ def test_failing_pair_is_separated_without_a_suspension(stage):
 @pytest.mark.parametrize(("restarted_ids", "expected_ids"), [([100], {100}), (SENDER_IDS, set())])
 def test_repeated_restarts_cost_the_wiring_unless_all_nodes_restart(stage, restarted_ids, expected_ids):
     for _ in range(4):
-        assert stage.context.offenses.list_barred_ids(SENDER_IDS, "wire") == set()
+        assert stage.offenses.list_barred_ids(SENDER_IDS, "wire") == set()
         for node_id in restarted_ids:
             stage.wiring.record_session(node_id)
         stage.wiring.handle_step_saved(None)
-        stage.context.offenses.handle_step_saved()
-    assert stage.context.offenses.list_barred_ids(SENDER_IDS, "wire") == expected_ids
+        stage.offenses.handle_step_saved()
+    assert stage.offenses.list_barred_ids(SENDER_IDS, "wire") == expected_ids
 
 
 @pytest.mark.parametrize(
@@ -79,8 +80,9 @@ def test_repeated_restarts_cost_the_wiring_unless_all_nodes_restart(stage, resta
 def test_one_report_of_an_impossible_receipt_suffices_if_its_signature_is_valid(stage, path, signer_id, is_offense):
     receipt = Receipt(0, 0, True, 0, pack_ids(path), b"", 0, b"", b"", b"", b"")
     signed = msgspec.structs.replace(stage.network.nodes[signer_id].signer.sign(receipt), signer_id=100)
-    StageWiring(stage.receiver_context).handle_report(200, messages.PipelineReport(false_receipts=[signed]))
-    assert stage.receiver_context.offenses.is_allowed(100, "wire") != is_offense
+    wiring = StageWiring(stage.receiver_context, stage.receivers, stage.receiver_offenses, {})
+    wiring.handle_report(200, messages.PipelineReport(false_receipts=[signed]))
+    assert stage.receiver_offenses.is_allowed(100, "wire") != is_offense
 
 
 def test_permit_is_renewed_before_it_expires(stage):
@@ -103,7 +105,7 @@ def report_failures(stage, successor_id):
         failures = [messages.HopFailure(2 * sender_id + index, 0, successor_id) for index in (0, 1)]
         stage.wiring.handle_report(sender_id, messages.PipelineReport(failures=failures))
         batch_ids += [failure.batch_id for failure in failures]
-    stage.context.now += stage.context.config.membership.heartbeat_timeout_s / 2
+    stage.context.clock.now += stage.context.config.membership.heartbeat_timeout_s / 2
     return batch_ids
 
 
@@ -117,8 +119,8 @@ def test_receiver_loses_its_share_within_a_step_and_regains_it_once_it_reports_t
 def test_node_that_blames_its_successors_loses_its_share_and_they_keep_theirs(stage):
     failures = [messages.HopFailure(index, 0, RECEIVER_IDS[index % 4]) for index in range(8)]
     stage.wiring.handle_report(101, messages.PipelineReport(failures=failures))
-    stage.context.now += stage.context.config.membership.heartbeat_timeout_s / 2
+    stage.context.clock.now += stage.context.config.membership.heartbeat_timeout_s / 2
     assert get_share(stage, 201) == pytest.approx(0.25)
-    weight = stage.context.offenses.sending_weights[101]
+    weight = stage.wiring.sending_weights[101]
     stage.replicas[1] = msgspec.structs.replace(stage.replicas[1], sending_weight=weight)
     assert get_share(stage, 201) < 0.01

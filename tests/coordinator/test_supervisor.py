@@ -5,9 +5,8 @@ import msgspec
 import pytest
 
 from swarmpipe.config.defaults import create_config
-from swarmpipe.coordinator.audit.peers import select_peer
 from swarmpipe.coordinator.leader.decisions import RECORD_LIFETIME_S, Leader
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.stage_environment import Clock, StageEnvironment
 from swarmpipe.coordinator.supervisor.leases import LeasePool
 from swarmpipe.coordinator.supervisor.stage import Supervisor
 from swarmpipe.model.layout import create_initial_weights, create_layout
@@ -45,14 +44,14 @@ class Stage:
             apply_entry(self.state, entry)
         self.sent = []
         self.statuses = {1: StageStatus(1, [ReplicaStatus(SUCCESSOR, "host", 0, 1.0, "working")], "", 0.0, 0.0)}
-        self.context = StageContext(
+        self.context = StageEnvironment(
             state=self.state,
-            layout=LAYOUT,
+            stage_index=0,
             secret=RunSecret(bytes(32)),
             random=random.Random(0),
             send=lambda node_id, message: self.sent.append((node_id, message)),
             emit=lambda event, **fields: None,
-            now=100.0,
+            clock=Clock(100.0),
         )
         self.supervisor = Supervisor(self.context, self.statuses, lambda status: self.statuses.update({0: status}))
         for node_id in NODE_IDS:
@@ -67,7 +66,7 @@ class Stage:
     def advance_time(self, seconds, node_ids=NODE_IDS):
         """Only node_ids send heartbeats meanwhile."""
         for _ in range(round(seconds / 0.25)):
-            self.context.now += 0.25
+            self.context.clock.now += 0.25
             for node_id in node_ids:
                 self.supervisor.handle(node_id, messages.Heartbeat(self.state.step, 0.0, 0.0, True))
             self.supervisor.tick()
@@ -131,13 +130,13 @@ def test_slow_member_is_the_last_choice_of_auditor():
     stage.commit_first_step()
     stage.advance_time(0.25)
     subject_id, slow_id, *fast_ids = NODE_IDS
-    for node_id, member in stage.context.members.items():
+    for node_id, member in stage.supervisor.members.items():
         member.service_s = 1.0 if node_id == slow_id else 0.1
     stage.supervisor._create_status()
-    members = stage.context.members
-    counts = Counter(select_peer(stage.context, members[subject_id], [*members.values()], "check") for _ in range(300))
+    members, peers = stage.supervisor.members, stage.supervisor.audits.peers
+    counts = Counter(peers.select_peer(members[subject_id], [*members.values()], "check") for _ in range(300))
     assert counts[slow_id] < 10 and min(counts[node_id] for node_id in fast_ids) > 100
-    assert select_peer(stage.context, members[subject_id], [members[slow_id]], "check") == slow_id
+    assert peers.select_peer(members[subject_id], [members[slow_id]], "check") == slow_id
 
 
 def test_silent_member_is_unwired_before_its_session_ends():
@@ -171,9 +170,11 @@ def test_first_heartbeat_repeats_the_pushes_that_may_have_overtaken_the_welcome(
 def test_new_supervisor_keeps_the_scheduled_cutoff():
     stage = Stage()
     supervisor = Supervisor(stage.context, stage.statuses, lambda status: None, cutoff_time=stage.context.now + 1)
+    for node_id in NODE_IDS:
+        supervisor.roster.register(Contact(node_id, "", 1), f"host-{node_id}", 1)
     supervisor.tick()
     assert supervisor.saver.round is None
-    stage.context.now += 1
+    stage.context.clock.now += 1
     supervisor.tick()
     assert supervisor.saver.round is not None
 

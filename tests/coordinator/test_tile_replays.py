@@ -107,7 +107,7 @@ def test_machines_of_one_account_audit_each_others_tiles_only_if_the_operator_vo
 
 def test_aggregator_cannot_exclude_relayed_auditors_by_declaring_its_reachability(stage):
     verifier_ids = set()
-    for node_id, member in stage.context.members.items():
+    for node_id, member in stage.supervisor.members.items():
         member.contact = Contact(node_id, "", 1, {SUBJECT_ID: "punchable", 101: "open"}.get(node_id, "relayed"))
     stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: verifier_ids.add(verifier_id) or "passed"
     stage.save_steps(12)

@@ -26,14 +26,14 @@ def get_lineage(stage):
 
 @pytest.mark.parametrize("activity", ["storing", "aggregating", "registering"])
 def test_suspended_holder_hands_its_states_over(stage, activity):
-    stage.context.offenses.suspend_node(activity, HOLDER_ID, "")
+    stage.supervisor.offenses.suspend_node(activity, HOLDER_ID, "")
     assert all(tile.aggregator_id for record in stage.save_steps(2) for tile in record.tiles)
     assert (get_lineage(stage).reset_count, get_lineage(stage).rollback_count) == (0, 0)
 
 
 @pytest.mark.parametrize("failure_count", [MAX_FETCH_COUNT - 1, MAX_FETCH_COUNT])
 def test_state_of_a_suspended_holder_is_given_up_only_after_several_failed_fetches(stage, failure_count):
-    stage.context.offenses.suspend_node("aggregating", HOLDER_ID, "")
+    stage.supervisor.offenses.suspend_node("aggregating", HOLDER_ID, "")
     stage.members[HOLDER_ID].serves_state = lambda root: False
     stage.save_steps(failure_count)
     assert get_lineage(stage).reset_count == 0
@@ -57,7 +57,7 @@ def test_few_states_of_an_absent_holder_delay_no_round_and_are_kept_for_some_ste
 
 
 def test_outage_during_a_fetch_does_not_give_up_the_state(stage):
-    stage.context.offenses.suspend_node("aggregating", HOLDER_ID, "")
+    stage.supervisor.offenses.suspend_node("aggregating", HOLDER_ID, "")
     for member in stage.members.values():
         member.handle_plan = lambda plan: None
     assert stage.prepare_record(timeout_s=0.5) is None

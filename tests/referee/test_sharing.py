@@ -77,7 +77,7 @@ def test_task_avoids_a_referee_that_lags_and_a_retry_goes_to_another_one():
     harness.submit()
     [(first_id, assignment)] = harness.delivered
     harness.deliver_report(first_id, assignment, "missing_step")
-    harness.stage.now += 10
+    harness.stage.clock.now += 10
     harness.audits.tick()
     assert harness.delivered[1][0] != first_id
     harness.set_step(9)

@@ -69,7 +69,7 @@ def test_subject_cannot_keep_the_referee_on_a_download_that_began_before_the_acc
     harness.submit()
     harness.report("failed")
     from_accuser = harness.pop_task()[1]
-    from_subject = replace(from_accuser, contact=harness.stage.members[SUBJECT_ID].contact)
+    from_subject = replace(from_accuser, contact=harness.members[SUBJECT_ID].contact)
 
     async def call_worker(contact, request, *_):
         is_withheld = contact == from_subject.contact and request.start

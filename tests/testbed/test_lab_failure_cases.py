@@ -45,7 +45,7 @@ def end_training_with_open_checks(case, monkeypatch):
         case.operate_run(FinishRequested())
         wait_for_entry(case, "TrainingEnded")
         case.wait_until(lambda: case.state.is_step_evaluated, lambda: "the last evaluation")
-    monkeypatch.setattr("swarmpipe.coordinator.audit.check_table.select_peer", lambda *_: 0)
+    monkeypatch.setattr("swarmpipe.coordinator.audit.check_table.CheckTable._select_peer", lambda *_: 0)
     assert case.state.ledger.audited_ids
 
 

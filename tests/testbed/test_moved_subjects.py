@@ -13,7 +13,7 @@ def test_tile_passes_although_its_check_opens_after_the_move_and_is_logged_a_ste
     tiles, get_outcomes = [], AuditScheduler.get_outcomes
 
     def record_tile(self, round_id, statements):
-        tiles.append((self, self._replays, self._stage.members[statements[0].signer_id], statements[0]))
+        tiles.append((self, self._replays, self._members[statements[0].signer_id], statements[0]))
 
     def omit_checks(self):
         return AuditOutcomes(hop_price=get_outcomes(self).hop_price)
@@ -24,7 +24,7 @@ def test_tile_passes_although_its_check_opens_after_the_move_and_is_logged_a_ste
             case.wait_until(lambda: tiles, lambda: "a tile")
             (audits, replays, member, signed), step = tiles[0], case.state.step
             move_nodes(case, [member.node_id], 1 - case.state.nodes[member.node_id].stage_index)
-            case.wait_until(lambda: member.node_id not in audits._stage.members, lambda: "the end of the session")
+            case.wait_until(lambda: member.node_id not in audits._members, lambda: "the end of the session")
             replays.open_tile_check(signed)
             case.wait_until(lambda: case.state.step > step, lambda: "the step of the tile")
             case.advance_time(1.0)

@@ -4,7 +4,7 @@ import contextlib
 from unittest import mock
 
 from swarmpipe.coordinator.audit.logged_checks import LoggedCheck
-from swarmpipe.coordinator.audit.peers import select_peer
+from swarmpipe.coordinator.audit.peers import PeerSelector
 from swarmpipe.runlog.entries import FinishRequested
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.history import iterate_records
@@ -24,10 +24,12 @@ def suspend_checks():
 def remove_peers():
     """Return a context in which the referee gets every check and every screen."""
 
-    def select_tile_peer(stage, subject, peers, kind, is_excluded):
-        return select_peer(stage, subject, peers, kind, is_excluded) if kind == "tile" else 0
+    select_peer = PeerSelector.select_peer
 
-    return mock.patch("swarmpipe.coordinator.audit.check_table.select_peer", select_tile_peer)
+    def select_tile_peer(selector, subject, peers, kind, *arguments):
+        return select_peer(selector, subject, peers, kind, *arguments) if kind == "tile" else 0
+
+    return mock.patch.object(PeerSelector, "select_peer", select_tile_peer)
 
 
 class Case(Simulation):

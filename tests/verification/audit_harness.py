@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.offenses import OffenseTracker
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.sessions import Member, Sessions
+from swarmpipe.coordinator.stage_environment import Clock, StageEnvironment
 from swarmpipe.coordinator.supervisor.admission import AdmissionControl
 from swarmpipe.coordinator.supervisor.grants import GrantTable
-from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.audit_messages import (
     Attestation,
     AuditAssignment,
@@ -52,22 +52,22 @@ class Harness:
     def __init__(self, node_count=6, **settings):
         config = create_config({"model": "tiny", "stage_count": 3, "screening": False, **settings})
         state = RunState.create(entries.RunCreated(entries.LOG_FORMAT_VERSION, config, 10**6, b""))
-        self.sent, self.statuses, self._absent_members = [], {}, {}
-        self.stage = StageContext(
+        self.sent, self.members, self.statuses, self._absent_members = [], {}, {}, {}
+        self.stage = StageEnvironment(
             state=state,
-            layout=create_layout(config, 1),
+            stage_index=1,
             secret=RunSecret(bytes(32)),
             random=random.Random(0),
             send=lambda node_id, message: self.sent.append((node_id, message)),
             emit=lambda event, **fields: None,
-            now=100.0,
+            clock=Clock(100.0),
         )
         self.signers = {node_id: Signer(node_id, bytes([node_id]) * 32) for node_id in range(100, 100 + node_count)}
         for node_id, signer in self.signers.items():
             host_id, account = str(100 if node_id == 101 else node_id), str(100 if node_id == 102 else node_id)
             node = entries.NodeRecord(node_id, signer.public_key, account, b"", host_id, 1)
             apply_entry(state, entries.NodesAdmitted([node]))
-            self.stage.members[node_id] = Member(Contact(node_id, "", 0), host_id, account, 1, 0.0, 0, True)
+            self.members[node_id] = Member(Contact(node_id, "", 0), host_id, account, 1, 0.0, 0, True)
         apply_entry(state, entries.RolesAssigned(0, [0, 1, 2]))
         self._sequences = itertools.count()
         self.start_scheduler()
@@ -76,10 +76,11 @@ class Harness:
     def start_scheduler(self):
         """Start, or fail over to, a supervisor that knows only the log."""
         self.sent.clear()
-        self.stage.offenses = OffenseTracker(self.stage.state, self.stage.emit, self.stage.stage_index)
-        self.audits = AuditScheduler(self.stage)
-        self.admission = AdmissionControl(self.stage, GrantTable(self.stage, {}), self.audits)
-        for node_id, member in self.stage.members.items():
+        self.offenses = OffenseTracker(self.stage.state, self.stage.emit, self.stage.stage_index)
+        self.audits = AuditScheduler(self.stage, Sessions(self.members, {}), self.offenses, {})
+        grants = GrantTable(self.stage, self.members, self.offenses, {})
+        self.admission = AdmissionControl(self.stage, self.members, grants, self.audits)
+        for node_id, member in self.members.items():
             member.submitted = {}
             self.register_member(node_id)
         self.audits.tick()
@@ -89,10 +90,10 @@ class Harness:
         self.audits.on_member_joined(node_id)
 
     def remove_member(self, node_id=SUBJECT_ID):
-        self._absent_members[node_id] = self.stage.members.pop(node_id)
+        self._absent_members[node_id] = self.members.pop(node_id)
 
     def return_member(self, node_id=SUBJECT_ID):
-        self.stage.members[node_id] = member = self._absent_members.pop(node_id)
+        self.members[node_id] = member = self._absent_members.pop(node_id)
         member.step, member.submitted = self.stage.state.step, {}
         self.restart_member(node_id)
         self.advance(0)
@@ -103,7 +104,7 @@ class Harness:
             self.audits.handle(node_id, CheckForfeited(self.signers[node_id].sign(Forfeit(check_id))))
 
     def restart_member(self, node_id=SUBJECT_ID):
-        self.stage.members[node_id].incarnation += 1
+        self.members[node_id].incarnation += 1
         self.register_member(node_id)
 
     def sign_receipt(self, batch_id=None, node_id=SUBJECT_ID, output_root=b"output"):
@@ -128,12 +129,12 @@ class Harness:
         sequence, arithmetic = next(self._sequences), stage.config.model.arithmetic
         header = UpdateHeader(1, sequence, values[0].version, batch_ids, dependencies, b"tiles", b"", arithmetic)
         self.submission = create_submission(self.signers[node_id], header, grants, receipts, sent)
-        self.admission.handle_submission(stage.members[node_id], self.submission)
-        return stage.members[node_id].submitted[sequence]
+        self.admission.handle_submission(self.members[node_id], self.submission)
+        return self.members[node_id].submitted[sequence]
 
     def resubmit(self, admission):
         """Repeat the latest submission, as its worker does in a new session."""
-        member = self.stage.members[self.submission.header.signer_id]
+        member = self.members[self.submission.header.signer_id]
         self.admission.handle_submission(member, replace(self.submission, admission=admission))
         return member.submitted[self.submission.header.read(UpdateHeader).sequence]
 
@@ -190,7 +191,7 @@ class Harness:
         return [result.outcome for result in self.list_results()]
 
     def list_admitted(self):
-        admissions = self.admission.select_updates(self.stage.members.values())
+        admissions = self.admission.select_updates(self.members.values())
         return [update for admission in admissions.values() for update in admission.admitted]
 
     def record_outcomes(self):
@@ -200,7 +201,7 @@ class Harness:
     def save_step(self, count=1):
         """Save the outcomes and the admitted updates, as a supervisor would."""
         for _ in range(count):
-            state, work, members = self.stage.state, [], self.stage.members
+            state, work, members = self.stage.state, [], self.members
             for node_id, admission in self.admission.select_updates(members.values()).items():
                 updates = [
                     entries.SavedUpdate(u.header.sequence, u.update_id, 0, u.header.batch_ids, u.is_sampled)
@@ -222,11 +223,11 @@ class Harness:
         return self.stage.state.ledger.get_credit(node_id)
 
     def is_allowed(self, duty, node_id=SUBJECT_ID):
-        return self.stage.offenses.is_allowed(node_id, duty)
+        return self.offenses.is_allowed(node_id, duty)
 
     def set_step(self, step):
         self.stage.state.last_saved = entries.StepSaved(step, [], 0.0, 1.0, 1.0, 0.0)
 
     def advance(self, seconds):
-        self.stage.now += seconds
+        self.stage.clock.now += seconds
         self.audits.tick()

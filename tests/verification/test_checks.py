@@ -46,7 +46,7 @@ def small_harness():
 @pytest.mark.parametrize("reachability", ["open", "punchable", "relayed"])
 def test_auditors_have_another_host_and_account_whatever_reachability_the_subject_declares(harness, reachability):
     for node_id, value in ((SUBJECT_ID, reachability), (103, "relayed")):
-        harness.stage.members[node_id].contact = Contact(node_id, "", 0, value)
+        harness.members[node_id].contact = Contact(node_id, "", 0, value)
     verifier_ids = set()
     for _ in range(40):
         harness.submit()
@@ -88,7 +88,7 @@ def test_only_the_assigned_auditor_can_report_and_it_must_attest(harness):
 def test_report_of_an_auditor_that_has_just_left_counts(harness):
     harness.submit()
     assignment = harness.pop_task()
-    del harness.stage.members[assignment[0]]
+    del harness.members[assignment[0]]
     harness.report("passed", assignment)
     harness.report("passed")
     assert assignment[0] in harness.list_results()[0].auditor_ids
@@ -116,7 +116,9 @@ def start_round(harness, contributors):
     plan = mock.MagicMock(
         is_sketched=False, round_id=b"round", contributors=contributors, schedule=mock.Mock(timeout_s=1.0)
     )
-    harness.audits.follow_replays(replays := TileReplays(harness.stage, plan, harness.stage.members, 1e6, {}))
+    harness.audits.follow_replays(
+        replays := TileReplays(harness.stage, harness.offenses, plan, harness.members, 1e6, {})
+    )
     return replays
 
 
@@ -160,7 +162,7 @@ def open_tile_check(harness):
 
 def start_tile_replay(harness, round_ids=(b"round",)):
     """Assign the replay of a tile of node 103, and return the statements of SUBJECT_ID's contribution to it."""
-    update, members = harness.submit(), harness.stage.members
+    update, members = harness.submit(), harness.members
     harness.report_all("passed")
     replays = start_round(harness, {SUBJECT_ID: [(update.update_id, 1)]})
     tile = AggregateStatement(b"round", 1, 0, pack_ids([SUBJECT_ID]), b"inputs", b"", b"state", b"payload")
@@ -212,7 +214,7 @@ def test_update_that_was_withdrawn_before_a_forfeiture_cannot_be_submitted_after
     small_harness.submit()
     small_harness.stage.state.config = Harness(audit_rate=0.0).stage.config
     update = small_harness.submit()
-    small_harness.stage.members[SUBJECT_ID].submitted.clear()  # Its session ends.
+    small_harness.members[SUBJECT_ID].submitted.clear()  # Its session ends.
     forfeit_checks(small_harness)
     small_harness.record_outcomes()
     assert small_harness.resubmit(update.admission).refusal == "forfeited"
@@ -343,7 +345,7 @@ def test_no_report_of_a_peer_costs_the_subject_credit_or_duties(harness, open_ch
 
 @pytest.mark.parametrize("is_disputed", [False, True])
 def test_dispute_is_sent_to_the_log_without_the_delay_of_a_sample(harness, is_disputed):
-    recorder, messages = OutcomeRecorder(harness.stage, harness.audits), []
+    recorder, messages = OutcomeRecorder(harness.stage, harness.members, harness.audits), []
     harness.submit()
     if is_disputed:
         harness.report("failed")
@@ -357,7 +359,7 @@ def test_dispute_is_sent_to_the_log_without_the_delay_of_a_sample(harness, is_di
 def test_minority_that_works_alone_never_audits_itself(name, value):
     harness = Harness(node_count=9, audit_rate=1.0)
     for node_id in (101, 102, 106, 107, 108):
-        setattr(harness.stage.members[node_id], name, value)
+        setattr(harness.members[node_id], name, value)
     harness.submit()
     for _ in range(3):
         assert harness.report("deferred")[0] == REFEREE_ID
@@ -600,7 +602,7 @@ def test_backlog_of_a_busy_referee_pauses_nobody(small_harness, outcome):
 
 def test_referee_gets_a_bounded_number_of_checks_and_the_others_wait_in_order_and_pause_nobody():
     harness = Harness(node_count=20, audit_rate=1.0)
-    with mock.patch("swarmpipe.coordinator.audit.check_table.select_peer", return_value=0):
+    with mock.patch("swarmpipe.coordinator.audit.check_table.CheckTable._select_peer", return_value=0):
         for node_id in [*harness.signers, *[119] * 2 * MAX_BACKLOG_COUNT]:
             harness.submit(node_id)
             harness.log_openings()
@@ -660,10 +662,10 @@ def test_auditor_that_pauses_subjects_which_then_serve_the_referee_loses_its_dut
             harness.submit(node_id)
             while harness.count_tasks():
                 verifier_id, assignment = harness.pop_task()
-                harness.stage.now += assignment.timeout_s * (verifier_id == 103)
+                harness.stage.clock.now += assignment.timeout_s * (verifier_id == 103)
                 harness.report("unanswered" if verifier_id == 103 else "passed", (verifier_id, assignment))
         harness.save_step()
-        harness.stage.offenses.handle_step_saved()
+        harness.offenses.handle_step_saved()
     assert set(harness.stage.state.penalties.nodes) == {103}
 
 
@@ -686,7 +688,7 @@ def test_update_without_an_offset_root_is_rejected(harness):
     header = replace(harness.submission.header.read(UpdateHeader), sequence=1, offset_root=b"")
     message = replace(harness.submission, header=harness.signers[SUBJECT_ID].sign(header))
     with pytest.raises(ProtocolError, match="offset_root"):
-        harness.admission.handle_submission(harness.stage.members[SUBJECT_ID], message)
+        harness.admission.handle_submission(harness.members[SUBJECT_ID], message)
 
 
 @pytest.mark.parametrize("is_rate_raised", [False, True])

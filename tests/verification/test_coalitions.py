@@ -14,8 +14,8 @@ def test_forfeiture_covers_a_withdrawn_update_of_the_running_round():
     harness = Harness()
     harness.submit(hop_count=200)
     assert not harness.submit().is_sampled
-    planned = harness.admission.select_updates(harness.stage.members.values())
-    harness.stage.members[SUBJECT_ID].submitted = {}  # It has contributed, and opened a new session.
+    planned = harness.admission.select_updates(harness.members.values())
+    harness.members[SUBJECT_ID].submitted = {}  # It has contributed, and opened a new session.
     harness.report_all("withheld")
     harness.forfeit_checks()
     harness.record_outcomes()

@@ -50,7 +50,7 @@ def test_logged_attestation_does_not_outlast_a_flag_of_its_signer(harness, is_ov
 
 
 def test_pass_of_a_dispute_does_not_wait_for_a_step(harness):
-    recorder, messages = OutcomeRecorder(harness.stage, harness.audits), []
+    recorder, messages = OutcomeRecorder(harness.stage, harness.members, harness.audits), []
     harness.submit()
     harness.report("failed")
     harness.record_outcomes()

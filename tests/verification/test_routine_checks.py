@@ -60,7 +60,7 @@ def test_latest_update_is_kept_and_checked_when_training_ends():
 
 
 def move_subject(harness):
-    del harness.stage.members[SUBJECT_ID]
+    del harness.members[SUBJECT_ID]
     apply_entry(harness.stage.state, NodesMoved({SUBJECT_ID: 2}))
     harness.audits.follow_log()
 
@@ -87,7 +87,7 @@ def test_passes_are_drawn_again_after_a_failover_that_can_have_lost_their_check(
     harness.start_scheduler()
     sample_every_pass(harness)
     for _ in range(2):  # A second session with the same supervisor causes no further draw.
-        harness.stage.members[SUBJECT_ID].submitted = {}
+        harness.members[SUBJECT_ID].submitted = {}
         harness.resubmit(update.admission)
         assert count_logged_checks(harness) == 1
 

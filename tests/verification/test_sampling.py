@@ -32,7 +32,7 @@ def test_rate_grows_with_the_hops_of_an_update_and_survives_a_failover():
     harness.sample_updates(150)
     rates = [get_rate(harness, hop_count) for hop_count in (1, 10, 256)]
     assert rates == pytest.approx([0.02, 20 / 110, 1.0], rel=0.05)
-    harness.stage.members[SUBJECT_ID].step = -1  # what a false heartbeat claims
+    harness.members[SUBJECT_ID].step = -1  # what a false heartbeat claims
     harness.start_scheduler()
     assert [get_rate(harness, hop_count) for hop_count in (1, 10, 256)] == rates
 
@@ -68,7 +68,7 @@ def test_unsaved_updates_count_as_stake_only_once_for_each_batch():
     harness = Harness()
     update = harness.submit(hop_count=9)
     assert get_rate(harness) == pytest.approx(0.2)
-    harness.stage.members[SUBJECT_ID].submitted[7] = update
+    harness.members[SUBJECT_ID].submitted[7] = update
     assert get_rate(harness) == pytest.approx(0.2)
 
 

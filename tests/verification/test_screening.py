@@ -98,7 +98,7 @@ def test_subject_that_serves_only_the_referee_cannot_discredit_its_screener():
             assignment = harness.pop_task()
             harness.report("passed" if assignment[0] == REFEREE_ID else "withheld", assignment)
         harness.save_step()
-        harness.stage.offenses.handle_step_saved()
+        harness.offenses.handle_step_saved()
         assert harness.is_allowed("audit", 103)
 
 
@@ -140,7 +140,7 @@ def test_screener_whose_timeouts_the_referee_refutes_loses_its_duty():
                 verifier_id, assignment = harness.pop_task()
                 harness.report("unanswered" if verifier_id == 103 else "passed", (verifier_id, assignment))
         harness.save_step()
-        harness.stage.offenses.handle_step_saved()
+        harness.offenses.handle_step_saved()
     assert set(harness.stage.state.penalties.nodes) == {103}
 
 
@@ -220,7 +220,7 @@ def is_screen_open(harness, update):
 def test_no_screen_crosses_a_partition_or_stays_within_its_minority(isolated_ids, expected_id):
     harness = Harness(node_count=7, screening=True, screen_interval_hops=1, audit_rate=0.0)
     for node_id in isolated_ids:
-        harness.stage.members[node_id].is_isolated = True
+        harness.members[node_id].is_isolated = True
     for _ in range(20):
         harness.submit()
         assert harness.report("passed")[0] == expected_id

@@ -12,7 +12,9 @@ from types import SimpleNamespace
 import numpy as np
 
 from swarmpipe.config.defaults import create_config
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import Clock, StageEnvironment
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol import session_messages as messages
@@ -207,8 +209,12 @@ class Network:
         state.last_saved = entries.StepSaved(0, [], 0.0, 1.0, 1.0, 0.01)
         state.batches.open_lease(0, self._batch_ids.copy())
         self.contexts = [self._create_context(state, stage) for stage in self.stages]
+        self.members = [{node.node_id: Member(node.contact, "", "", 0, 0.0) for node in nodes} for nodes in self.stages]
+        self.offenses = [OffenseTracker(state, context.emit, context.stage_index) for context in self.contexts]
         self.statuses = {}
-        self.grant_tables = [GrantTable(context, self.statuses) for context in self.contexts]
+        self.grant_tables = [
+            GrantTable(*parts, self.statuses) for parts in zip(self.contexts, self.members, self.offenses, strict=True)
+        ]
         for stage, successors in itertools.pairwise(self.stages):
             for node in stage:
                 self.wire_node(node, successors)
@@ -221,7 +227,7 @@ class Network:
 
     def kill_node(self, node):
         node.is_alive = False
-        del self.contexts[node.layout.stage_index].members[node.node_id]
+        del self.members[node.layout.stage_index][node.node_id]
 
     def schedule(self, delay_s, function, *arguments):
         heapq.heappush(self._queue, (self.now + delay_s, next(self._numbers), function, arguments))
@@ -270,13 +276,12 @@ class Network:
         return messages.Leases(batches)
 
     def _create_context(self, state, nodes):
-        return StageContext(
+        return StageEnvironment(
             state=state,
-            layout=nodes[0].layout,
+            stage_index=nodes[0].layout.stage_index,
             secret=SECRET,
             random=random.Random(0),
             send=lambda node_id, message: None,
             emit=lambda event, **fields: self.events[event].append((0, fields)),
-            now=0.0,
-            members={node.node_id: Member(node.contact, "", "", 0, 0.0) for node in nodes},
+            clock=Clock(0.0),
         )

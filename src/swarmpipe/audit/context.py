@@ -18,9 +18,14 @@ class RandomSource(Protocol):
 
 
 class AuditContext(Protocol):
-    state: RunState
-    layout: StageLayout
-    secret: RunSecret
+    @property
+    def state(self) -> RunState: ...
+
+    @property
+    def layout(self) -> StageLayout: ...
+
+    @property
+    def secret(self) -> RunSecret: ...
 
     @property
     def random(self) -> RandomSource: ...

@@ -67,7 +67,6 @@ class OffenseTracker:
         self.unsaved: list[Penalty] = []
         self.scores = state.stages[stage_index].scores  # Each record includes them, so that they outlast a failover.
         self.sender_deliveries, self.receiver_deliveries = DeliveryTable(), DeliveryTable()
-        self.sending_weights: dict[int, float] = {}  # the latest result of sender_deliveries, by member id
         self._state = state
         self._emit = emit
         self._unsaved_table = PenaltyTable()

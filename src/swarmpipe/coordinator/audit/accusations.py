@@ -1,10 +1,11 @@
 """The failed replays that an earlier supervisor may have lost before it logged them."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from swarmpipe.coordinator.audit.check_table import derive_seed
 from swarmpipe.coordinator.audit.logged_checks import compute_timeout_s
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol.audit_messages import AccusationRepeated, Attestation, AuditAssignment
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runtime.errors import ProtocolError
@@ -18,14 +19,15 @@ class RepeatedAccusations:
     No check opens, because the subject may have released the evidence. Each auditor can cause one such replay.
     """
 
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(self, stage: StageEnvironment, members: Mapping[int, Member]) -> None:
         self._stage = stage
+        self._members = members
         self._last_step = stage.state.step + ACCEPTING_STEP_COUNT
         self._assignments: dict[int, AuditAssignment] = {}  # by accuser id
 
     def handle_accusation(self, sender_id: int, message: AccusationRepeated) -> None:
         stage, state, task = self._stage, self._stage.state, message.task
-        if state.step > self._last_step or sender_id in self._assignments or sender_id not in stage.members:
+        if state.step > self._last_step or sender_id in self._assignments or sender_id not in self._members:
             return
         if message.seed != derive_seed(stage, task) or task.node_id not in state.nodes or task.node_id in state.flags:
             return
@@ -40,7 +42,7 @@ class RepeatedAccusations:
             stage_index=stage.stage_index,
             task=task,
             seed=message.seed,
-            contact=stage.members[sender_id].contact,
+            contact=self._members[sender_id].contact,
             public_keys={},
             timeout_s=compute_timeout_s(stage, task),
             is_urgent=False,

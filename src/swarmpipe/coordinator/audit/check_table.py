@@ -7,12 +7,14 @@ import abc
 import contextlib
 import heapq
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import ClassVar, Literal
 
 from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, OpenState, get_next_state
-from swarmpipe.coordinator.audit.peers import select_peer
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.audit.peers import PeerSelector
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member, Sessions
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol.audit_messages import (
     MAX_EXTENSION_COUNT,
     MAX_OPEN_TASKS,
@@ -30,6 +32,7 @@ from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import encode, unpack_ids
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, Receipt, UpdateHeader
+from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runtime.errors import ProtocolError
 
 REPORT_DELAY_S = 3.0
@@ -93,9 +96,9 @@ class Check(abc.ABC):
     def list_task_ids(self) -> Sequence[bytes]:
         return [self.task_id]
 
-    def list_peers(self, stage: StageContext) -> Collection[Member]:
+    def list_peers(self, members: Collection[Member]) -> Collection[Member]:
         """Return the replicas that may replay the statement."""
-        return stage.members.values()
+        return members
 
     def list_accusers(self) -> list[int]:
         """Return the auditors that have a copy of the evidence."""
@@ -119,11 +122,22 @@ class Check(abc.ABC):
 class CheckTable:
     """Reviews a subject's checks only after an event or at a deadline of theirs, so open checks cost no time."""
 
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(
+        self,
+        stage: StageEnvironment,
+        sessions: Sessions,
+        offenses: OffenseTracker,
+        statuses: Mapping[int, StageStatus],
+        peers: PeerSelector,
+    ) -> None:
         self.checks: dict[bytes, Check] = {}  # by each of their task ids
         self.excluded_ids: set[int] = set()  # the subjects that get no work
         self.barred_ids: set[int] = set()  # Paused nodes, and the accusers in open disputes, get no tasks.
         self._stage = stage
+        self._sessions, self._members = sessions, sessions.members
+        self._offenses = offenses
+        self._statuses = statuses
+        self._peers = peers
         self._checks_by_node: dict[int, list[Check]] = {}
         self._attempts: defaultdict[int, dict[Check, None]] = defaultdict(dict)  # the running ones, by verifier id
         self._queues: defaultdict[int, dict[Check, None]] = defaultdict(dict)  # by the id of the awaited verifier
@@ -209,12 +223,12 @@ class CheckTable:
 
     def tick(self) -> None:
         stage, due_ids = self._stage, dict[int, None]()
-        connected_ids = {*stage.members, *stage.detached_subjects}
+        connected_ids = {*self._members, *self._sessions.detached_subjects}
         for node_id in sorted(connected_ids ^ self._connected_ids):
             self._changed_ids[node_id] = None
             for check in self.list_checks(node_id) if node_id in self._connected_ids else ():
                 check.connected_s = max(check.connected_s, self._tick_s)
-        for node_id in sorted(self._attempts.keys() - stage.members.keys() - {REFEREE_ID}):
+        for node_id in sorted(self._attempts.keys() - self._members.keys() - {REFEREE_ID}):
             for check in list(self._attempts[node_id]):
                 self._set_due_time(check, stage.now)
         self._connected_ids, self._tick_s = connected_ids, stage.now
@@ -249,7 +263,7 @@ class CheckTable:
         for check in list(self.list_checks(node_id)):
             if not (check.verifier_id or check.is_lost) and check.due_s <= self._stage.now and check.can_start():
                 self._start_attempt(check)
-            if not (check.verifier_id or check.state == "held" or self._stage.get_subject(node_id)):
+            if not (check.verifier_id or check.state == "held" or self._sessions.get_subject(node_id)):
                 heapq.heappush(self._deadlines, (check.connected_s + check.timeout_s, node_id))
         self._changed_ids.pop(node_id, None)
 
@@ -294,7 +308,7 @@ class CheckTable:
         heapq.heappush(self._deadlines, (due_s, check.node_id))
 
     def _start_attempt(self, check: Check) -> None:
-        stage, subject, accuser_ids = self._stage, self._stage.get_subject(check.node_id), check.list_accusers()
+        stage, subject, accuser_ids = self._stage, self._sessions.get_subject(check.node_id), check.list_accusers()
         if not (subject or accuser_ids):
             return
         verifier_id = REFEREE_ID
@@ -312,7 +326,7 @@ class CheckTable:
                 self.refresh_subject(check.node_id)
             return None
         # The referee asks the accusers and the subject in turn, so the subject cannot evade a flag by leaving.
-        sources = [*filter(None, map(stage.find_contact, accuser_ids)), *([subject.contact] if subject else ())]
+        sources = [*filter(None, map(self._find_contact, accuser_ids)), *([subject.contact] if subject else ())]
         source = sources[check.failure_count % len(sources)] if sources else None
         assignment = self._create_assignment(check, verifier_id, source)
         for message in check.complete_assignment(assignment, verifier_id):
@@ -323,6 +337,14 @@ class CheckTable:
         queue_s = MAX_QUEUE_SHARE * assignment.timeout_s if verifier_id == REFEREE_ID else 0.0
         return self._set_due_time(check, stage.now + queue_s + assignment.timeout_s + REPORT_DELAY_S)
 
+    def _find_contact(self, node_id: int) -> Contact | None:
+        """Return the contact of a node that is connected to the supervisor of any stage."""
+        if subject := self._sessions.get_subject(node_id):
+            return subject.contact
+        status = self._statuses.get(self._stage.state.nodes[node_id].stage_index)
+        contacts = (replica.contact for replica in (status.replicas if status else ()))
+        return next((contact for contact in contacts if contact.node_id == node_id), None)
+
     def _select_peer(self, check: Check, subject: Member) -> int:
         """An exact check keeps the peer that it drew. Colluders pass at once, so they are never the busy ones."""
 
@@ -331,10 +353,10 @@ class CheckTable:
             is_busy = check.kind != "check" and self._is_busy(node_id, check)
             return is_barred or is_busy or check.excludes_peer(node_id)
 
-        stage, drawn = self._stage, self._stage.members.get(check.peer_id)
-        if drawn and select_peer(stage, subject, [drawn], check.kind, is_excluded):
+        drawn = self._members.get(check.peer_id)
+        if drawn and self._peers.select_peer(subject, [drawn], check.kind, is_excluded):
             return drawn.node_id
-        return select_peer(stage, subject, list(check.list_peers(stage)), check.kind, is_excluded)
+        return self._peers.select_peer(subject, list(check.list_peers(self._members.values())), check.kind, is_excluded)
 
     def _is_busy(self, verifier_id: int, check: Check) -> bool:
         """A pause or a save waits for no slot of the referee. Silent subjects share one, since each would keep it."""
@@ -402,8 +424,8 @@ class CheckTable:
 
     def _record_outcomes(self, check: Check, verifier_id: int, verdict: Verdict, event: Event) -> None:
         """A peer fails if it sends no report, or pauses a subject that then serves the referee."""
-        offenses = self._stage.offenses
-        if verifier_id in self._stage.members:
+        offenses = self._offenses
+        if verifier_id in self._members:
             offenses.record_outcome("auditing", verifier_id, has_failed=verdict is NO_REPORT)
             check.reporter_id = verifier_id if event == "peer_unserved" else 0
         elif verifier_id == REFEREE_ID and check.reporter_id and verdict.outcome != "deferred":
@@ -411,7 +433,7 @@ class CheckTable:
             check.reporter_id = 0
 
 
-def derive_seed(stage: StageContext, task: Task) -> bytes:
+def derive_seed(stage: StageEnvironment, task: Task) -> bytes:
     """A seed also authenticates its task. An aggregator's tiles of one round share an assignment, and so a seed."""
     if isinstance(task, TileTask):
         subject = encode((task.statement.read(AggregateStatement).round_id, task.admitted, task.sampled_contributors))
@@ -420,7 +442,7 @@ def derive_seed(stage: StageContext, task: Task) -> bytes:
     return stage.secret.derive("seed", encode((type(task).__name__, task.stage_index, task.node_id, subject)))
 
 
-def verify_attestation(stage: StageContext, auditor_id: int, report: AuditReport, statement: Signed) -> Signed:
+def verify_attestation(stage: StageEnvironment, auditor_id: int, report: AuditReport, statement: Signed) -> Signed:
     """Return the attestation of a peer's passed or failed replay of statement. Raises ProtocolError."""
     signed, verdict = report.attestation, report.verdict
     if signed is None or signed.signer_id != auditor_id:

@@ -11,7 +11,9 @@ from swarmpipe.audit.sampling import Sampler
 from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, OpenState
 from swarmpipe.compression.activations import get_nominal_size
 from swarmpipe.coordinator.audit.check_table import Check, CheckTable, verify_attestation
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Sessions
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol.audit_messages import (
     ACCUSATION_STEPS,
     Attestation,
@@ -179,13 +181,17 @@ class CheckLog:
 
     def __init__(
         self,
-        stage: StageContext,
+        stage: StageEnvironment,
+        sessions: Sessions,
+        offenses: OffenseTracker,
         table: CheckTable,
         sampler: Sampler,
         edges: EdgeTable,
         on_passed: Callable[[LoggedCheck, Verdict], None],
     ) -> None:
         self.stage = stage
+        self._sessions = sessions
+        self._offenses = offenses
         self.sampler = sampler
         self.edges = edges
         self.checks: dict[bytes, LoggedCheck] = {}
@@ -216,7 +222,7 @@ class CheckLog:
         opened = CheckOpened(check_id, node_id, self.stage.state.step, sequence, *encode_origin(origin))
         check = LoggedCheck(self, opened, origin, state)
         has_moved = self.stage.state.nodes[node_id].stage_index != self.stage.stage_index
-        if not (state == "disputed" or is_certain or has_moved or self.stage.get_subject(node_id)):
+        if not (state == "disputed" or is_certain or has_moved or self._sessions.get_subject(node_id)):
             self._postponed[node_id].append(check)
         else:
             self._add_check(check)
@@ -276,10 +282,10 @@ class CheckLog:
     def close_check(self, check: LoggedCheck, verdict: Verdict) -> None:
         stage, node_id = self.stage, check.node_id
         if check.forfeit and not verdict.witness:
-            stage.offenses.record_offense("serving_evidence", node_id, "it forfeited a check", check.opened.step)
+            self._offenses.record_offense("serving_evidence", node_id, "it forfeited a check", check.opened.step)
             stage.emit("audit_forfeited", subject_id=node_id, check_id=check.task_id)
             self.forfeiting_ids.add(node_id)
-            member = stage.members.get(node_id)
+            member = self._sessions.members.get(node_id)
             sequences = [check.opened.sequence, self.admitted_sequences.get(node_id, -1)]
             last_sequence = max(*sequences, *(member.submitted if member else ()))
             closed = CheckClosed(
@@ -382,7 +388,7 @@ class CheckLog:
         return node_id in state.flags or check_id in state.ledger.get_balance(node_id).closed_checks
 
 
-def _precedes_overturned_flag(stage: StageContext, task: CheckTask) -> bool:
+def _precedes_overturned_flag(stage: StageEnvironment, task: CheckTask) -> bool:
     """An overturn is final, so the node's earlier work gets no new check. Admission refuses what depends on it."""
     if task.node_id not in stage.state.ledger.overturned_steps or not isinstance(task, UpdateTask | ReceiptTask):
         return False
@@ -412,7 +418,7 @@ def read_progress(logged: OpenCheck | None) -> Progress:
     return decode(logged.state, Progress) if logged and logged.state else Progress()
 
 
-def compute_timeout_s(stage: StageContext, task: CheckTask) -> float:
+def compute_timeout_s(stage: StageEnvironment, task: CheckTask) -> float:
     timeout_s = max(MIN_TIMEOUT_S, TIMEOUT_STEPS * stage.state.step_interval_s)
     if isinstance(task, UpdateTask):
         hop_bytes = sum(get_nominal_size(stage.config, is_gradient=value) for value in (False, True))

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import deque
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from swarmpipe.audit.edges import EdgeTable
@@ -10,9 +10,12 @@ from swarmpipe.audit.sampling import Sampler
 from swarmpipe.coordinator.audit.accusations import RepeatedAccusations
 from swarmpipe.coordinator.audit.check_table import CheckTable
 from swarmpipe.coordinator.audit.logged_checks import CheckLog, LoggedCheck, Origin
+from swarmpipe.coordinator.audit.peers import PeerSelector
 from swarmpipe.coordinator.audit.screening import Screens, select_pass_task
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
-from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Sessions, SubmittedUpdate
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol.audit_messages import (
     AccusationRepeated,
     AuditReport,
@@ -38,6 +41,7 @@ from swarmpipe.protocol.work import (
     is_checked_at_end,
 )
 from swarmpipe.runlog.entries import AuditOutcomes, StageRecord
+from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runtime.errors import ProtocolError
 
 MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
@@ -67,14 +71,21 @@ class Process:
 class AuditScheduler:
     """A state machine without I/O."""
 
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(
+        self, stage: StageEnvironment, sessions: Sessions, offenses: OffenseTracker, statuses: Mapping[int, StageStatus]
+    ) -> None:
         self.sampler = Sampler(stage, self._count_unsaved_hops)
+        self.peers = PeerSelector(stage, sessions.members, offenses)
         self._stage = stage
+        self._sessions, self._members = sessions, sessions.members
+        self._offenses = offenses
         self._edges = EdgeTable(stage)
-        self._table = CheckTable(stage)
-        self._log = CheckLog(stage, self._table, self.sampler, self._edges, self._handle_passed_check)
-        self._screens = Screens(stage, self._table, self._log)
-        self._accusations = RepeatedAccusations(stage)
+        self._table = CheckTable(stage, sessions, offenses, statuses, self.peers)
+        self._log = CheckLog(
+            stage, sessions, offenses, self._table, self.sampler, self._edges, self._handle_passed_check
+        )
+        self._screens = Screens(stage, sessions.members, offenses, self._table, self._log)
+        self._accusations = RepeatedAccusations(stage, sessions.members)
         self._start_step = stage.state.step
         self._processes: dict[int, Process] = {}
         self._disclosure_time = stage.now + DISCLOSURE_TIMEOUT_S
@@ -124,7 +135,7 @@ class AuditScheduler:
 
     def on_member_registered(self, node_id: int, last_update: Signed | None = None) -> None:
         """The node releases no evidence before its first RetainEvidence, so these checks can still be answered."""
-        member, process = self._stage.members[node_id], self._processes.get(node_id)
+        member, process = self._members[node_id], self._processes.get(node_id)
         if process is None or process.incarnation != member.incarnation:
             step = self._stage.state.step
             start_step = step if member.incarnation > 1 else self._start_step
@@ -136,7 +147,7 @@ class AuditScheduler:
 
     def on_member_joined(self, node_id: int) -> None:
         """The previous connection may have lost admissions."""
-        updates = self._stage.members[node_id].submitted.values()
+        updates = self._members[node_id].submitted.values()
         self._send_retention(node_id, [update.admission for update in updates if update.admission])
 
     def has_checks(self, node_id: int) -> bool:
@@ -189,7 +200,7 @@ class AuditScheduler:
         self._cancel_replays()
         for node_id, process in self._processes.items():
             signed, process.unchecked_header = process.unchecked_header, None
-            if signed and node_id in self._stage.members:
+            if signed and node_id in self._members:
                 self._log.open_check(Origin(UpdateTask(self._stage.stage_index, signed)))
         self._notify_subjects()
 
@@ -203,9 +214,9 @@ class AuditScheduler:
         """A round has started. Release the tiles of an unsaved one, or their evidence would grow without a save."""
         if self._replays:
             self._abandoned_round_ids.append(self._replays.plan.round_id)
-            self._log.changed_ids.update(self._stage.members)
+            self._log.changed_ids.update(self._members)
         self._cancel_replays()
-        self._replays, replays.table, replays.log = replays, self._table, self._log
+        self._replays, replays.table, replays.log, replays.peers = replays, self._table, self._log, self.peers
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
         if self._replays and self._replays.plan.round_id == round_id:
@@ -220,7 +231,7 @@ class AuditScheduler:
     def on_step_saved(self, record: StageRecord) -> None:
         stage, min_step = self._stage, self._stage.state.step - self._stage.config.revertible_step_count
         self._cancel_replays()
-        for node_id in self._processes.keys() & stage.members.keys():
+        for node_id in self._processes.keys() & self._members.keys():
             self._processes[node_id].connected_step = stage.state.step
         self._processes = {key: item for key, item in self._processes.items() if item.connected_step >= min_step}
         for process in self._processes.values():
@@ -228,8 +239,8 @@ class AuditScheduler:
                 process.unchecked_header = None
         if stage.state.step_interval_s < DISCLOSURE_TIMEOUT_S:
             self._check_unmatched_receipts()
-        self._log.changed_ids.update(stage.members)
-        stage.offenses.handle_recorded(record.audits.penalties)
+        self._log.changed_ids.update(self._members)
+        self._offenses.handle_recorded(record.audits.penalties)
         self.follow_log()
         if self._losses:
             stage.send(REFEREE_ID, PathLosses(list(self._losses)))
@@ -237,7 +248,7 @@ class AuditScheduler:
 
     def on_outcomes_recorded(self, outcomes: AuditOutcomes) -> None:
         """React to outcomes that the ledger already includes."""
-        self._stage.offenses.handle_recorded(outcomes.penalties)
+        self._offenses.handle_recorded(outcomes.penalties)
         self._log.follow_log(dict.fromkeys(event.node_id for event in outcomes.checks))
         self._notify_subjects()
 
@@ -257,7 +268,7 @@ class AuditScheduler:
             return False
         silent_ids = {check.node_id for check in checks if check.is_silent}
         checks_to_await = (check for check in checks if check.node_id not in silent_ids and not check.is_lost)
-        is_waiting = any(stage.get_subject(check.node_id) or check.verifier_id for check in checks_to_await)
+        is_waiting = any(self._sessions.get_subject(check.node_id) or check.verifier_id for check in checks_to_await)
         return not (is_waiting or any(self._log.iterate_unlogged_events()))
 
     def get_outcomes(self) -> AuditOutcomes:
@@ -265,7 +276,7 @@ class AuditScheduler:
         stage = self._stage
         events = list(stage.state.ledger.omit_known_parts(self._log.iterate_unlogged_events()))
         hop_price = stage.state.get_hop_price(stage.stage_index)
-        return AuditOutcomes(penalties=list(stage.offenses.unsaved), hop_price=hop_price, checks=events)
+        return AuditOutcomes(penalties=list(self._offenses.unsaved), hop_price=hop_price, checks=events)
 
     def _cancel_replays(self) -> None:
         if self._replays:
@@ -275,7 +286,7 @@ class AuditScheduler:
     def _count_unsaved_hops(self, node_id: int) -> int:
         stage, batch_ids = self._stage, set[int]()
         balance = stage.state.ledger.get_balance(node_id)
-        member = stage.members.get(node_id)  # An auditor's report can arrive after its session has ended.
+        member = self._members.get(node_id)  # An auditor's report can arrive after its session has ended.
         for sequence, update in member.submitted.items() if member else ():
             header = update.header
             if not (update.refusal or balance.is_forfeited(sequence)) and not stage.state.find_refusal(
@@ -310,7 +321,7 @@ class AuditScheduler:
 
     def _is_same_process(self, node_id: int, step: int) -> bool:
         """Return whether the process that ran at step is connected. Only it has the outputs that a screen reads."""
-        is_connected = node_id in self._stage.members and self._is_checkable(node_id, step)
+        is_connected = node_id in self._members and self._is_checkable(node_id, step)
         return is_connected and step > self._processes[node_id].start_step
 
     def _is_authentic(self, signed: Signed) -> bool:
@@ -345,11 +356,11 @@ class AuditScheduler:
         candidates = list(filter(edges.is_conflict, unmatched))
         for item in filter(edges.is_equivocation, candidates):
             if edges.has_other_path(item):
-                stage.offenses.penalize_node(item.signed.signer_id, "it signed two paths for one gradient")
+                self._offenses.penalize_node(item.signed.signer_id, "it signed two paths for one gradient")
             self._log.open_check(Origin(ReceiptTask(item.receipt.stage_index, item.signed)), is_certain=True)
         for node_id, concealed in edges.request_sources(unmatched).items():
             concealed = [item for item in concealed if self._is_same_process(node_id, item.step)]
-            stage.offenses.record_outcome("serving_evidence", node_id, has_failed=bool(concealed))
+            self._offenses.record_outcome("serving_evidence", node_id, has_failed=bool(concealed))
             candidates += concealed
         self._log.changed_ids.update(item.signed.signer_id for item in unmatched)
         for items in (candidates, [item for item in unmatched if self.sampler.sample_work(item.signed, 1)]):
@@ -391,5 +402,5 @@ class AuditScheduler:
                 if check.is_answerable and (check.origin.update_id or isinstance(check.task, UpdateTask))
             ],
         )
-        if node_id in self._stage.members:
+        if node_id in self._members:
             self._stage.send(node_id, message)

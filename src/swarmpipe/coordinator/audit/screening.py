@@ -4,13 +4,15 @@ import contextlib
 import math
 import statistics
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmpipe.audit.transitions import Event
 from swarmpipe.coordinator.audit.check_table import NO_REPORT, Check, CheckTable
 from swarmpipe.coordinator.audit.logged_checks import CheckLog, LoggedCheck, Origin
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol.audit_messages import (
     AuditAssignment,
     AuditReport,
@@ -69,10 +71,19 @@ class Screen(Check):
 
 
 class Screens:
-    def __init__(self, stage: StageContext, table: CheckTable, log: CheckLog) -> None:
+    def __init__(
+        self,
+        stage: StageEnvironment,
+        members: Mapping[int, Member],
+        offenses: OffenseTracker,
+        table: CheckTable,
+        log: CheckLog,
+    ) -> None:
         # Each subject has one entry, so one that provokes false alarms sidelines only one screener at a time.
         self.false_alarms: dict[int, FalseAlarm] = {}
         self._stage = stage
+        self._members = members
+        self._offenses = offenses
         self._table = table
         self.log = log
         self._due_steps: dict[tuple[int, type], int] = {}  # by node id and statement type
@@ -120,10 +131,10 @@ class Screens:
         self._due_steps = {key: step for key, step in self._due_steps.items() if step > state.step}
 
     def record_verdict(self, screen: Screen, screener_id: int, verdict: Verdict) -> None:
-        offenses, error = self._stage.offenses, verdict.errors.get("screen_activation", math.inf)
+        offenses, error = self._offenses, verdict.errors.get("screen_activation", math.inf)
         if verdict.outcome == "passed" and error <= ALARM_THRESHOLDS["screen_activation"]:
             self._drifts.append((screen.node_id, screener_id, error))
-        if screener_id in self._stage.members and verdict.outcome in ("passed", "unanswered", "withheld"):
+        if screener_id in self._members and verdict.outcome in ("passed", "unanswered", "withheld"):
             offenses.record_outcome("serving_screens", screen.node_id, verdict.outcome != "passed", screener_id)
 
     def continue_exactly(self, screen: Screen, screener_id: int, verdict: Verdict) -> None:
@@ -137,7 +148,7 @@ class Screens:
 
     def is_drift(self, node_id: int, verdict: Verdict) -> bool:
         """Return whether local weights explain the alarm. They move far in the first steps, and before a late save."""
-        update_counts = [len(member.submitted) for member in self._stage.members.values()]
+        update_counts = [len(member.submitted) for member in self._members.values()]
         if statistics.median_low(update_counts or [0]) > 2 * self._stage.config.optimizer.local_steps:
             return True
         errors = sorted(error for *node_ids, error in self._drifts if node_id not in node_ids) or [0.0]
@@ -180,7 +191,7 @@ class Screens:
         return UpdateTask(task.stage_index, task.statement)
 
 
-def select_pass_task(stage: StageContext, header: Signed, receipt: Signed, step: int) -> CheckTask:
+def select_pass_task(stage: StageEnvironment, header: Signed, receipt: Signed, step: int) -> CheckTask:
     """Return the check of one receipt of an update, or of the update if the receipt's signature or step is invalid."""
     with contextlib.suppress(ProtocolError):
         weights_step = receipt.verify(Receipt, stage.state.nodes[header.signer_id].public_key).weights_step

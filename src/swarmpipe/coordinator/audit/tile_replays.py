@@ -15,8 +15,10 @@ from msgspec.structs import replace
 from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, OpenState
 from swarmpipe.coordinator.audit.check_table import Check, CheckTable, verify_attestation
 from swarmpipe.coordinator.audit.logged_checks import CheckLog, Origin
-from swarmpipe.coordinator.audit.peers import select_peer
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.audit.peers import PeerSelector
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.optimization.proof_format import get_sum_size
@@ -92,7 +94,7 @@ class Replay(Check):
     def list_task_ids(self) -> Sequence[bytes]:
         return self._task_ids
 
-    def list_peers(self, stage: StageContext) -> Collection[Member]:
+    def list_peers(self, members: Collection[Member]) -> Collection[Member]:
         return [self._auditor] if self._auditor else self._replays.replicas.values()
 
     def complete_assignment(self, assignment: AuditAssignment, verifier_id: int) -> Iterable[AuditAssignment]:
@@ -135,7 +137,7 @@ class Replay(Check):
         return None if self.statements else "peer_passed" if is_peer else "referee_passed"
 
     def handle_event(self, event: Event, verifier_id: int, verdict: Verdict, is_closed: bool) -> None:
-        offenses, first_id = self._replays.stage.offenses, self.first_peer_id
+        offenses, first_id = self._replays.offenses, self.first_peer_id
         duration_s = self._replays.stage.now - self.start_s
         self.cancel_peer()
         if event == "peer_passed":
@@ -157,12 +159,14 @@ class Replay(Check):
 
 
 class TileReplays:
-    table: CheckTable  # AuditScheduler.follow_replays sets both.
+    table: CheckTable  # AuditScheduler.follow_replays sets these three.
     log: CheckLog
+    peers: PeerSelector
 
     def __init__(
         self,
-        stage: StageContext,
+        stage: StageEnvironment,
+        offenses: OffenseTracker,
         plan: RoundPlan,
         replicas: Mapping[int, Member],
         upload_rate: float,
@@ -173,6 +177,7 @@ class TileReplays:
         The other tiles than the indices in auditors get one random auditor for each aggregator.
         """
         self.stage = stage
+        self.offenses = offenses
         self.plan = plan
         self.replicas = replicas  # The round removes those that leave.
         self.upload_rate = upload_rate
@@ -239,7 +244,9 @@ class TileReplays:
         for signed in statements:
             tile = stage.layout.tiles[signed.read(AggregateStatement).tile_index]
             auditor = self.auditors.get(tile.index)
-            if auditor not in groups and not (auditor in available and select_peer(stage, subject, [auditor], "tile")):
+            if auditor not in groups and not (
+                auditor in available and self.peers.select_peer(subject, [auditor], "tile")
+            ):
                 auditor = None
             groups[auditor].append(signed)
             moves_state = auditor is None and bool(self.plan.tiles[tile.index].parent_root)

@@ -1,8 +1,9 @@
 """Keeps the submitted updates of ended sessions until the log counts their hops as refused."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol.work import UpdateHeader
 from swarmpipe.runlog.entries import NodeWork, StageRecord
 
@@ -14,9 +15,10 @@ def count_hops(headers: Iterable[UpdateHeader]) -> int:
 class AbandonedUpdates:
     """A worker can submit them again in a new session, so they are refused only once they are stale."""
 
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(self, stage: StageEnvironment, members: Mapping[int, Member]) -> None:
         self.stale_work: list[NodeWork] = []  # at the start of the latest round
         self._stage = stage
+        self._members = members
         self._headers: dict[int, dict[int, UpdateHeader]] = {}  # by node id and sequence
         self._submitted_keys: set[tuple[int, int]] = set()  # of the members' updates at the start of the latest round
 
@@ -26,17 +28,17 @@ class AbandonedUpdates:
 
     def count_unsaved_hops(self) -> dict[int, int]:
         """Return by node id the unresolved hops of current and ended sessions."""
-        members = self._stage.members
+        members = self._members
         node_ids = self._headers.keys() | {key for key, member in members.items() if member.submitted}
         return {key: count_hops(self._merge_headers(key, members.get(key)).values()) for key in sorted(node_ids)}
 
     def handle_round_started(self) -> None:
         """A refusal resolves all earlier sequences, so it waits for the node's earlier submitted updates."""
         stage, self.stale_work = self._stage, []
-        self._submitted_keys = {(key, sequence) for key, item in stage.members.items() for sequence in item.submitted}
+        self._submitted_keys = {(key, sequence) for key, item in self._members.items() for sequence in item.submitted}
         self._remove_updates(self._submitted_keys)
         for node_id, headers in self._headers.items():
-            member, sequence = stage.members.get(node_id), max(headers)
+            member, sequence = self._members.get(node_id), max(headers)
             version = max(header.version for header in headers.values())
             is_stale = stage.state.find_refusal(stage.stage_index, version, [], set()) == "stale"
             if is_stale and not (member and min(member.submitted, default=sequence) < sequence):

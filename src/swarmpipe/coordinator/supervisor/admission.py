@@ -5,13 +5,14 @@ from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
-from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.sessions import Member, SubmittedUpdate
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.session_messages import SubmitUpdate
 from swarmpipe.protocol.work import Admission, HopRecord, UpdateHeader
-from swarmpipe.runlog.entries import RefusalReason
+from swarmpipe.runlog.entries import RefusalReason, StageRecord
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -26,8 +27,11 @@ class NodeAdmission:
 class AdmissionControl:
     """Only admitted updates are sampled, so a node's real work bounds the checks that it can cause."""
 
-    def __init__(self, stage: StageContext, grants: GrantTable, audits: AuditScheduler) -> None:
+    def __init__(
+        self, stage: StageEnvironment, members: Mapping[int, Member], grants: GrantTable, audits: AuditScheduler
+    ) -> None:
         self._stage = stage
+        self._members = members
         self._grants = grants
         self._audits = audits
 
@@ -61,9 +65,15 @@ class AdmissionControl:
             del member.submitted[min(member.submitted)]  # An honest replica has dropped it as stale.
         member.submitted[header.sequence] = update
 
+    def handle_step_saved(self, record: StageRecord) -> None:
+        for work in record.work + record.abandoned_work:
+            if member := self._members.get(work.node_id):
+                is_resolved = self._stage.state.ledger.get_balance(work.node_id).is_resolved
+                member.submitted = {key: update for key, update in member.submitted.items() if not is_resolved(key)}
+
     def refuse_flagged_updates(self) -> None:
         """Workers drop the updates that depend on a flagged node at once, so an overturn must not admit them again."""
-        for member in self._stage.members.values():
+        for member in self._members.values():
             for update in member.submitted.values():
                 if self._stage.state.depends_on_flagged(update.header.dependencies):
                     update.refusal = "flagged_dependency"

@@ -12,7 +12,9 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from swarmpipe.config.uplinks import MIN_AGGREGATOR_RATIO
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.coordinator.supervisor.uplink_reports import StageUplinks
 from swarmpipe.model.layout import Tile
@@ -48,8 +50,10 @@ def index_state_holders(members: Iterable[Member]) -> dict[bytes, list[Member]]:
     return holders
 
 
-def list_allowed_aggregators(stage: StageContext, members: Sequence[Member]) -> list[Member]:
-    barred_ids = stage.offenses.list_barred_ids((member.node_id for member in members), "aggregate")
+def list_allowed_aggregators(
+    stage: StageEnvironment, offenses: OffenseTracker, members: Sequence[Member]
+) -> list[Member]:
+    barred_ids = offenses.list_barred_ids((member.node_id for member in members), "aggregate")
     barred_ids.update(member.node_id for member in members if member.is_cut_off)
     allowed = [member for member in members if member.node_id not in barred_ids]
     barred = [member for member in members if member.node_id in barred_ids]
@@ -57,7 +61,9 @@ def list_allowed_aggregators(stage: StageContext, members: Sequence[Member]) -> 
     return allowed + stage.random.sample(barred, max(0, missing_count))
 
 
-def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent_ids: Collection[int]) -> list[Member]:
+def select_aggregators(
+    stage: StageEnvironment, members: Sequence[Member], incumbent_ids: Collection[int], stage_size: int
+) -> list[Member]:
     """Return the well-connected members. A requirement that few meet is waived, since members report their own."""
     typical_service_s = get_reported_median([member.service_s for member in members])
     uplinks = StageUplinks(stage, members)
@@ -74,7 +80,7 @@ def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent
     candidates = list(members)
     for requirement in (
         lambda member: member.contact.reachability != "relayed",
-        lambda member: not 0 < member.max_connection_count < len(stage.members) + OTHER_CONNECTION_COUNT,
+        lambda member: not 0 < member.max_connection_count < stage_size + OTHER_CONNECTION_COUNT,
         lambda member: member.is_accepting and member.node_id not in stage.state.drain_end_steps,
         has_spare_upload,
         is_fast,
@@ -89,8 +95,10 @@ def select_aggregators(stage: StageContext, members: Sequence[Member], incumbent
 class TileCustody:
     """Chooses each tile's aggregator and parent state, and whether it keeps its auditor."""
 
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(self, stage: StageEnvironment, members: Mapping[int, Member], offenses: OffenseTracker) -> None:
         self._stage = stage
+        self._members = members
+        self._offenses = offenses
         self._assignments: list[TileAssignment] = []  # of the latest round
         self._fetch_counts: dict[int, int] = {}  # by tile index: the consecutive rounds whose fetch has failed
         self._former_members: dict[int, Member] = {}  # at the latest assignment
@@ -99,9 +107,9 @@ class TileCustody:
 
     def select_first_aggregators(self) -> None:
         """Where few aggregators serve many replicas, their handshakes would multiply the first round's time."""
-        members, tile_count = list(self._stage.members.values()), len(self._stage.layout.tiles)
+        members, tile_count = list(self._members.values()), len(self._stage.layout.tiles)
         if len(members) > 2 * tile_count:
-            self.first_aggregators = select_aggregators(self._stage, members, ())[:tile_count]
+            self.first_aggregators = select_aggregators(self._stage, members, (), len(members))[:tile_count]
             self._connected_ids = {member.node_id for member in self.first_aggregators}
 
     def awaits_holders(self, replicas: Sequence[Member], cutoff_time: float) -> bool:
@@ -113,7 +121,7 @@ class TileCustody:
         absent = _find_absent_holders(stage, replicas, lambda record: record.state_root not in held_roots)
         if stage.state.rollback or _are_few_tiles(stage, absent):
             return False
-        members = self._former_members | stage.members
+        members = {**self._former_members, **self._members}
         heard_times = (members[key].heard_time for node_ids in absent.values() for key in node_ids if key in members)
         heard_time = min(cutoff_time, max(heard_times, default=0.0))
         timeout_s, join_times = stage.config.membership.heartbeat_timeout_s, [item.join_time for item in replicas]
@@ -127,14 +135,14 @@ class TileCustody:
         stage = self._stage
         previous = stage.state.stages[stage.stage_index].optimizer.list_tiles(len(stage.layout.tiles))
         members = [member for member in replicas if member.node_id not in excluded_ids] or replicas
-        allowed = list_allowed_aggregators(stage, members)
+        allowed = list_allowed_aggregators(stage, self._offenses, members)
         incumbent_ids = {record.state_holder_id for record in previous} | self._connected_ids
         incumbent_ids.update(member.node_id for member in first_owners)
         self._connected_ids, self.first_aggregators = set(), []  # so that a repeated round can try other aggregators
-        candidates = select_aggregators(stage, allowed, incumbent_ids)
+        candidates = select_aggregators(stage, allowed, incumbent_ids, len(self._members))
         if not first_owners:
             self._count_failed_fetches()
-        self._former_members = dict(stage.members)
+        self._former_members = dict(self._members)
         all_holders, allowed_holders = index_state_holders(replicas), index_state_holders(allowed)
         parents, allowed_set = [], set(allowed)
         for tile, record in zip(stage.layout.tiles, previous, strict=True):
@@ -172,7 +180,7 @@ class TileCustody:
             tile
             for tile, item in zip(stage.layout.tiles, self._assignments, strict=False)
             if item.source_ids and item.parent_root not in item.owner.state_roots
-            if stage.members.get(item.owner.node_id) is item.owner  # An outage says nothing about the sources.
+            if self._members.get(item.owner.node_id) is item.owner  # An outage says nothing about the sources.
         ]
         increment = MAX_FETCH_COUNT if 2 * sum(tile.size for tile in tiles) > stage.layout.parameter_count else 1
         self._fetch_counts = {tile.index: self._fetch_counts.get(tile.index, 0) + increment for tile in tiles}
@@ -183,7 +191,7 @@ class TileCustody:
 
 
 def _find_absent_holders(
-    stage: StageContext, replicas: Sequence[Member], is_missing: Callable[[TileRecord], bool]
+    stage: StageEnvironment, replicas: Sequence[Member], is_missing: Callable[[TileRecord], bool]
 ) -> dict[int, list[int]]:
     """Return by the index of each missing tile the holders in the log that may return, if it has any."""
     state, present_ids = stage.state, {0, *(member.node_id for member in replicas)}
@@ -196,12 +204,14 @@ def _find_absent_holders(
     return absent
 
 
-def _are_few_tiles(stage: StageContext, tile_indices: Iterable[int]) -> bool:
+def _are_few_tiles(stage: StageEnvironment, tile_indices: Iterable[int]) -> bool:
     size = sum(stage.layout.tiles[index].size for index in tile_indices)
     return size <= MAX_ABSENT_SHARE * stage.layout.parameter_count
 
 
-def _redraw_auditors(stage: StageContext, assignments: list[TileAssignment], backup_steps: int) -> list[TileAssignment]:
+def _redraw_auditors(
+    stage: StageEnvironment, assignments: list[TileAssignment], backup_steps: int
+) -> list[TileAssignment]:
     """Take the auditor from a secret 1 / backup_steps of each aggregator's tiles, and from at least one.
 
     An aggregator knows the auditor that holds a state, so without this a colluding pair would risk too little.
@@ -239,7 +249,9 @@ def _select_parent_state(
     return b"", []
 
 
-def _balance_tiles(stage: StageContext, holders: Sequence[Sequence[Member]], candidates: list[Member]) -> list[Member]:
+def _balance_tiles(
+    stage: StageEnvironment, holders: Sequence[Sequence[Member]], candidates: list[Member]
+) -> list[Member]:
     """Return each tile's preferred owner: a holder of its state below its share, or else the one that ends soonest."""
     tiles = sorted(stage.layout.tiles, key=lambda tile: -tile.size)
     shares, loads = StageUplinks(stage, candidates).select_load_shares(), dict.fromkeys(candidates, 0)

@@ -5,7 +5,8 @@ import statistics
 from collections.abc import Mapping
 
 from swarmpipe.config.flow import get_window_size
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol.session_messages import FlowControl
 from swarmpipe.runlog.messages import StageStatus
 
@@ -16,8 +17,9 @@ SMOOTHING_STEPS = 8  # Placement refills a stage in fewer steps.
 class FlowController:
     """The window follows only from figures that it does not change, so it can neither overshoot nor collapse."""
 
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(self, stage: StageEnvironment, members: Mapping[int, Member]) -> None:
         self._stage = stage
+        self._members = members
         self._messages: dict[int, FlowControl] = {}
         self._mean_capacities: list[float] = []  # by stage index
         self._update_time = stage.now
@@ -33,7 +35,7 @@ class FlowController:
         link_s = sum(statuses[index].traffic.link_s for index in range(1, len(rosters)))
         capacity = self._estimate_lasting_capacity(capacities)
         upload_s = max(status.traffic.step_upload_s for status in statuses.values())
-        wait_share = statistics.median_low([item.pipeline.core_wait_share for item in stage.members.values()] or [0.0])
+        wait_share = statistics.median_low([item.pipeline.core_wait_share for item in self._members.values()] or [0.0])
         token_count = stage.state.token_count
         window_size = get_window_size(config, capacity, service_s, link_s, token_count, upload_s, wait_share)
         shares = {node_id: capacity / capacities[0] for node_id, capacity in rosters[0].items()}

@@ -5,7 +5,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from swarmpipe.coordinator.stage_context import StageContext, SubmittedUpdate
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member, SubmittedUpdate
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.path_check import PathCheck, SignedPath
 from swarmpipe.coordinator.supervisor.recent_senders import RecentSenders
 from swarmpipe.protocol import hop_rules
@@ -28,13 +30,25 @@ class Owner(NamedTuple):
 class GrantTable:
     """The first claim of a lease wins. Admission enforces at most once even if a failover loses this table."""
 
-    def __init__(self, stage: StageContext, statuses: Mapping[int, StageStatus]) -> None:
+    def __init__(
+        self,
+        stage: StageEnvironment,
+        members: Mapping[int, Member],
+        offenses: OffenseTracker,
+        statuses: Mapping[int, StageStatus],
+    ) -> None:
         self._stage = stage
-        self._senders = RecentSenders(stage, statuses)
+        self._members = members
+        self._offenses = offenses
+        self._senders = RecentSenders(stage, offenses, statuses)
         self._claims: dict[int, SignedPath] = {}  # by batch id
         self._unreported_ids: set[int] = set()  # the claimed batches whose loss is not reported yet
-        self._path_check = PathCheck(stage)
+        self._path_check = PathCheck(stage, offenses)
         self._owners: dict[int, Owner] = {}  # by batch id
+
+    @property
+    def lost_claims(self) -> Sequence[tuple[int, int]]:
+        return self._path_check.lost_claims
 
     def handle_claim(self, node_id: int, claim: Claim) -> ClaimReply:
         stage, ticket = self._stage, claim.ticket
@@ -68,7 +82,7 @@ class GrantTable:
             hop_rules.validate_backward_receipt(gradient, claim.gradient_receipt.signer_id, grant, stage_index + 1)
         except ProtocolError as error:  # the substitute lacks the signer's key, and may have moved since it asked
             raise UnavailableError(str(error)) from error
-        original = stage.members.get(hop_rules.get_assigned_id(grant, stage_index) or 0)
+        original = self._members.get(hop_rules.get_assigned_id(grant, stage_index) or 0)
         substitute_stages = grant.substitute_stages
         refusal = stage.state.find_refusal(stage_index, min(grant.version, stage.state.step), [grant.batch_id], set())
         if (
@@ -112,7 +126,7 @@ class GrantTable:
         stage = self._stage
         for grant in grants:
             if later_ids := unpack_ids(grant.path)[stage.stage_index + 1 : stage.config.model.stage_count]:
-                stage.offenses.record_edge(update.node_id, later_ids[0], has_failed=False)
+                self._offenses.record_edge(update.node_id, later_ids[0], has_failed=False)
         return True
 
     def get_probe_index(self, ticket: Ticket) -> int | None:

@@ -6,7 +6,9 @@ import operator
 from collections.abc import Collection, Iterable, Mapping
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.lab_copy import LabCopy
 from swarmpipe.protocol.hosts import count_independent, select_independent
 from swarmpipe.protocol.referee_messages import Candidate
@@ -53,12 +55,19 @@ class HolderTally:
     """
 
     def __init__(
-        self, stage: StageContext, round_id: bytes, revision: int, replicas: Mapping[int, Member], candidate: Candidate
+        self,
+        stage: StageEnvironment,
+        offenses: OffenseTracker,
+        round_id: bytes,
+        revision: int,
+        replicas: Mapping[int, Member],
+        candidate: Candidate,
     ) -> None:
         self.revision = revision
         self.awaited_ids = set(replicas)
         self.lab_copy = LabCopy(stage, candidate)
         self._stage = stage
+        self._offenses = offenses
         self._round_id = round_id
         self._replicas = replicas  # the round removes those that leave
         self._reported_roots: dict[int, bytes] = {}  # b"" for a replica that failed its challenge
@@ -66,7 +75,7 @@ class HolderTally:
         self._proven_ids: set[int] = set()
         # Only a few replicas download given weights before their commit.
         self._challenge_time = stage.now if candidate.weights_root else math.inf
-        self._barred_ids = stage.offenses.list_barred_ids(replicas, "hold")
+        self._barred_ids = self._offenses.list_barred_ids(replicas, "hold")
 
     @property
     def weights_root(self) -> bytes:
@@ -99,7 +108,7 @@ class HolderTally:
             self._proven_ids.add(node_id)
         else:
             self._reported_roots[node_id] = b""
-            self._stage.offenses.penalize_node(node_id, "its storage proof is invalid")
+            self._offenses.penalize_node(node_id, "its storage proof is invalid")
             self._stage.emit("storage_proof_failed", member_id=node_id)
 
     def request_lab_copy(self) -> None:
@@ -133,16 +142,16 @@ class HolderTally:
         failed_ids |= self._list_overdue_ids()
         if 2 * len(failed_ids) <= len(self._replicas):
             for node_id in sorted(failed_ids):
-                self._stage.offenses.suspend_node("storing", node_id, "the round timed out without its copy")
+                self._offenses.suspend_node("storing", node_id, "the round timed out without its copy")
 
     def attribute_failures(self) -> None:
         """Call this once the step is saved with weights_root."""
         for node_id, root in self._reported_roots.items():
             if root not in (b"", self.weights_root):
-                self._stage.offenses.penalize_node(node_id, f"it reported weights_root={root.hex()}")
+                self._offenses.penalize_node(node_id, f"it reported weights_root={root.hex()}")
         failed_ids = self._list_overdue_ids() | (self._challenges.keys() - self._replicas.keys())
         for node_id in self._challenges:
-            self._stage.offenses.record_outcome("storing", node_id, node_id in failed_ids)
+            self._offenses.record_outcome("storing", node_id, node_id in failed_ids)
 
     def _list_proven(self) -> list[Member]:
         """A proof lapses when its sender leaves the round, since it may never return. Flagged nodes are removed too."""

@@ -10,7 +10,8 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from swarmpipe.config.membership import HEARTBEATS_PER_TIMEOUT
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol.session_messages import MAX_REPORTED_FAILURES, HopFailure
 
 RETENTION_STEPS = 3  # A report stays in the stage's status for this many steps, or delays of its evaluation.
@@ -24,8 +25,9 @@ class Report:
 
 
 class HopFailures:
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(self, stage: StageEnvironment, offenses: OffenseTracker) -> None:
         self._stage = stage
+        self._offenses = offenses
         self._reports: dict[int, deque[Report]] = {}  # The key is the id of the reporter.
 
     def add_reports(self, node_id: int, failures: Iterable[HopFailure], successor_ids: Collection[int]) -> None:
@@ -47,7 +49,7 @@ class HopFailures:
                 if not report.is_evaluated and stage.now >= report.arrival_time + delay_s:
                     report.is_evaluated, successor_id = True, report.failure.successor_id
                     if (successor_id, report.failure.batch_id) not in downstream:
-                        stage.offenses.record_edge(node_id, successor_id, has_failed=True)
+                        self._offenses.record_edge(node_id, successor_id, has_failed=True)
             while reports and stage.now >= reports[0].arrival_time + retention_s:
                 reports.popleft()
             if not reports:
@@ -73,7 +75,7 @@ class HopFailures:
         A replica could blame all of its own failures on one successor, which the statistical test would ignore. No
         successor therefore accounts for many more failures than the median one.
         """
-        failures = list(self._stage.lost_claims)
+        failures = []
         for node_id, reports in self._reports.items():
             counts = Counter(report.failure.successor_id for report in reports)
             max_count = 2 + 2 * statistics.median_low([counts[key] for key in wiring.get(node_id, ())] or [0])

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection, Sequence
 
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.model.layout import get_published_tile_size
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.peer_messages import Publish
@@ -19,7 +19,7 @@ SILENCE_S = 3 * RESEND_INTERVAL_S
 class TileForwarder:
     """Passes each published tile of a round to a referee once, so that its work overlaps with the contributions."""
 
-    def __init__(self, stage: StageContext, plan: RoundPlan) -> None:
+    def __init__(self, stage: StageEnvironment, plan: RoundPlan) -> None:
         self._stage = stage
         self._plan = plan
         self._forwarded_indices: set[int] = set()
@@ -37,7 +37,7 @@ class TileForwarder:
 
 
 class LabCopy:
-    def __init__(self, stage: StageContext, candidate: Candidate) -> None:
+    def __init__(self, stage: StageEnvironment, candidate: Candidate) -> None:
         self.status = CandidateStatus(candidate, b"", "", is_unserved=False)
         self.unserved_time = math.inf  # since when the replicas have not served the update
         self._stage = stage

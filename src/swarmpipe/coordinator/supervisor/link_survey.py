@@ -2,7 +2,8 @@
 
 from collections.abc import Mapping, Sequence
 
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.sides import ProbeResult, group_replicas, select_side
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.round_schedule import GRACE_S
@@ -16,9 +17,12 @@ MIN_PROBE_TIMEOUT_S = 11.0
 
 
 class LinkSurvey:
-    def __init__(self, stage: StageContext, statuses: Mapping[int, StageStatus]) -> None:
+    def __init__(
+        self, stage: StageEnvironment, members: Mapping[int, Member], statuses: Mapping[int, StageStatus]
+    ) -> None:
         self.groups: list[ReplicaGroup] | None = None  # of the latest complete survey
         self._stage = stage
+        self._members = members
         self._statuses = statuses
         self._requests: dict[Member, ProbePeers] = {}
         self._results: dict[int, ProbeResult] = {}  # by node id
@@ -34,7 +38,7 @@ class LinkSurvey:
         """Start or close a survey when that is due. Return whether groups has changed."""
         stage, previous_groups = self._stage, self.groups
         elapsed_s, timeout_s = stage.now - self._start_time, stage.config.membership.heartbeat_timeout_s
-        for member in stage.members.values():
+        for member in self._members.values():
             if member.step == stage.state.step:  # A replica that lags accepts no work either.
                 member.is_paused = not member.is_accepting
         is_complete = len(self._results) == len(self._requests)
@@ -59,7 +63,7 @@ class LinkSurvey:
             return set()
         statuses = [status for _, status in sorted(self._statuses.items()) if status.groups is not None]
         if len(statuses) < self._stage.config.model.stage_count:
-            return {node_id for node_id, member in self._stage.members.items() if member.is_isolated}
+            return {node_id for node_id, member in self._members.items() if member.is_isolated}
         side_ids, groups = select_side(statuses, self._surveyed_step), statuses[self._stage.stage_index].groups
         return {key for group in groups or () for key in group.member_ids} - side_ids if side_ids else set()
 
@@ -69,10 +73,10 @@ class LinkSurvey:
         rosters = {index: [item.contact for item in status.replicas] for index, status in self._statuses.items()}
         pools = [(rosters.get(stage.stage_index + offset, []), count) for offset, count in PROBE_COUNTS.items()]
         all_contacts = [contact for roster in rosters.values() for contact in roster]
-        self._failed_ids = {member: self._failed_ids.get(member, set()) for member in stage.members.values()}
+        self._failed_ids = {member: self._failed_ids.get(member, set()) for member in self._members.values()}
         self._requests = {
             member: ProbePeers(survey_id, self._sample_peers(member, pools, all_contacts), self._timeout_s)
-            for member in stage.members.values()
+            for member in self._members.values()
         }
         self._results = {}
         for member, request in self._requests.items():

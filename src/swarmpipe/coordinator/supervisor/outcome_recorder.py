@@ -1,10 +1,11 @@
 """Sends the leader the audit outcomes that cannot wait for a stage record, or that follow the last one."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.leader.pending_audits import URGENT_INTERVAL_S, get_audit_interval_s
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.runlog.credit import TRAINING_ENDED_REASON
 from swarmpipe.runlog.entries import AuditsRecorded, CheckClosed, CheckEvent
@@ -16,9 +17,14 @@ MAX_PASS_DELAY_STEPS = 2  # If no step is saved for this many intervals, passes 
 
 class OutcomeRecorder:
     def __init__(
-        self, stage: StageContext, audits: AuditScheduler, count_unsaved_hops: Callable[[], dict[int, int]] = dict
+        self,
+        stage: StageEnvironment,
+        members: Mapping[int, Member],
+        audits: AuditScheduler,
+        count_unsaved_hops: Callable[[], dict[int, int]] = dict,
     ) -> None:
         self._stage = stage
+        self._members = members
         self._audits = audits
         self._count_unsaved_hops = count_unsaved_hops
         self._scan_time = self._send_time = stage.now
@@ -53,7 +59,7 @@ class OutcomeRecorder:
         if not (isinstance(event, CheckClosed) and event.outcome == "passed"):
             return False
         logged = self._stage.state.ledger.get_balance(event.node_id).open_checks.get(event.check_id)
-        return self._is_saving() and event.node_id in self._stage.members and not (logged and logged.state)
+        return self._is_saving() and event.node_id in self._members and not (logged and logged.state)
 
     def _is_saving(self) -> bool:
         stage, state = self._stage, self._stage.state

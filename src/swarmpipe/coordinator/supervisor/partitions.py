@@ -3,7 +3,8 @@
 from collections.abc import Callable, Collection, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.runlog.entries import StageRecord
 
@@ -18,7 +19,7 @@ def is_small_side(side_count: int, replica_count: int) -> bool:
 
 
 class PartitionTracker:
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(self, stage: StageEnvironment) -> None:
         self._stage = stage
         self._left_out_steps: dict[Member, int] = {}  # rounds do not wait for a member until it holds this step
         self._other_side: set[Member] = set()  # the replicas that the latest review could not reach
@@ -43,14 +44,16 @@ class PartitionTracker:
         connected = [member for member in replicas if member.step >= self._left_out_steps.get(member, -1)]
         return connected if count_hosts(connected) >= MIN_HOLDER_COUNT else replicas
 
-    def select_aggregating_side(self, replicas: list[Member], contributors: list[Member]) -> list[Member]:
+    def select_aggregating_side(
+        self, replicas: list[Member], contributors: list[Member], timeout_count: int
+    ) -> list[Member]:
         """After a timeout, a partition may have cut the aggregators off from the replicas that get microbatches.
 
         A few contributors can cause timeouts themselves, and would then publish their tiles only to their partners.
         """
         if is_small_side(max(len(contributors), MIN_HOLDER_COUNT), len(replicas)):
             return replicas
-        return contributors if self._stage.timeout_count >= 1 + (len(contributors) == 1) else replicas
+        return contributors if timeout_count >= 1 + (len(contributors) == 1) else replicas
 
     def handle_unsaved_round(self, unreachable: set[Member]) -> None:
         self._left_out_steps = dict.fromkeys(unreachable, self._stage.state.next_step)
@@ -64,7 +67,7 @@ class PartitionTracker:
         self._left_out_steps = dict.fromkeys(left_out, step)
         if all(record.has_work or not record.update_root for record in records):
             self._training_time, self._training_interval_s = self._stage.now, self._stage.state.step_interval_s
-            self._other_side = {member for member in self._other_side if not self._stage.is_synced(member)}
+            self._other_side = {member for member in self._other_side if not member.is_synced(self._stage.state)}
         self._other_side = left_out or self._other_side
 
     def try_other_side(self, replicas: Sequence[Member], has_work: Callable[[Collection[Member]], bool]) -> bool:

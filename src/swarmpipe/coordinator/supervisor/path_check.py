@@ -4,9 +4,11 @@ import itertools
 from collections import Counter, deque
 from dataclasses import dataclass
 
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.session_messages import MAX_REPORTED_FAILURES
 from swarmpipe.protocol.work import Ticket
 from swarmpipe.runtime.errors import ProtocolError
 
@@ -22,8 +24,11 @@ class SignedPath:
 
 
 class PathCheck:
-    def __init__(self, stage: StageContext) -> None:
+    def __init__(self, stage: StageEnvironment, offenses: OffenseTracker) -> None:
+        # the node id and the batch id of the claims that a duplicate on another path has won
+        self.lost_claims: deque[tuple[int, int]] = deque(maxlen=MAX_REPORTED_FAILURES)
         self._stage = stage
+        self._offenses = offenses
         self._deferred: deque[tuple[int, SignedPath]] = deque(maxlen=MAX_DEFERRED_COUNT)  # with the due step
         self._paths: set[tuple[int, tuple[int, ...]]] = set()  # the batch id and the path of this step's claims
         self._forks: dict[tuple[int, int], set[int]] = {}  # this step's receiver ids, by batch id and sender id
@@ -41,7 +46,7 @@ class PathCheck:
             pairs = list(zip(unpack_ids(earlier.path), node_ids, strict=True))
             index = next(index for index, (first_id, second_id) in enumerate(pairs) if first_id != second_id)
             self._forks.setdefault((claim.ticket.batch_id, node_ids[index - 1]), set()).update(pairs[index])
-            stage.lost_claims.append((node_ids[-1], claim.ticket.batch_id))
+            self.lost_claims.append((node_ids[-1], claim.ticket.batch_id))
         return True
 
     def handle_step_saved(self) -> None:
@@ -70,7 +75,7 @@ class PathCheck:
         for batch_id, path in self._paths:
             for edge in itertools.pairwise(path):
                 if not involved_ids.isdisjoint(edge):
-                    stage.offenses.record_edge(*edge, has_failed=(batch_id, edge) in failures)
+                    self._offenses.record_edge(*edge, has_failed=(batch_id, edge) in failures)
 
     def _verify_path(self, claim: SignedPath, is_deferred: bool) -> bool:
         """Each node verifies its sender's signature and signs it in turn, so the last false one proves an offense."""
@@ -85,6 +90,6 @@ class PathCheck:
                 keys = node.public_key, stage.secret.derive_tag_key(node.node_id)
                 hop_rules.verify_path_link(claim.ticket, claim.path, claim.signatures, index, *keys)
             except ProtocolError as error:
-                stage.offenses.penalize_node(node_ids[index + 1], str(error))
+                self._offenses.penalize_node(node_ids[index + 1], str(error))
                 return False
         return True

@@ -2,14 +2,16 @@
 
 from collections.abc import Iterable, Mapping
 
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.stage_wiring import list_unwired_ids
 from swarmpipe.runlog.messages import StageStatus
 
 
 class RecentSenders:
-    def __init__(self, stage: StageContext, statuses: Mapping[int, StageStatus]) -> None:
+    def __init__(self, stage: StageEnvironment, offenses: OffenseTracker, statuses: Mapping[int, StageStatus]) -> None:
         self._stage = stage
+        self._offenses = offenses
         self._statuses = statuses
         self._read_statuses: dict[int, StageStatus] = {}
         self._rosters: dict[int, tuple[int, set[int]]] = {}  # by stage: the step and the working ids of that status
@@ -31,5 +33,5 @@ class RecentSenders:
                     continue
                 self._rosters[index] = step, set(working_ids)
                 steps = {node_id: item for node_id, item in self._steps.get(index, {}).items() if item >= oldest_step}
-                working_ids -= list_unwired_ids(self._stage, working_ids)
+                working_ids -= list_unwired_ids(self._stage.state, self._offenses, working_ids)
                 self._steps[index] = steps | dict.fromkeys(working_ids, step)

@@ -7,7 +7,8 @@ flag of the same step follows. Flags therefore repeat a round at most once; jour
 import statistics
 from collections.abc import Callable, Collection, Iterable, Mapping
 
-from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.sessions import Member, SubmittedUpdate
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission, admit_updates
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.protocol.encoding import unpack_ids
@@ -25,9 +26,12 @@ def count_hops(admitted: Mapping[int, Collection[SubmittedUpdate]]) -> int:
 class Repetition:
     """Each saved step replaces it. record is that step's."""
 
-    def __init__(self, stage: StageContext, record: StageRecord | None = None) -> None:
+    def __init__(
+        self, stage: StageEnvironment, members: Mapping[int, Member], record: StageRecord | None = None
+    ) -> None:
         self.first_round: Round | None = None  # A flag has abandoned it, and its repetition has not started.
         self._stage = stage
+        self._members = members
         self._has_round_started = False
         self._flag_time: float | None = None  # of the first flag after the start of a round
         min_version = stage.state.step - 1 - stage.config.pipeline.max_staleness
@@ -58,7 +62,7 @@ class Repetition:
         start_time = min(stage.now, scheduled_time) if self._flag_time is None else self._flag_time
         if not self._is_worth_salvaging(self._count_lost_hops()):
             return 0.0
-        wait_s = max((self._estimate_salvage_s(member, start_time) for member in stage.members.values()), default=0.0)
+        wait_s = max((self._estimate_salvage_s(member, start_time) for member in self._members.values()), default=0.0)
         return start_time + wait_s if wait_s else 0.0
 
     def reduce_admissions(self, admissions: dict[int, NodeAdmission]) -> dict[int, NodeAdmission]:
@@ -100,14 +104,14 @@ class Repetition:
         self, node_ids: Iterable[int], is_blocked: Callable[[SubmittedUpdate], bool]
     ) -> dict[int, NodeAdmission]:
         stage = self._stage
-        return admit_updates(stage.state, stage.stage_index, [stage.members[key] for key in node_ids], is_blocked)
+        return admit_updates(stage.state, stage.stage_index, [self._members[key] for key in node_ids], is_blocked)
 
     def _is_worth_salvaging(self, hop_count: float) -> bool:
         return self._is_last_step() or hop_count > MIN_SALVAGED_SHARE * self._step_hop_count
 
     def _count_lost_hops(self) -> float:
         """Return the valid hops that expire unless the next round waits for them."""
-        members = self._stage.members.values()
+        members = self._members.values()
         dropped_count = sum(len(self._list_arrival_times(member)) for member in members)
         if self._has_round_started or not members:
             return dropped_count

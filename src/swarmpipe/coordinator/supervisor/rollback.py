@@ -33,7 +33,7 @@ class RollbackRound(Round):
         self._timeout_s += SEED_COUNT * 4 * stage.layout.parameter_count / SLOW_LINK_RATE  # they may share one source
         rate, source_step = stage.state.next_learning_rate, stage.state.rollback.step if stage.state.rollback else 0
         candidate = Candidate(stage.stage_index, self.step, rate, b"", self._weights_root, source_step)
-        tally = HolderTally(stage, self.round_id, 0, self.replicas, candidate)
+        tally = HolderTally(stage, self._offenses, self.round_id, 0, self.replicas, candidate)
         self.phase = Storing(tally, stage.now + self._timeout_s)
         members = stage.random.sample(list(self.replicas.values()), len(self.replicas))
         one_per_host = select_independent(members, lambda member: member.host_key, SEED_COUNT)

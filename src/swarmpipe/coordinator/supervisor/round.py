@@ -13,7 +13,9 @@ from dataclasses import dataclass
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.uplinks import MIN_AGGREGATOR_RATIO
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission, has_unresolved_update
 from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
 from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts, select_stored_tiles
@@ -81,6 +83,7 @@ class Failed:
     """The stage cannot save, so the supervisor reports reason and starts another round when it can."""
 
     reason: str
+    is_timeout: bool = False
 
 
 def _create_mask(tile_indices: Iterable[int]) -> int:
@@ -99,14 +102,23 @@ class Round:
 
     def __init__(
         self,
-        stage: StageContext,
+        stage: StageEnvironment,
+        members: Mapping[int, Member],
+        offenses: OffenseTracker,
         replicas: Sequence[Member],
         admissions: Mapping[int, NodeAdmission],
         assignments: Sequence[TileAssignment],
         first_round: "Round | None" = None,
+        timeout_count: int = 0,
+        previous_aggregation_s: float = 0.0,
     ) -> None:
-        """assignments is empty if no update is admitted. A flag has abandoned first_round, which this one repeats."""
+        """assignments is empty if no update is admitted. A flag has abandoned first_round, which this one repeats.
+
+        timeout_count earlier rounds of this step have failed after their timeout.
+        """
         self.stage = stage
+        self._members = members
+        self._offenses = offenses
         self.step = stage.state.next_step
         self.replicas = {member.node_id: member for member in replicas}
         self.admissions = admissions
@@ -116,17 +128,22 @@ class Round:
         first_owners = first_round.list_owners() if first_round else []
         if first_round:
             self.round_id = get_repetition_id(first_round.round_id)
-        self.plan = create_plan(stage, self.round_id, replicas, self.admitted, assignments, first_owners)
+        self.plan = create_plan(
+            stage, members, offenses, self.round_id, replicas, self.admitted, assignments, first_owners, timeout_count
+        )
         self.statements: dict[int, AggregateStatement] = {}  # of the result's tiles, by index
         self.phase_times: dict[str, float] = {}  # in seconds since the cutoff
+        self.aggregation_s: float | None = None  # the duration of the Aggregating phase, once it is complete
         self.unreachable: set[Member] = set()  # the replicas outside the side that a review has chosen
         median_rate = get_reported_median([member.pipeline.upload_rate for member in replicas]) or math.inf
         auditors = {index: item.auditor for index, item in enumerate(assignments) if item.auditor}
-        self.replays = TileReplays(stage, self.plan, self.replicas, MIN_AWAITED_UPLOAD_RATIO * median_rate, auditors)
+        self.replays = TileReplays(
+            stage, offenses, self.plan, self.replicas, MIN_AWAITED_UPLOAD_RATIO * median_rate, auditors
+        )
         self.forwarder = TileForwarder(stage, self.plan)
         self._start_time = stage.now
         self._timeout_s = self.plan.schedule.timeout_s
-        self._documents = DocumentSender(stage, self.plan)
+        self._documents = DocumentSender(members, stage.send, self.plan)
         self._previous_tiles = stage.state.stages[stage.stage_index].optimizer.list_tiles(len(stage.layout.tiles))
         self._reported: dict[int, AggregateStatement] = {}  # by tile index
         self._missing_masks: dict[int, int] = {}  # by node id: one bit for each tile that the replica lacks
@@ -134,7 +151,7 @@ class Round:
         self._lost_ids: list[int] = []  # the replicas whose departure is not yet announced
         self._loss_notice_time = 0.0
         # The aggregators that have their inputs already must not set the pace for the others.
-        self._start_phases(max(self.plan.schedule.contribution_s, stage.aggregation_s if first_round else 0.0))
+        self._start_phases(max(self.plan.schedule.contribution_s, previous_aggregation_s if first_round else 0.0))
 
     def list_owners(self) -> list[Member]:
         return [item.owner for item in self.assignments]
@@ -171,10 +188,10 @@ class Round:
             if assignment.owner is not member or index in statements:
                 continue
             if assignment.source_ids:  # They may have withheld the parent state.
-                self.stage.offenses.record_outcome("aggregating", node_id, True, assignment.source_ids[0])
+                self._offenses.record_outcome("aggregating", node_id, True, assignment.source_ids[0])
             else:
-                member.state_roots.discard(assignment.parent_root)
-                self.stage.offenses.suspend_node("aggregating", node_id, f"it left out tile {index}")
+                member.remove_state(assignment.parent_root)
+                self._offenses.suspend_node("aggregating", node_id, f"it left out tile {index}")
         for index, statement in statements.items():
             for root in filter(None, (statement.parent_state_root, statement.state_root)):
                 member.add_state(root, get_state_size(self.stage.layout.tiles[index]))
@@ -226,7 +243,7 @@ class Round:
             del phase.awaited_counts[node_id]
             is_moved = stage.state.nodes[node_id].stage_index != stage.stage_index
             if not (is_moved or member.is_isolated):
-                stage.offenses.suspend_node("aggregating", node_id, "it left during its duty")
+                self._offenses.suspend_node("aggregating", node_id, "it left during its duty")
         elif isinstance(phase, Prepared) and not phase.tally.is_proven:
             self.phase = Storing(phase.tally, stage.now + self._timeout_s)
         self._schedule_review()
@@ -241,7 +258,7 @@ class Round:
 
     def attribute_failures(self) -> None:
         """Record the outcomes of the replicas' duties, once the step is saved. Either party can cause an omission."""
-        stage, offenses = self.stage, self.stage.offenses
+        stage, offenses = self.stage, self._offenses
         self._suspend_failed_aggregators()
         if isinstance(self.phase, Storing | Prepared):
             self.phase.tally.attribute_failures()
@@ -293,10 +310,14 @@ class Round:
             work,
             self.list_dependencies(),
             create_tile_records(
-                self.stage, self._previous_tiles, self.assignments, self.statements, self.replays.auditor_ids
+                self._members.values(),
+                self._previous_tiles,
+                self.assignments,
+                self.statements,
+                self.replays.auditor_ids,
             ),
             audits,
-            self.stage.offenses.scores,
+            self._offenses.scores,
         )
 
     def _start_phases(self, expected_s: float) -> None:
@@ -326,7 +347,7 @@ class Round:
             for node_id in sorted(phase.awaited_counts):
                 stage.send(node_id, TilesDue(self.round_id))
         if not phase.awaited_counts or stage.now >= phase.end_time:
-            stage.aggregation_s = stage.now - self._start_time
+            self.aggregation_s = stage.now - self._start_time
             self._reported = _omit_sparse_tiles(self._reported)
             self._failed_ids.update(phase.awaited_counts)
             self._missing_masks = dict.fromkeys(phase.awaited_counts, 0)  # No cut among workers delays a report.
@@ -342,7 +363,7 @@ class Round:
         if tally.is_proven and stage.now >= tally.lab_copy.unserved_time + self._timeout_s:
             reason = f"the replicas that hold step {self.step} did not serve its update to the referee"
             for holder in tally.list_holders():
-                stage.offenses.suspend_node("storing", holder.node_id, reason)
+                self._offenses.suspend_node("storing", holder.node_id, reason)
             self._fail_round(reason)
         elif tally.is_proven:
             self._await_replays(phase)
@@ -434,9 +455,9 @@ class Round:
                 if is_cut_off and (member := self.replicas.get(node_id)):
                     member.is_cut_off = True
                 if is_cut_off or node_id in fetching_ids:
-                    self.stage.offenses.record_outcome("aggregating", node_id, has_failed=True)
+                    self._offenses.record_outcome("aggregating", node_id, has_failed=True)
                 else:
-                    self.stage.offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")
+                    self._offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")
 
     def _has_supplied_majority(self) -> bool:
         supplied = self._list_supplied_replicas()
@@ -457,7 +478,7 @@ class Round:
         result_s = self.phase_times.setdefault("result_s", stage.now - self._start_time)
         update_root = hash_bytes(self._join_digests()) if self.step else b""
         candidate = Candidate(stage.stage_index, self.step, stage.state.next_learning_rate, update_root)
-        tally = HolderTally(stage, self.round_id, revision, self.replicas, candidate)
+        tally = HolderTally(stage, self._offenses, self.round_id, revision, self.replicas, candidate)
         end_time = self._start_time + COLLECTING_RATIO * result_s + self._timeout_s
         self.phase = Storing(tally, max(end_time, min_end_time))
         digests = self._join_digests() if statements else b""
@@ -465,8 +486,7 @@ class Round:
         return self._documents.send_document(result, self.replicas)
 
     def _fail_round(self, reason: str) -> None:
-        self.stage.timeout_count += self.stage.now >= self.deadline
-        self.phase = Failed(reason)
+        self.phase = Failed(reason, is_timeout=self.stage.now >= self.deadline)
         self._suspend_failed_aggregators()
 
     def _join_digests(self) -> bytes:

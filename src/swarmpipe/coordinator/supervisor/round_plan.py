@@ -2,13 +2,16 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.config.uplinks import ROUND_UPLINK_SHARE
-from swarmpipe.coordinator.stage_context import Member, StageContext, SubmittedUpdate
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member, SubmittedUpdate
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.coordinator.supervisor.uplink_reports import StageUplinks
@@ -51,7 +54,7 @@ def _get_slow_rate(replicas: Collection[Member]) -> float:
 
 
 def create_schedule(
-    stage: StageContext, replicas: Collection[Member], assignments: Sequence[TileAssignment]
+    stage: StageEnvironment, replicas: Collection[Member], assignments: Sequence[TileAssignment], timeout_count: int
 ) -> RoundSchedule:
     layout, config = stage.layout, stage.config
     loads: Counter[Member] = Counter()
@@ -68,16 +71,16 @@ def create_schedule(
         + (contribution_bytes + publication_bytes) / _get_slow_rate(replicas)
     )
     # A partition causes timeouts too, and needs up to three attempts with other aggregators but no more time.
-    timeout_s *= 2 ** min(max(0, stage.timeout_count - 2), MAX_TIMEOUT_DOUBLING_COUNT)
+    timeout_s *= 2 ** min(max(0, timeout_count - 2), MAX_TIMEOUT_DOUBLING_COUNT)
     awaited_rates = StageUplinks(stage, replicas).list_awaited_rates()
     contribution_s = contribution_bytes / min(awaited_rates.values())
     publication_s = max((bytes_per_parameter * load / awaited_rates[key] for key, load in loads.items()), default=0.0)
     return RoundSchedule(contribution_s / ROUND_UPLINK_SHARE, publication_s / ROUND_UPLINK_SHARE, timeout_s)
 
 
-def select_deferred_ids(stage: StageContext, replicas: Collection[Member]) -> list[int]:
+def select_deferred_ids(offenses: OffenseTracker, replicas: Collection[Member]) -> list[int]:
     """Return the replicas that a save can do without. The others can agree on a root, hold it and compute fastest."""
-    barred_ids = stage.offenses.list_barred_ids((member.node_id for member in replicas), "hold")
+    barred_ids = offenses.list_barred_ids((member.node_id for member in replicas), "hold")
     ordered = sorted(
         replicas,
         key=lambda member: (member.node_id in barred_ids, not member.is_accepting, member.service_s or math.inf),
@@ -104,12 +107,15 @@ def order_replicas(replicas: Collection[Member], owners: Collection[Member]) -> 
 
 
 def create_plan(
-    stage: StageContext,
+    stage: StageEnvironment,
+    members: Mapping[int, Member],
+    offenses: OffenseTracker,
     round_id: bytes,
     replicas: Collection[Member],
     admitted: Mapping[int, Sequence[SubmittedUpdate]],
     assignments: Sequence[TileAssignment],
-    first_owners: Sequence[Member] = (),
+    first_owners: Sequence[Member],
+    timeout_count: int,
 ) -> RoundPlan:
     owners = {item.owner for item in assignments}
     named_roots = [root for tile in stage.state.stages[stage.stage_index].optimizer.tiles for root in tile.list_roots()]
@@ -130,29 +136,30 @@ def create_plan(
             )
             for index, item in enumerate(assignments)
         ],
-        create_schedule(stage, replicas, assignments),
+        create_schedule(stage, replicas, assignments, timeout_count),
         [root[:ROOT_PREFIX_SIZE] for root in named_roots],
-        select_deferred_ids(stage, replicas),
+        select_deferred_ids(offenses, replicas),
         StageUplinks(stage, replicas).select_bit_ratios(),
         is_sketched=prefers_sketches(stage.layout, len(admitted)),
     )
     seeds = plan.replicas[: count_seeds(size := len(encode(plan)))]
     if QUORUM_FRACTION * len(admitted) <= sum(seed.node_id in admitted for seed in seeds) < len(admitted):
         # The seeds alone would set the pace, and close the tiles before the others ask for a plan that was not relayed.
-        contribution_s = plan.schedule.contribution_s + _get_relay_timeout_s(stage, size) + GRACE_S
+        contribution_s = plan.schedule.contribution_s + _get_relay_timeout_s(members, size) + GRACE_S
         return replace(plan, schedule=replace(plan.schedule, contribution_s=contribution_s))
     return plan
 
 
-def _get_relay_timeout_s(stage: StageContext, document_size: int) -> float:
-    return RELAY_LEVEL_COUNT * (GRACE_S + 2 * RELAY_FANOUT * document_size / _get_slow_rate(stage.members.values()))
+def _get_relay_timeout_s(members: Mapping[int, Member], document_size: int) -> float:
+    return RELAY_LEVEL_COUNT * (GRACE_S + 2 * RELAY_FANOUT * document_size / _get_slow_rate(members.values()))
 
 
 class DocumentSender:
     """Sends a round's documents, the plan and the results, to a few seeds, and only their digests to the others."""
 
-    def __init__(self, stage: StageContext, plan: RoundPlan) -> None:
-        self._stage = stage
+    def __init__(self, members: Mapping[int, Member], send: Callable[[int, Struct], None], plan: RoundPlan) -> None:
+        self._members = members
+        self._send = send
         self._replica_ids = [contact.node_id for contact in plan.replicas]
         self._documents: dict[type, RoundPlan | RoundResult] = {}  # the latest of each type
         self._served_ids: set[int] = set()  # the replicas that have asked since the latest document
@@ -161,15 +168,15 @@ class DocumentSender:
         self._documents[type(document)] = document
         self._served_ids.clear()
         data = encode(document)
-        timeout_s = _get_relay_timeout_s(self._stage, len(data))
+        timeout_s = _get_relay_timeout_s(self._members, len(data))
         notice = RoundNotice(document.round_id, hash_bytes(data), isinstance(document, RoundPlan), timeout_s)
         seed_count = count_seeds(len(data)) if RoundPlan in self._documents else math.inf  # relays need the plan
         for index, node_id in enumerate(self._replica_ids):
             if node_id in receiver_ids:
-                self._stage.send(node_id, document if index < seed_count else notice)
+                self._send(node_id, document if index < seed_count else notice)
 
     def resend_documents(self, node_id: int) -> None:
         if node_id not in self._served_ids:
             self._served_ids.add(node_id)
             for document in self._documents.values():
-                self._stage.send(node_id, document)
+                self._send(node_id, document)

@@ -1,6 +1,6 @@
 """When a stage starts a round, and what it tells the leader of the result."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.leader.decisions import is_step_empty
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.abandoned_updates import AbandonedUpdates
 from swarmpipe.coordinator.supervisor.admission import AdmissionControl, has_unresolved_update
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
@@ -47,27 +49,39 @@ class StageSaver:
     """is_changed is set when the next StageStatus should be sent early."""
 
     def __init__(
-        self, stage: StageContext, admission: AdmissionControl, audits: AuditScheduler, cutoff_time: float
+        self,
+        stage: StageEnvironment,
+        members: Mapping[int, Member],
+        offenses: OffenseTracker,
+        statuses: Mapping[int, StageStatus],
+        admission: AdmissionControl,
+        audits: AuditScheduler,
+        cutoff_time: float,
     ) -> None:
         self.round: Round | None = None
         self.cutoff_time = self._scheduled_time = max(cutoff_time, stage.now)
         self.is_changed = False
-        self.abandoned = AbandonedUpdates(stage)
+        self.abandoned = AbandonedUpdates(stage, members)
         self.partitions = PartitionTracker(stage)
-        self.custody = TileCustody(stage)
+        self.custody = TileCustody(stage, members, offenses)
         self._stage, self._admission, self._audits = stage, admission, audits
-        self._repetition = Repetition(stage)
+        self._members = members
+        self._offenses = offenses
+        self._statuses = statuses
+        self._repetition = Repetition(stage, members)
         self._record: StageRecord | None = None
         self._record_send_time = self._min_next_cutoff_time = self._commit_time = 0.0
         self._unread_count = 0  # of the round's messages since it was advanced
         self._failure = ""
+        self._timeout_count = 0  # the rounds since the latest saved step that have failed after their timeout
+        self._aggregation_s = 0.0  # the duration of the latest complete Aggregating phase
         self._failed_contributors: list[set[int]] = []  # by failed round since the latest saved step
 
     def tick(self) -> None:
         stage = self._stage
         if (
             self._is_record_empty()
-            and is_step_empty(stage.state, stage.statuses)
+            and is_step_empty(stage.state, self._statuses)
             and self._has_admissible_work(self._list_replicas())
         ):
             self.round, self.is_changed = None, True
@@ -78,7 +92,7 @@ class StageSaver:
             self._list_replicas(), self._has_admissible_work
         ):
             self._abandon_round("the first stage changes to the other side of a partition")
-        if stage.state.stop_reason and not stage.members:  # The members return with the updates that the pause held.
+        if stage.state.stop_reason and not self._members:  # The members return with the updates that the pause held.
             self.cutoff_time = stage.now + stage.config.membership.heartbeat_timeout_s
         can_start = self.round is None and self._is_cutoff_due() and not self._find_pause_reason()
         if can_start and not self.custody.awaits_holders(self._list_replicas(), self._scheduled_time):
@@ -125,8 +139,8 @@ class StageSaver:
             self.round.attribute_failures()
             self.partitions.handle_step_saved(self.round.unreachable, records)
             self.custody.record_aggregators(self.round.assignments[i].owner for i in self.round.statements)
-        self.round, self._record, self._failure, stage.timeout_count = None, None, "", 0
-        self._repetition = Repetition(stage, record)
+        self.round, self._record, self._failure, self._timeout_count = None, None, "", 0
+        self._repetition = Repetition(stage, self._members, record)
         self._failed_contributors.clear()
         if entry.step == 0:
             self.custody.select_first_aggregators()
@@ -140,7 +154,7 @@ class StageSaver:
             self._handle_flags()
         if isinstance(entry, entries.RollbackRequested | entries.RollbackCancelled | entries.TrainingEnded):
             self.round, self._failure, self.cutoff_time = None, "", stage.now
-            self._repetition = Repetition(stage)
+            self._repetition = Repetition(stage, self._members)
             self._withdraw_record()
         if isinstance(entry, entries.RolesAssigned):
             self._record_send_time = 0.0
@@ -161,7 +175,7 @@ class StageSaver:
         )
 
     def is_status_outdated(self) -> bool:
-        published = self._stage.statuses.get(self._stage.stage_index) if self._repetition.awaits_leader else None
+        published = self._statuses.get(self._stage.stage_index) if self._repetition.awaits_leader else None
         return published is not None and published.is_salvaging != self._is_salvaging()
 
     def _handle_flags(self) -> None:
@@ -176,7 +190,7 @@ class StageSaver:
 
     def _extend_step_for_pause(self) -> None:
         """Move the cutoff behind the microbatches in flight, or a worker that leaves during the pause loses hops."""
-        stage, status = self._stage, self._stage.statuses.get(0)
+        stage, status = self._stage, self._statuses.get(0)
         if self.round:
             self._abandon_round("the run is paused")
         delay_s = max(stage.state.step_interval_s, status.traffic.round_trip_s if status else 0.0)
@@ -188,13 +202,13 @@ class StageSaver:
 
     def _list_replicas(self) -> list[Member]:
         stage = self._stage
-        members = (member for member in stage.members.values() if member.is_reachable)
+        members = (member for member in self._members.values() if member.is_reachable)
         if stage.state.imposed_roots:
             members = (member for member in members if not member.is_audit_only)
-        return [member for member in members if stage.state.rollback or stage.is_synced(member)]
+        return [member for member in members if stage.state.rollback or member.is_synced(stage.state)]
 
     def _count_isolated(self) -> int:
-        return sum(member.is_isolated for member in self._stage.members.values())
+        return sum(member.is_isolated for member in self._members.values())
 
     def _is_record_empty(self) -> bool:
         state = self._stage.state
@@ -217,7 +231,7 @@ class StageSaver:
             and not stage.state.rollback
             and stage.now < self.cutoff_time + FIRST_CUTOFF_WAIT_STEPS * stage.state.step_interval_s
         )
-        return not is_waiting or any(member.submitted for member in stage.members.values())
+        return not is_waiting or any(member.submitted for member in self._members.values())
 
     def _find_pause_reason(self) -> str:
         """Return why no round can start, or ""."""
@@ -246,7 +260,9 @@ class StageSaver:
     def _start_round(self) -> None:
         stage, replicas, excluded_ids = self._stage, self._list_replicas(), self._audits.list_barred_aggregators()
         if stage.state.imposed_roots:
-            self.round = RollbackRound(stage, replicas, {}, [])
+            self.round = RollbackRound(
+                stage, self._members, self._offenses, replicas, {}, [], None, self._timeout_count
+            )
         else:
             failed_groups = self._failed_contributors[MAX_ATTEMPT_COUNT - 1 :]
             omitted_ids = {
@@ -255,11 +271,21 @@ class StageSaver:
             replicas = self.partitions.select_replicas(replicas)
             admissions = self._admission.select_updates(item for item in replicas if item.node_id not in omitted_ids)
             admissions, first_round = self._repetition.reduce_admissions(admissions), self._repetition.first_round
-            contributors = [stage.members[node_id] for node_id, item in admissions.items() if item.admitted]
-            candidates = self.partitions.select_aggregating_side(replicas, contributors)
+            contributors = [self._members[node_id] for node_id, item in admissions.items() if item.admitted]
+            candidates = self.partitions.select_aggregating_side(replicas, contributors, self._timeout_count)
             first_owners = first_round.list_owners() if first_round else []
             assignments = self.custody.assign_tiles(candidates, excluded_ids, first_owners) if contributors else []
-            self.round = Round(stage, replicas, admissions, assignments, first_round)
+            self.round = Round(
+                stage,
+                self._members,
+                self._offenses,
+                replicas,
+                admissions,
+                assignments,
+                first_round,
+                self._timeout_count,
+                self._aggregation_s,
+            )
         self._repetition.handle_round_started()
         # The leader schedules the next cutoff from _scheduled_time, so a late round would shorten the next step.
         late_s = stage.now - self._scheduled_time
@@ -271,8 +297,11 @@ class StageSaver:
     def _advance_round(self, current: Round) -> None:
         stage, self._unread_count = self._stage, 0
         current.advance_phase()
+        if current.aggregation_s is not None:
+            self._aggregation_s = current.aggregation_s
         if isinstance(current.phase, Failed):
             self._failure = current.phase.reason
+            self._timeout_count += current.phase.is_timeout
             self._failed_contributors.append(set(current.admitted))
             self.partitions.handle_unsaved_round(current.unreachable)
             return self._abandon_round(self._failure)

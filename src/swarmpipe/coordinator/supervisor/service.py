@@ -17,13 +17,12 @@ from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.referee_router import RefereeRouter
-from swarmpipe.coordinator.stage_context import StageContext
+from swarmpipe.coordinator.stage_environment import Clock, StageEnvironment
 from swarmpipe.coordinator.supervisor.batch_reader import BatchReader
 from swarmpipe.coordinator.supervisor.incarnations import IncarnationRegistry
 from swarmpipe.coordinator.supervisor.leases import LeasePool
 from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
 from swarmpipe.data.mixture import Mixture, get_dataset_index
-from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.audit_messages import AuditReport, ProxyFetch, ReceiptsConsumed
 from swarmpipe.protocol.blobs import hash_bytes
@@ -91,6 +90,7 @@ class SupervisorService:
         self._statuses = statuses
         self._leader_service = leader_service
         self._events = events
+        self._clock = Clock(time.monotonic())
         self._is_serving = False
         self._cutoff_time = self._quota_time = 0.0
         if saved := state.last_saved:  # a process that starts within a step must not cut its stages early
@@ -122,14 +122,13 @@ class SupervisorService:
     async def run(self) -> None:
         tick_time = time.monotonic()
         while True:
-            member_count = max((len(item.stage.members) for item in self.supervisors.values()), default=0)
+            member_count = max((len(item.members) for item in self.supervisors.values()), default=0)
             await asyncio.sleep(max(TICK_INTERVAL_S, TICK_INTERVAL_PER_MEMBER_S * member_count))
             stall_s, tick_time = time.monotonic() - tick_time, time.monotonic()
             for supervisor in list(self.supervisors.values()):
                 if stall_s > STALL_THRESHOLD_S:  # heartbeats could not be heard meanwhile
-                    for member in supervisor.stage.members.values():
-                        member.heard_time += stall_s
-                supervisor.stage.now = time.monotonic()
+                    supervisor.roster.handle_stall(stall_s)
+                self._clock.now = time.monotonic()
                 supervisor.tick()
 
     async def refill_leases(self) -> None:
@@ -179,8 +178,8 @@ class SupervisorService:
         elif isinstance(entry, entries.StepSaved):
             self._cutoff_time = time.monotonic() + entry.cutoff_delay_s
         for supervisor in self.supervisors.values():
-            supervisor.stage.now = time.monotonic()
-            for node_id in supervisor.stage.members if isinstance(entry, AccessEntry) else ():
+            self._clock.now = time.monotonic()
+            for node_id in supervisor.members if isinstance(entry, AccessEntry) else ():
                 self._send(node_id, self._endpoint.access.access_list)
             supervisor.handle_entry(entry, records)
         self._pool_changes.notify()
@@ -190,7 +189,7 @@ class SupervisorService:
         node = self._state.nodes.get(peer.node_id)
         if node and node.public_key == peer.public_key and self.supervisors:
             supervisor = self.supervisors.get(node.stage_index) or next(iter(self.supervisors.values()))
-            supervisor.stage.offenses.penalize_node(node.node_id, reason[:200])
+            supervisor.offenses.penalize_node(node.node_id, reason[:200])
 
     def _refresh_supervisors(self) -> None:
         stage_indices = [
@@ -204,14 +203,15 @@ class SupervisorService:
         self._pool_changes.notify()
 
     def _create_supervisor(self, stage_index: int) -> Supervisor:
-        stage = StageContext(
+        self._clock.now = time.monotonic()
+        stage = StageEnvironment(
             state=self._state,
-            layout=create_layout(self._state.config, stage_index),
+            stage_index=stage_index,
             secret=self._secret,
             random=random.Random(self._secret.derive("supervisor", random.SystemRandom().randbytes(16))),
             send=self._send,
             emit=functools.partial(self._events.emit, stage_index=stage_index),
-            now=time.monotonic(),
+            clock=self._clock,
         )
         return Supervisor(stage, self._statuses, self._publish_status, self._cutoff_time)
 
@@ -230,7 +230,7 @@ class SupervisorService:
         elif self._leader_service and isinstance(message, RecordAudits):
             self._leader_service.handle_audits(self._node_id, message)
         elif isinstance(message, ReceiptsConsumed) and message.stage_index in self.supervisors:
-            self._get_supervisor(message.stage_index).audits.handle(node_id, message)
+            self.supervisors[message.stage_index].audits.handle(node_id, message)
         elif isinstance(message, StageStatus):
             self._store_status(node_id, message)
         if isinstance(message, StagePrepared) and message.record:
@@ -261,7 +261,7 @@ class SupervisorService:
     def _get_supervisor(self, stage_index: int) -> Supervisor:
         if (supervisor := self.supervisors.get(stage_index)) is None:
             raise UnavailableError(f"this coordinator does not supervise stage {stage_index}")
-        supervisor.stage.now = time.monotonic()
+        self._clock.now = time.monotonic()
         return supervisor
 
     def _get_node(self, connection: Connection) -> entries.NodeRecord:
@@ -310,8 +310,7 @@ class SupervisorService:
             if supervisor.roster.register_subject(contact, host_id, message.incarnation):
                 raise UnavailableError(f"{exclusion}; keep it running until it has answered its open audits")
             return messages.RegisterReply(rejection=exclusion)
-        view = supervisor.roster.register(contact, host_id, message.incarnation, message.last_update)
-        supervisor.stage.members[node.node_id].release = message.release
+        view = supervisor.roster.register(contact, host_id, message.incarnation, message.last_update, message.release)
         grant_key, coordinators = self._secret.grant_signer.public_key, self._description.coordinators
         config, access_list = state.config, self._endpoint.access.access_list
         return messages.RegisterReply(
@@ -393,7 +392,7 @@ class SupervisorService:
 
     async def _handle_lease_request(self, connection: Connection, message: messages.RequestLeases) -> messages.Leases:
         node_id = connection.peer.node_id
-        if node_id not in self._get_supervisor(0).stage.members:
+        if node_id not in self._get_supervisor(0).members:
             raise UnavailableError(f"node {node_id} is not a member of stage 0")
         # Only a save renews the quotas, and a step without work is not saved.
         if is_step_empty(self._state, self._statuses) and time.monotonic() > self._quota_time:

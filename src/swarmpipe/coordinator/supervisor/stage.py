@@ -4,7 +4,9 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member, Sessions
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.admission import AdmissionControl
 from swarmpipe.coordinator.supervisor.flow_control import FlowController
 from swarmpipe.coordinator.supervisor.grants import GrantTable
@@ -21,7 +23,6 @@ from swarmpipe.coordinator.supervisor.stage_status import (
     record_saved_hops,
 )
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
-from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
@@ -48,25 +49,29 @@ MEMBER_MESSAGE_TYPES = (
 class Supervisor:
     """statuses holds the latest StageStatus of every stage, which publish_status sends to all coordinators."""
 
-    audits_class = AuditScheduler
-
     def __init__(
         self,
-        stage: StageContext,
+        stage: StageEnvironment,
         statuses: Mapping[int, StageStatus],
         publish_status: Callable[[StageStatus], None],
         cutoff_time: float = 0.0,
     ) -> None:
-        self.stage, stage.statuses = stage, statuses
-        self.audits = self.audits_class(stage)
-        self.claims = GrantTable(stage, statuses)
-        self.admission = AdmissionControl(stage, self.claims, self.audits)
-        self.flow = FlowController(stage)
-        self.saver = StageSaver(stage, self.admission, self.audits, cutoff_time)
-        self._wiring = StageWiring(stage)
-        self.roster = Roster(stage, self.audits, self._wiring, self.saver)
-        self._recorder = OutcomeRecorder(stage, self.audits, self.saver.abandoned.count_unsaved_hops)
-        self._survey = LinkSurvey(stage, statuses)
+        members: dict[int, Member] = {}  # Only the roster changes these two tables.
+        detached_subjects: dict[int, Member] = {}
+        self.stage, self._statuses = stage, statuses
+        self.members: Mapping[int, Member] = members
+        self.offenses = offenses = OffenseTracker(stage.state, stage.emit, stage.stage_index)
+        self.audits = AuditScheduler(stage, Sessions(members, detached_subjects), offenses, statuses)
+        self.claims = GrantTable(stage, members, offenses, statuses)
+        self.admission = AdmissionControl(stage, members, self.claims, self.audits)
+        self.flow = FlowController(stage, members)
+        self.saver = StageSaver(stage, members, offenses, statuses, self.admission, self.audits, cutoff_time)
+        self._wiring = StageWiring(stage, members, offenses, statuses)
+        self.roster = Roster(
+            stage, members, detached_subjects, offenses, statuses, self.audits, self._wiring, self.saver
+        )
+        self._recorder = OutcomeRecorder(stage, members, self.audits, self.saver.abandoned.count_unsaved_hops)
+        self._survey = LinkSurvey(stage, members, statuses)
         self._training_loss = TrainingLoss()
         self._publish_status = publish_status
         self._status_time = self._liveness_time = self._audit_time = 0.0
@@ -80,7 +85,7 @@ class Supervisor:
 
     def handle(self, node_id: int, message: Any) -> messages.ClaimReply | None:
         """Handle one of MEMBER_MESSAGE_TYPES."""
-        if (member := self.stage.members.get(node_id)) is None:
+        if (member := self.members.get(node_id)) is None:
             raise UnavailableError(f"node {node_id} has no session with this supervisor")
         if isinstance(message, messages.Claim):
             return self.claims.handle_claim(node_id, message)
@@ -91,8 +96,7 @@ class Supervisor:
         elif isinstance(message, messages.SubmitUpdate):
             self.admission.handle_submission(member, message)
         elif isinstance(message, messages.StatesHeld):
-            member.state_roots = set(message.roots)
-            member.state_sizes = dict(zip(message.roots, message.sizes, strict=False))
+            member.set_states(message.roots, message.sizes)
         elif isinstance(message, messages.PeersReached):
             self._survey.handle_report(member, message)
         elif isinstance(message, messages.Leave):
@@ -106,18 +110,13 @@ class Supervisor:
         stage, state = self.stage, self.stage.state
         if isinstance(entry, entries.StepSaved):
             record = records[stage.stage_index]
-            if state.settings_step == entry.step:
-                stage.layout = create_layout(state.config, stage.stage_index)
-            for work in record.work + record.abandoned_work:
-                if member := stage.members.get(work.node_id):
-                    is_resolved = state.ledger.get_balance(work.node_id).is_resolved
-                    member.submitted = {s: update for s, update in member.submitted.items() if not is_resolved(s)}
+            self.admission.handle_step_saved(record)
             self.audits.on_step_saved(record)
             self.saver.handle_step_saved(entry, records)
-            record_saved_hops(stage.members, record)
-            self._wiring.handle_step_saved(stage.statuses.get(stage.stage_index + 1))
+            record_saved_hops(self.members, record)
+            self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
             self.claims.handle_step_saved()
-            stage.offenses.handle_step_saved()
+            self.offenses.handle_step_saved()
             if entry.step in state.rollbacks:
                 self._training_loss.clear()
         self.roster.is_changed |= isinstance(entry, entries.NodesDraining)
@@ -132,16 +131,16 @@ class Supervisor:
             self.audits.on_outcomes_recorded(entry.audits)
         is_stop_changed, self._stop_reason = state.stop_reason != self._stop_reason, state.stop_reason
         if is_stop_changed or isinstance(entry, entries.StepSaved | entries.NodesFlagged | entries.FlagOverturned):
-            self.roster.send_views(stage.members)
+            self.roster.send_views(self.members)
 
     def tick(self) -> None:
         stage = self.stage
         if stage.now >= self._audit_time:  # it reads every open task
-            self._audit_time = stage.now + AUDIT_INTERVAL_PER_MEMBER_S * len(stage.members)
+            self._audit_time = stage.now + AUDIT_INTERVAL_PER_MEMBER_S * len(self.members)
             self.audits.tick()
         self.roster.is_changed |= self.saver.is_status_outdated()
         if stage.now < self._settle_time:
-            if sum(map(stage.is_synced, stage.members.values())) < self._expected_count:
+            if sum(member.is_synced(stage.state) for member in self.members.values()) < self._expected_count:
                 return
             self._settle_time = stage.now
         if stage.now >= self._liveness_time + MIN_STATUS_INTERVAL_S:
@@ -149,7 +148,7 @@ class Supervisor:
             self.roster.check_liveness()
             self.roster.is_changed |= self._survey.advance_survey(self.saver.partitions.needs_survey)
         # In a large stage the roster always changes, and every coordinator must decode each status.
-        interval_s = max(MIN_STATUS_INTERVAL_S, STATUS_INTERVAL_PER_MEMBER_S * len(stage.members))
+        interval_s = max(MIN_STATUS_INTERVAL_S, STATUS_INTERVAL_PER_MEMBER_S * len(self.members))
         is_changed = self.roster.is_changed or self.saver.is_changed
         interval_s = interval_s if is_changed else max(STATUS_INTERVAL_S, 2 * interval_s)
         if stage.now >= self._status_time + interval_s:
@@ -159,8 +158,8 @@ class Supervisor:
             status = self._create_status()
             self._publish_status(status)
             if stage.layout.is_first:
-                self.flow.update_window({**stage.statuses, 0: status})
-        self._wiring.refresh(stage.statuses.get(stage.stage_index + 1), self.audits.excluded_ids)
+                self.flow.update_window({**self._statuses, 0: status})
+        self._wiring.refresh(self._statuses.get(stage.stage_index + 1), self.audits.excluded_ids)
         self._recorder.tick()
         self.saver.tick()
 
@@ -176,10 +175,12 @@ class Supervisor:
                 self.audits.on_loss(claim.ticket, claim.path, loss, self.claims.get_probe_index(claim.ticket))
 
     def _create_status(self) -> StageStatus:
-        members = self.stage.members.values()
-        synced = filter(self.stage.is_synced, members)
-        self.stage.typical_service_s = get_reported_median([member.service_s for member in synced])
-        replicas = describe_replicas(self.stage, members, self.roster.get_condition)
+        members = self.members.values()
+        service_s = get_reported_median([member.service_s for member in members if member.is_synced(self.stage.state)])
+        self.audits.peers.set_typical_service_s(service_s)
+        replicas = describe_replicas(
+            members, self.offenses, service_s, self._wiring.sending_weights, self.roster.get_condition
+        )
         status = StageStatus(
             self.stage.stage_index,
             replicas,
@@ -187,12 +188,12 @@ class Supervisor:
             get_median_return_s(members),
             self._training_loss.compute_median(self.stage.state.step, len(members)),
             traffic=describe_traffic([member for member in members if self.roster.is_working(member)]),
-            hop_failures=self._wiring.list_failures(),
+            hop_failures=[*self.claims.lost_claims, *self._wiring.list_failures()],
             groups=self._survey.groups,
             is_settled=self._recorder.is_settled(),
             entry_count=self.stage.state.entry_count,
         )
-        status, previous = self.saver.complete_status(status), self.stage.statuses.get(self.stage.stage_index)
+        status, previous = self.saver.complete_status(status), self._statuses.get(self.stage.stage_index)
         if status.pause_reason and (previous is None or previous.pause_reason != status.pause_reason):
             self.stage.emit("paused", reason=status.pause_reason)
         return status

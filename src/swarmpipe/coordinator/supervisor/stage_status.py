@@ -5,7 +5,8 @@ import statistics
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.supervisor.stage_wiring import MAX_BARRED_SHARE
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import ReplicaStatus, StageTraffic
@@ -56,9 +57,12 @@ def record_saved_hops(members: Mapping[int, Member], record: StageRecord) -> Non
 
 
 def describe_replicas(
-    stage: StageContext, members: Collection[Member], get_condition: Callable[[Member], str]
+    members: Collection[Member],
+    offenses: OffenseTracker,
+    typical_service_s: float,
+    sending_weights: Mapping[int, float],
+    get_condition: Callable[[Member], str],
 ) -> list[ReplicaStatus]:
-    typical_service_s = stage.typical_service_s
     typical_hop_count = _get_median(member.saved_hops.value for member in members) or 1.0
     latest_hop_count = max(typical_hop_count, _get_median(member.latest_hop_count for member in members))
 
@@ -76,7 +80,7 @@ def describe_replicas(
 
     # Placement and flow control must not count on the replicas that a penalty has unwired.
     working_ids = [member.node_id for member in members if get_condition(member) == "working"]
-    barred_ids = stage.offenses.list_barred_ids(working_ids, "wire")
+    barred_ids = offenses.list_barred_ids(working_ids, "wire")
     idle_ids = barred_ids if len(barred_ids) <= MAX_BARRED_SHARE * len(working_ids) else set()
     return [
         ReplicaStatus(
@@ -86,12 +90,12 @@ def describe_replicas(
             estimate_capacity(member),
             "idle" if member.node_id in idle_ids else get_condition(member),
             member.holder_account,
-            stage.offenses.is_allowed(member.node_id, "hold") and not (member.is_isolated or member.is_audit_only),
+            offenses.is_allowed(member.node_id, "hold") and not (member.is_isolated or member.is_audit_only),
             member.is_confirmed,
             member.is_drained,
             member.is_paused,
             release=member.release,
-            sending_weight=stage.offenses.sending_weights.get(member.node_id, 1.0),
+            sending_weight=sending_weights.get(member.node_id, 1.0),
         )
         for member in members
     ]

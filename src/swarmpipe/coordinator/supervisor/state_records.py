@@ -1,10 +1,10 @@
 """What the log records of each tile's optimizer state after a round."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.supervisor.aggregators import TileAssignment, index_state_holders
 from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog.entries import TileRecord
@@ -13,14 +13,14 @@ Statements = Mapping[int, AggregateStatement]  # by tile index; a tile without o
 
 
 def create_tile_records(
-    stage: StageContext,
+    members: Iterable[Member],
     previous: Sequence[TileRecord],
     assignments: Sequence[TileAssignment],
     statements: Statements,
     auditor_ids: Mapping[int, int],
 ) -> list[TileRecord]:
     """auditor_ids has, by tile index, the replica that passed the tile."""
-    holders = index_state_holders(stage.members.values())
+    holders = index_state_holders(members)
     return [
         _create_tile_record(
             record, assignments[index], statements[index].state_root, auditor_ids.get(index, 0), holders

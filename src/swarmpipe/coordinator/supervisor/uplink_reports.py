@@ -4,7 +4,8 @@ import math
 from collections.abc import Collection
 
 from swarmpipe.config.uplinks import Uplink, get_full_rate, get_pace, list_load_shares, list_size_ratios
-from swarmpipe.coordinator.stage_context import Member, StageContext
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
 from swarmpipe.optimization.contribution_format import get_contribution_size, get_mean_bit_ratio
 
@@ -12,7 +13,7 @@ from swarmpipe.optimization.contribution_format import get_contribution_size, ge
 class StageUplinks:
     """A member without a report has the median rate. While most have none, every rate is infinite."""
 
-    def __init__(self, stage: StageContext, members: Collection[Member]) -> None:
+    def __init__(self, stage: StageEnvironment, members: Collection[Member]) -> None:
         self.median_rate = get_reported_median([member.pipeline.upload_rate for member in members]) or math.inf
         self._members = members
         interval_s = stage.config.optimizer.step_interval_s

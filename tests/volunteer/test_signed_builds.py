@@ -11,6 +11,7 @@ from swarmpipe.operations.releases import signing
 from swarmpipe.operations.releases.publishing import check_succession, read_release
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.volunteer.builds import MAX_DAILY_DOWNLOAD_COUNT, Build, BuildDirectory
+from swarmpipe.volunteer.launcher import CHECK_INTERVAL_S, Launcher
 from tests.cli.commands import get_error, run_command
 from tests.volunteer.releases import ReleaseServer, write_build
 
@@ -157,3 +158,17 @@ def test_bad_input_of_signing_is_named(server, tmp_path):
     assert "has no 1.root.json" in get_error(*command, tmp_path / "dist")
     shutil.copy(server.root_path, server.key / signing.KEY_FILE_NAME)
     assert "not an unencrypted private key" in get_error(*command, server.key)
+
+
+def test_check_that_ends_after_a_fallback_keeps_the_notice_of_the_failure(server):
+    server.publish_release("100.0")
+    builds = BuildDirectory(directory := server.directory / "worker", server.root_path)
+    launcher, fallback = Launcher(directory, builds, b""), builds.get_current()
+    launcher._files.create_directory()
+    launcher._build, launcher._fallback = builds.get_build("100.0"), fallback
+    launcher._poll_check(CHECK_INTERVAL_S)
+    launcher._check.result()
+    launcher._return_to_fallback(fallback, 137)
+    launcher._poll_check(CHECK_INTERVAL_S)
+    assert launcher._check is launcher._staged is None
+    assert "100.0 exited with status 137" in launcher._files.update_notice.read_text()

@@ -176,12 +176,13 @@ class Launcher:
         )
         if self._check is None and is_due:
             self._check, self._check_time = Future(), time.monotonic()
+            confirmed = self._fallback or self._build  # so that the result also holds after a fallback
             # A daemon thread, because a download must not delay the exit.
-            threading.Thread(target=self._run_check, args=(self._check, self._build), daemon=True).start()
+            threading.Thread(target=self._run_check, args=(self._check, confirmed), daemon=True).start()
 
-    def _run_check(self, check: Future[ReleaseTerms | None], running: Build) -> None:
+    def _run_check(self, check: Future[ReleaseTerms | None], confirmed: Build) -> None:
         try:
-            check.set_result(self._builds.stage_release(running))
+            check.set_result(self._builds.stage_release(confirmed))
         except Exception as error:  # No reply of a server may end the launcher, and with it the worker.
             check.set_exception(error if isinstance(error, UserError) else UserError(f"the check failed: {error!r}"))
 

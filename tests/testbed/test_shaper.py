@@ -1,12 +1,13 @@
 """Load can only lengthen a transfer, so these tests assert lower bounds. benchmarks/shaper_accuracy.py has both."""
 
 import asyncio
+import socket
 import time
 
 import pytest
 
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
+from swarmpipe.testbed.shaper import LinkSettings, ShapedLink, ShapedStream
 from tests.transport.network import Echo, Network, Note, wait_until
 
 
@@ -105,3 +106,19 @@ def test_partition_blocks_dials_and_hides_a_close(network):
         await wait_until(lambda: connection.is_closed)
 
     network.run(run_case)
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+def test_bytes_that_are_due_while_the_event_loop_closes_are_dropped():
+    async def open_stream(connection):
+        transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, sock=connection)
+        return ShapedStream(ShapedLink(LinkSettings("worker", None, None, 0, False)), transport, None)
+
+    loop, (connection, peer) = pytest.importorskip("uvloop").new_event_loop(), socket.socketpair()
+    with connection, peer:
+        stream = loop.run_until_complete(open_stream(connection))
+        stream.start(b"")
+        loop.close()
+        stream.write(b"delayed", 0.0)
+        connection.close()
+        assert peer.recv(16) == b""

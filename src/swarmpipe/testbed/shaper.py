@@ -111,6 +111,8 @@ class _DelayLine:
     def release_items(self) -> None:
         self.timer = None
         stream, items = self.stream, self.items
+        if stream.loop.is_closed():  # uvloop's transports do not report is_closing() then
+            return
         now = time.monotonic()
         if items and items[0][0] <= now + TIMER_RESOLUTION_S / 2:
             if stream.is_blocked(self.is_outbound):

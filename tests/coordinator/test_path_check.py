@@ -3,8 +3,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.coordinator.supervisor.path_check import DEFERRAL_STEPS, PathCheck, SignedPath
-from swarmpipe.coordinator.supervisor.recent_senders import RecentSenders
+from swarmpipe.coordinator.supervisor.path_check import DEFERRAL_STEPS, PathCheck, RecentSenders, SignedPath
 from swarmpipe.coordinator.supervisor.stage_status import REPORT_LIFETIME_STEPS, TrainingLoss
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.hop_rules import sign_path_link

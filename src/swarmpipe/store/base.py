@@ -1,8 +1,14 @@
-"""The interface of the store."""
+"""The interface of the store, the keys of its objects, and the stored form that a directory and a bucket share."""
 
+import re
 from typing import Protocol
 
+from blake3 import blake3
+
+from swarmpipe.protocol.blobs import DIGEST_SIZE
+
 MAX_OBJECT_BYTES = 8 << 20  # One object fits in one request. Larger data is stored in parts.
+_KEY_PATTERN = re.compile(r"\w[\w.-]{0,199}(/\w[\w.-]{0,199}){0,7}", re.ASCII)
 
 
 class Store(Protocol):
@@ -27,3 +33,23 @@ class Store(Protocol):
         """Remove the object, if it exists. Only a logged decision may cause this."""
 
     async def close(self) -> None: ...
+
+
+def is_valid_key(key: str) -> bool:
+    return _KEY_PATTERN.fullmatch(key) is not None
+
+
+def check_key(key: str) -> None:
+    if not is_valid_key(key):
+        raise ValueError(f"{key=} does not match {_KEY_PATTERN.pattern}")
+
+
+def compute_checksum(key: str, data: bytes | memoryview) -> bytes:
+    """Return the trailer that follows data. It covers key, so an object under another key counts as damaged."""
+    return blake3(f"{key}\0".encode()).update(data).digest()
+
+
+def extract_data(key: str, stored: bytes) -> bytes | None:
+    """Return stored without its trailer, or None if it is damaged."""
+    data = stored[:-DIGEST_SIZE]
+    return data if stored[-DIGEST_SIZE:] == compute_checksum(key, data) else None

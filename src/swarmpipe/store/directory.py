@@ -11,8 +11,8 @@ from pathlib import Path
 from swarmpipe.protocol.blobs import DIGEST_SIZE
 from swarmpipe.storage.database import Database, Schema
 from swarmpipe.storage.files import create_directory, delete_file, sync_directory, write_durably
+from swarmpipe.store.base import compute_checksum, extract_data, is_valid_key
 from swarmpipe.store.messages import PAGE_KEY_COUNT, Cursor, ObjectCopy, is_present
-from swarmpipe.store.objects import compute_checksum, extract_data, is_valid_key
 
 STORE_DIRECTORY_NAME = "store"
 OBJECTS_DIRECTORY_NAME = "objects"

@@ -9,7 +9,7 @@ import msgspec
 
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
-from swarmpipe.store.base import Store
+from swarmpipe.store.base import Store, is_valid_key
 from swarmpipe.store.members import select_priority
 from swarmpipe.store.messages import (
     MAX_TRANSFER_COUNT,
@@ -20,7 +20,6 @@ from swarmpipe.store.messages import (
     PutObject,
     compute_timeout_s,
 )
-from swarmpipe.store.objects import is_valid_key
 from swarmpipe.store.releases import RELEASES_PREFIX
 from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.hedging import call_first_available

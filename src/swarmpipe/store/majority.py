@@ -6,9 +6,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.store.base import check_key
 from swarmpipe.store.members import Member
 from swarmpipe.store.messages import PAGE_KEY_COUNT, GetVersions, ListObjects, ReadObject, WriteObject, is_present
-from swarmpipe.store.objects import check_key
 
 T = TypeVar("T")
 

@@ -7,6 +7,7 @@ from typing import Protocol, TypeVar
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.store.base import is_valid_key
 from swarmpipe.store.directory import ObjectDirectory
 from swarmpipe.store.messages import (
     SMALL_OBJECT_BYTES,
@@ -17,7 +18,6 @@ from swarmpipe.store.messages import (
     WriteObject,
     compute_timeout_s,
 )
-from swarmpipe.store.objects import is_valid_key
 from swarmpipe.transport.endpoint import Endpoint, Priority
 
 T = TypeVar("T")

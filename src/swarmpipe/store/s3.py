@@ -7,7 +7,7 @@ from collections.abc import Iterator, Mapping
 
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.s3_client import CREDENTIAL_VARIABLES, create_s3_client, describe_s3_error
-from swarmpipe.store.objects import check_key, compute_checksum, extract_data, is_valid_key
+from swarmpipe.store.base import check_key, compute_checksum, extract_data, is_valid_key
 
 _URL_PATTERN = re.compile(r"s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/(.*?))?/?")
 

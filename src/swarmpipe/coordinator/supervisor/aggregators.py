@@ -15,8 +15,7 @@ from swarmpipe.config.uplinks import MIN_AGGREGATOR_RATIO
 from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.stage_environment import StageEnvironment
-from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
-from swarmpipe.coordinator.supervisor.uplink_reports import StageUplinks
+from swarmpipe.coordinator.supervisor.stage_status import StageUplinks, get_reported_median
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.protocol.round_schedule import MAX_AGGREGATOR_COUNT

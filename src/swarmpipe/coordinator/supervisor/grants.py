@@ -8,8 +8,7 @@ import msgspec
 from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.sessions import Member, SubmittedUpdate
 from swarmpipe.coordinator.stage_environment import StageEnvironment
-from swarmpipe.coordinator.supervisor.path_check import PathCheck, SignedPath
-from swarmpipe.coordinator.supervisor.recent_senders import RecentSenders
+from swarmpipe.coordinator.supervisor.path_check import PathCheck, RecentSenders, SignedPath
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply

@@ -13,8 +13,7 @@ from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.sessions import Member, SubmittedUpdate
 from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
-from swarmpipe.coordinator.supervisor.stage_status import get_reported_median
-from swarmpipe.coordinator.supervisor.uplink_reports import StageUplinks
+from swarmpipe.coordinator.supervisor.stage_status import StageUplinks, get_reported_median
 from swarmpipe.model.layout import get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.proof_format import prefers_sketches

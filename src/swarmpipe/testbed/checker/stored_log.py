@@ -9,8 +9,8 @@ from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import StepSaved
 from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
 from swarmpipe.storage.archive import Archive
+from swarmpipe.store.base import extract_data
 from swarmpipe.store.directory import OBJECTS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
-from swarmpipe.store.objects import extract_data
 from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.layout import get_node_directory
 

@@ -15,9 +15,9 @@ from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.replica import advance_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import create_entry_key, get_record_key
+from swarmpipe.store.base import extract_data
 from swarmpipe.store.blobs import get_part_key
 from swarmpipe.store.directory import OBJECTS_DIRECTORY_NAME, STORE_DIRECTORY_NAME
-from swarmpipe.store.objects import extract_data
 from swarmpipe.testbed.node.injection import UNSYNCED_MODE_BIT
 from swarmpipe.testbed.simulation.world import World
 

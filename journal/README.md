@@ -80,6 +80,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 
 ## Coordination and faults
 
+- [timeouts](timeouts.md): the shared durations, and the local ones that remain
 - [supervisor-hosts](supervisor-hosts.md): stage supervisors outside the coordinators, and what grew faster than a stage
 - [supervisor-cost](supervisor-cost.md): tags beside the signatures of a path, the draw of a peer, and memory over 1,900 steps
 - [lab-cost](lab-cost.md): one entry for all stages' checks, records ahead of their commit, and what every process spends on a step

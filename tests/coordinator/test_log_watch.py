@@ -1,9 +1,10 @@
 """What a process gives up while it cannot follow the log."""
 
-from swarmpipe.coordinator.log_watch import ANNOUNCE_INTERVAL_S, QUORUM_TIMEOUT_S, LogWatch, count_silent_polls
+from swarmpipe.coordinator.log_watch import ANNOUNCE_INTERVAL_S, LogWatch, count_silent_polls
+from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S
 from tests.coordinator.test_lifecycle import create_state
 
-TIMEOUT_POLL_COUNT = round(QUORUM_TIMEOUT_S / ANNOUNCE_INTERVAL_S) + 1
+TIMEOUT_POLL_COUNT = round(LAB_TIMEOUT_S / ANNOUNCE_INTERVAL_S) + 1
 
 
 def test_process_without_a_sign_of_a_quorum_ends_its_sessions_when_it_falls_silent():

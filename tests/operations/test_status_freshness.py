@@ -67,7 +67,7 @@ def test_text_says_whenever_it_may_be_out_of_date(tmp_path, observed):
 @pytest.mark.parametrize(("behavior", "has_alert"), [("slow", False), ("silent", True), ("restarting", True)])
 def test_only_a_failing_etcd_member_raises_an_alert(monkeypatch, behavior, has_alert):
     monkeypatch.setattr(status_service, "POLL_INTERVAL_S", 0.01)
-    monkeypatch.setattr(status_service, "ETCD_TIMEOUT_S", 0.03 if behavior == "silent" else 600.0)
+    monkeypatch.setattr(status_service, "LAB_TIMEOUT_S", 0.03 if behavior == "silent" else 600.0)
     request_counter = Mock()
 
     async def handle_request(request):

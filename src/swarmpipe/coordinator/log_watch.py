@@ -1,11 +1,10 @@
 """Whether a process follows the log closely enough to keep its stages, and its workers' sessions."""
 
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S, SILENCE_FRACTION
 
 ANNOUNCE_INTERVAL_S = 0.4
-QUORUM_TIMEOUT_S = 6.0  # longer than an election in etcd
 MIN_SILENCE_S = 2.5  # after which the log's heartbeats drop a coordinator
-SILENCE_FRACTION = 0.625  # of heartbeat_timeout_s, like a worker's wait for its supervisor
 
 
 def count_silent_polls(state: RunState) -> int:
@@ -26,12 +25,12 @@ class LogWatch:
 
     @property
     def is_current(self) -> bool:
-        return self._lag_s < QUORUM_TIMEOUT_S
+        return self._lag_s < LAB_TIMEOUT_S
 
     @property
     def may_serve(self) -> bool:
-        max_lag_s = QUORUM_TIMEOUT_S + ANNOUNCE_INTERVAL_S * count_silent_polls(self._state)
-        return self._idle_s < QUORUM_TIMEOUT_S and self._lag_s < max_lag_s
+        max_lag_s = LAB_TIMEOUT_S + ANNOUNCE_INTERVAL_S * count_silent_polls(self._state)
+        return self._idle_s < LAB_TIMEOUT_S and self._lag_s < max_lag_s
 
     def record_poll(self, read_time: float, entry_count: int) -> None:
         """read_time is of the latest read that reached the log's end. entry_count is of the entries known to exist."""

@@ -24,7 +24,6 @@ from swarmpipe.coordinator.leader.service import LeaderService
 from swarmpipe.coordinator.log_watch import (
     ANNOUNCE_INTERVAL_S,
     MIN_SILENCE_S,
-    QUORUM_TIMEOUT_S,
     LogWatch,
     count_silent_polls,
 )
@@ -47,6 +46,7 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import TaskSet
+from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_log import EtcdLog, EtcdTls
 from swarmpipe.storage.files import lock_directory
@@ -321,7 +321,7 @@ class Coordinator:
                 await self.log.catch_up()
                 self.log_read_time, self.log_error = time.monotonic(), ""
             except UnavailableError as error:
-                if time.monotonic() - self.log_read_time > QUORUM_TIMEOUT_S:
+                if time.monotonic() - self.log_read_time > LAB_TIMEOUT_S:
                     self._set_log_error(str(error))
             supervisors.set_serving(not self.log_error)
             await asyncio.sleep(ANNOUNCE_INTERVAL_S)
@@ -333,7 +333,7 @@ class Coordinator:
             watch.record_poll(self.log_read_time, self.replica.entry_count)
             is_alone = len(self.lab.description.coordinators) == 1
             if not (watch.may_serve or is_alone):
-                self._set_log_error(self.log_error or f"no read reached the log's end in {QUORUM_TIMEOUT_S:g} s")
+                self._set_log_error(self.log_error or f"no read reached the log's end in {LAB_TIMEOUT_S:g} s")
                 supervisors.set_serving(False)
             if not self.log_error and (watch.is_current or is_alone):
                 presence = supervisors.announce_presence(self.links)

@@ -18,6 +18,7 @@ from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
 from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S
 from swarmpipe.storage.log import CompactedError, OrderedLog
 from swarmpipe.store.base import Store
 from swarmpipe.store.gateway import LAB_ROLES
@@ -26,7 +27,6 @@ from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 RETAINED_ENTRY_COUNT = 1000
 WRITER_WAIT_S = 0.2  # for the writer's word that an entry is stored. SeaweedFS delays two puts of one key by 1 s.
 STORE_PROBE_INTERVAL_S = 2.0
-STORE_PROBE_TIMEOUT_S = 6.0
 _OLD_STORE_HINT = "start the lab on its current disks or bucket, or use `swarmpipe admin restore --outdated`"
 
 
@@ -78,11 +78,11 @@ class ReplicatedLog:
         """Notice an outage or a fence even while nothing is appended."""
         while True:
             try:
-                async with asyncio.timeout(STORE_PROBE_TIMEOUT_S):
+                async with asyncio.timeout(LAB_TIMEOUT_S):
                     await stored_log.check_generation(self._store, self._description.generation)
                 self.store_error = ""
             except TimeoutError:
-                self.store_error = f"the store has not answered for {STORE_PROBE_TIMEOUT_S:g} s"
+                self.store_error = f"the store has not answered for {LAB_TIMEOUT_S:g} s"
             except UnavailableError as error:
                 self.store_error, self._is_fenced = str(error), isinstance(error, stored_log.FencedError)
             if self._is_fenced:

@@ -7,7 +7,7 @@ import time
 from collections.abc import Sequence
 
 from swarmpipe.coordinator.leader.link_table import LinkTable
-from swarmpipe.coordinator.log_watch import ANNOUNCE_INTERVAL_S, QUORUM_TIMEOUT_S, LogWatch, count_silent_polls
+from swarmpipe.coordinator.log_watch import ANNOUNCE_INTERVAL_S, LogWatch, count_silent_polls
 from swarmpipe.coordinator.process import MAX_CONNECTIONS, YOUNG_COLLECTION_THRESHOLD, CoordinatorSettings
 from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
@@ -20,6 +20,7 @@ from swarmpipe.runlog.messages import AnnouncePresence
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
+from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import lock_directory
 from swarmpipe.store.gateway import GatewayStore
@@ -37,7 +38,7 @@ class SupervisorHost:
         self._link = link
         self._changes = Notifier()
         self._follower = LogFollower(
-            self.lab.description.coordinators, self._changes, ANNOUNCE_INTERVAL_S, QUORUM_TIMEOUT_S
+            self.lab.description.coordinators, self._changes, ANNOUNCE_INTERVAL_S, LAB_TIMEOUT_S
         )
 
     @property

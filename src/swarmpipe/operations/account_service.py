@@ -9,7 +9,6 @@ import msgspec
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.operations.payouts import get_payee, read_rows
 from swarmpipe.operations.volunteer_messages import AccountAction, AccountSummary, MachineRow, ManageAccount
-from swarmpipe.operations.volunteer_service import FORWARDING_TIMEOUT_S
 from swarmpipe.protocol.account_names import (
     MAX_ACCOUNT_LENGTH,
     canonicalize_account_name,
@@ -24,6 +23,7 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import complete_despite_cancellation
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.transport.endpoint import Connection
 
 MAX_LISTED_MACHINE_COUNT = 200
@@ -51,7 +51,7 @@ class AccountService:
                 contacts, index = coordinator.lab.description.coordinators, state.leader_index
                 if connection.peer.role == "anonymous" and index != coordinator.index and index in range(len(contacts)):
                     leader = contacts[index]
-                    return await coordinator.endpoint.call(leader, request, AccountSummary, FORWARDING_TIMEOUT_S)
+                    return await coordinator.endpoint.call(leader, request, AccountSummary, REQUEST_TIMEOUT_S)
                 if not coordinator.is_leader:
                     raise UnavailableError(f"coordinator {coordinator.index} is not the leader")
                 self._name_counts[canonicalize_account_name(account)] += bool(action.public_name)

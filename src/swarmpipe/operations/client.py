@@ -20,6 +20,7 @@ from swarmpipe.runlog.pages import fetch_page
 from swarmpipe.runlog.replica import LogReplica, repair_archive
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.storage.archive import Archive, DamagedArchiveError
 from swarmpipe.store.gateway import GatewayStore
 from swarmpipe.transport.endpoint import Endpoint
@@ -28,7 +29,6 @@ from swarmpipe.transport.hedging import call_first_available
 T = TypeVar("T")
 
 LOG_CACHE_FILE_NAME = "log-cache.sqlite"
-QUERY_TIMEOUT_S = 5.0
 COMMIT_TIMEOUT_S = 60.0
 START_TIMEOUT_S = 20.0
 START_POLL_INTERVAL_S = 0.5
@@ -63,7 +63,7 @@ class AdminClient(CoordinatorClient):
     async def query(self, message: msgspec.Struct, reply_type: type[T]) -> T:
         """Return the first coordinator's answer to a read-only request."""
         return await call_first_available(
-            self.contacts, lambda contact: self.endpoint.call(contact, message, reply_type, QUERY_TIMEOUT_S)
+            self.contacts, lambda contact: self.endpoint.call(contact, message, reply_type, REQUEST_TIMEOUT_S)
         )
 
     async def wait_for_start(self) -> None:

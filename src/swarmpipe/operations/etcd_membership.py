@@ -6,11 +6,11 @@ from collections.abc import Sequence
 from swarmpipe.operations.etcd_files import get_client_url, get_peer_url
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.storage.etcd_client import EtcdClient, EtcdTls
 
 # Long enough that the client's hedged copies, which a membership change must not get, are rare.
 MEMBERSHIP_TIMEOUT_S = 20.0
-PROBE_TIMEOUT_S = 5.0
 
 
 async def list_other_members(coordinators: Sequence[Contact], index: int, tls: EtcdTls) -> list[int]:
@@ -58,7 +58,7 @@ async def _probe_member(coordinator: Contact, tls: EtcdTls) -> bool:
     """Return whether the member answers, with or without a quorum."""
     client = EtcdClient([get_client_url(coordinator)], tls, needs_leader=False)
     try:
-        await client.call("maintenance/status", {}, PROBE_TIMEOUT_S)
+        await client.call("maintenance/status", {}, REQUEST_TIMEOUT_S)
     except UnavailableError:
         return False
     finally:

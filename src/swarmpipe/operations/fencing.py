@@ -8,11 +8,11 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.lab_directories import LabDirectory, format_address
 from swarmpipe.runlog.stored_log import write_marker
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.store.base import Store
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority, call_anonymously
 from swarmpipe.transport.certificates import compute_fingerprint, read_rank
 
-PROBE_TIMEOUT_S = 3.0
 SUCCESSOR_POLL_INTERVAL_S = 10.0
 
 
@@ -23,7 +23,7 @@ async def probe_authorities(contacts: Sequence[Contact], authority_pem: bytes) -
     async def probe_coordinator(contact: Contact) -> None:
         with contextlib.suppress(UnavailableError):
             route = contact.host, contact.port, fingerprint
-            _, pem = await call_anonymously(*route, GetAuthority(), AuthorityCertificate, PROBE_TIMEOUT_S)
+            _, pem = await call_anonymously(*route, GetAuthority(), AuthorityCertificate, REQUEST_TIMEOUT_S)
             pems[format_address(contact.host, contact.port)] = pem
 
     await asyncio.gather(*map(probe_coordinator, contacts))

@@ -18,13 +18,13 @@ from swarmpipe.runlog.messages import GetDiskSpace
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import TaskSet
+from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S
 from swarmpipe.storage.etcd_client import EtcdClient
 from swarmpipe.store.messages import GetStoreFault
 from swarmpipe.transport.endpoint import Connection
 
 POLL_INTERVAL_S = 2.0
 FAILURE_SCORE = 6  # three failed polls in a row
-ETCD_TIMEOUT_S = 3 * POLL_INTERVAL_S
 REFEREE_START_S = 20.0  # added to the silence that is allowed before its first answer, until step 0 is saved
 MAX_LOG_AGE_S = 4.0  # the coordinator reads the log several times a second
 STATUS_CACHE_S = 0.5  # bounds the share of the event loop that dashboard clients can take
@@ -98,14 +98,14 @@ class StatusService:
             self._task_counts.pop(contact, None)
 
     async def _poll_etcd_member(self, url: str) -> None:
-        """A slow answer is no failure. A silence of ETCD_TIMEOUT_S counts like the polls that fit into it."""
+        """A slow answer is no failure. A silence of LAB_TIMEOUT_S counts like the polls that fit into it."""
         async with contextlib.AsyncExitStack() as stack:
             client = EtcdClient([url], self._coordinator.settings.etcd_tls)
             stack.push_async_callback(client.close)
             while True:
                 previous_count = client.failure_count
                 try:
-                    await client.call("kv/range", {"key": b"health"}, ETCD_TIMEOUT_S)
+                    await client.call("kv/range", {"key": b"health"}, LAB_TIMEOUT_S)
                 except UnavailableError:
                     self._failure_scores[url] = FAILURE_SCORE + 2
                 else:

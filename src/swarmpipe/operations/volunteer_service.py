@@ -18,9 +18,8 @@ from swarmpipe.runlog.entries import AppealFiled, Proposal
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import complete_despite_cancellation
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.transport.endpoint import Connection
-
-FORWARDING_TIMEOUT_S = 5.0
 
 S = TypeVar("S", bound=Statement)
 
@@ -51,7 +50,7 @@ class VolunteerService:
         message = (await self._verify_statement(request.statement, AppealStatement)).message
         contacts, index = coordinator.lab.description.coordinators, coordinator.state.leader_index
         if connection.peer.role == "anonymous" and index != coordinator.index and index in range(len(contacts)):
-            return await coordinator.endpoint.call(contacts[index], request, NodeAccount, FORWARDING_TIMEOUT_S)
+            return await coordinator.endpoint.call(contacts[index], request, NodeAccount, REQUEST_TIMEOUT_S)
 
         def propose_appeal() -> Proposal | None:
             state = coordinator.state

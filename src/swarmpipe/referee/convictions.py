@@ -14,6 +14,7 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S, RESEND_INTERVAL_S
 from swarmpipe.store.base import Store
 from swarmpipe.store.blobs import confirm_file
 from swarmpipe.verification.evidence_format import EvidenceHeader
@@ -27,8 +28,6 @@ from swarmpipe.verification.evidence_keys import (
 from swarmpipe.verification.materials import TileReader
 from swarmpipe.verification.stored_evidence import compute_evidence_id, put_evidence, put_evidence_weights
 
-LOG_WAIT_S = 5.0
-RESEND_INTERVAL_S = 1.0
 SCAN_INTERVAL_S = 10.0  # between listings of the verdicts of referees that may have failed
 
 
@@ -82,7 +81,7 @@ class ConvictionStore:
     async def commit_flag(self, flag: Flag) -> None:
         if self._state.accepts_flag(flag):
             await self._client.call(FlagNode(flag), type(None))
-        is_decided = await self._changes.wait_until(lambda: not self._state.accepts_flag(flag), LOG_WAIT_S)
+        is_decided = await self._changes.wait_until(lambda: not self._state.accepts_flag(flag), REQUEST_TIMEOUT_S)
         if is_decided and self.pending_flags.get(flag.node_id) is flag:
             del self.pending_flags[flag.node_id]
 

@@ -13,12 +13,12 @@ from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication.download import Source
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.timeouts import EVIDENCE_TIMEOUT_S
 from swarmpipe.store.base import Store
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.verification.materials import ChunkFetcher, UnansweredError, create_requester
 from swarmpipe.verification.stored_evidence import open_accusations, put_accusation
 
-REQUEST_TIMEOUT_S = 180.0  # for a few megabytes; a silent subject occupies a slot no longer
 MAX_FETCHER_COUNT = 32  # of undecided checks, between their attempts
 
 
@@ -50,7 +50,7 @@ class SubjectClient:
         async def request_chunks(request: FetchChunks) -> Chunks:
             if request_stored and (reply := await request_stored(request)).chunks:
                 return reply
-            return await self._call_worker(assignment, request, REQUEST_TIMEOUT_S)
+            return await self._call_worker(assignment, request, EVIDENCE_TIMEOUT_S)
 
         # A save waits for the replays of tiles, so even a dispute's gigabyte must not share their priority.
         is_logged = assignment.task_id == assignment.task.statement.compute_id()

@@ -22,7 +22,7 @@ from swarmpipe.protocol.audit_messages import (
     Verdict,
 )
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.referee.convictions import LOG_WAIT_S, ConvictionStore
+from swarmpipe.referee.convictions import ConvictionStore
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.referee.subjects import SubjectClient
 from swarmpipe.runlog.client import CoordinatorClient
@@ -31,6 +31,7 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.verification.evidence import create_header
 from swarmpipe.verification.materials import (
@@ -99,7 +100,7 @@ class TaskReplayer:
             raise UnsavedStepError(f"step={step} was not saved when the statement was signed")
         async with self._lock:
             if step not in self.steps:
-                if not await service.changes.wait_until(lambda: service.state.step >= step, LOG_WAIT_S):
+                if not await service.changes.wait_until(lambda: service.state.step >= step, REQUEST_TIMEOUT_S):
                     raise UnsavedStepError(f"step={step} is not saved; the latest is {service.state.step}")
                 try:
                     self.steps[step] = await stage.open_step(step)

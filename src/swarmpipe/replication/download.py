@@ -17,6 +17,7 @@ from swarmpipe.protocol.contact import REFEREE_IDS, Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.transport.endpoint import Endpoint
 
 MAX_REPLY_BYTES = 4 << 20
@@ -26,7 +27,6 @@ REFEREE_REQUEST_COUNT = 4  # journal/commit-rule.md
 MAX_OPEN_REQUEST_BYTES = 384 << 20  # The transport closes a connection when 512 MiB of all replies are incomplete.
 MIN_SOURCE_RATE = 50_000  # bytes a second
 BASE_TIMEOUT_S = 60.0  # the transport closes the connection to a dead peer much earlier
-DIGESTS_TIMEOUT_S = 5.0
 MIN_DURATION_S = 0.5
 POLL_INTERVAL_S = 0.05
 
@@ -108,7 +108,7 @@ class Download:
         async def request_digests(source: Source) -> None:
             message = FetchChunks(self._root, 0, 0, needs_digests=True)
             with contextlib.suppress(UnavailableError):
-                digests = (await self._call_source(source, message, DIGESTS_TIMEOUT_S)).digests
+                digests = (await self._call_source(source, message, REQUEST_TIMEOUT_S)).digests
                 if hash_bytes(digests) == self._root and len(digests) == DIGEST_SIZE * len(self._chunk_sizes):
                     # Unreachable sources could otherwise occupy every slot of fetch_chunks until their timeouts.
                     self.digests, self._sources = digests, list(dict.fromkeys([source, *self._sources]))

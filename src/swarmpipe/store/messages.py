@@ -3,8 +3,8 @@
 from typing import NamedTuple
 
 from swarmpipe.protocol.peer_messages import Message
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 
-REQUEST_TIMEOUT_S = 5.0
 MIN_BYTES_PER_S = 32 << 10  # A slower transfer times out.
 SMALL_OBJECT_BYTES = 32 << 10  # A larger object is sent only after the requester has learned its size.
 PAGE_KEY_COUNT = 1000

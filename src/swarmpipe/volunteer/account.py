@@ -24,12 +24,11 @@ from swarmpipe.protocol.signing import Signed, Signer, Statement
 from swarmpipe.runlog.appeals import MAX_APPEAL_LENGTH, Appeal
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import escape_text, format_table
+from swarmpipe.runtime.timeouts import ANONYMOUS_TIMEOUT_S
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.worker.identity import read_identity
-
-REQUEST_TIMEOUT_S = 10.0
 
 T = TypeVar("T")
 
@@ -57,7 +56,7 @@ class _Lab:
 
     async def call_coordinator(self, contact: Contact, request: Message, reply_type: type[T]) -> T:
         address = contact.host, contact.port, self.fingerprint
-        return (await call_anonymously(*address, request, reply_type, REQUEST_TIMEOUT_S))[0]
+        return (await call_anonymously(*address, request, reply_type, ANONYMOUS_TIMEOUT_S))[0]
 
     async def call_any(self, request: Message, reply_type: type[T]) -> tuple[Contact, T]:
         """Return the first coordinator that replies, and its reply. Several may receive request."""

@@ -24,6 +24,7 @@ from swarmpipe.protocol.invite import Invite
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.timeouts import ANONYMOUS_TIMEOUT_S, MAX_BACKOFF_S
 from swarmpipe.storage.files import check_format_version, write_durably
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority, call_anonymously
 from swarmpipe.transport.certificates import AUTHORITY_FILE, KEY_FILE, Credentials, list_fingerprints, read_rank
@@ -33,9 +34,7 @@ from swarmpipe.worker.settings import WorkerSettings
 
 IDENTITY_FORMAT_VERSION = 1
 IDENTITY_FILE_NAME = "identity.json"
-CALL_TIMEOUT_S = 8.0
 HEDGE_DELAY_S = 2.0
-MAX_BACKOFF_S = 4.0
 MAX_RESTORE_POLL_S = 30.0
 
 T = TypeVar("T")
@@ -179,7 +178,7 @@ async def _call_any_coordinator(
 
     async def call_coordinator(contact: Contact) -> tuple[T, bytes]:
         route = contact.host, contact.port, invite.authority_fingerprint
-        reply, authority_pem = await call_anonymously(*route, request, reply_type, CALL_TIMEOUT_S, link)
+        reply, authority_pem = await call_anonymously(*route, request, reply_type, ANONYMOUS_TIMEOUT_S, link)
         if read_rank(authority_pem) < min_rank:
             raise UnavailableError(f"a restore has replaced the lab that answers at {contact.host}:{contact.port}")
         return reply, authority_pem

@@ -22,6 +22,7 @@ from swarmpipe.runtime.averages import DurationAverage
 from swarmpipe.runtime.clock import get_boot_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.runtime.timeouts import MAX_BACKOFF_S, REQUEST_TIMEOUT_S, SILENCE_FRACTION
 from swarmpipe.transport.attachment import PROBE_LIFETIME_S
 from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.errors import CallTimeoutError
@@ -31,12 +32,9 @@ T = TypeVar("T")
 
 HEARTBEAT_INTERVAL_S = 1.0  # Only a shorter step lowers it, since heartbeats are much of a supervisor's load.
 HEARTBEATS_PER_STEP = 10
-CALL_TIMEOUT_S = 5.0
-HEARTBEAT_TIMEOUT_FRACTION = 0.625  # of heartbeat_timeout_s, so that a worker repeats it before its session expires
 MAX_HEARTBEAT_DOUBLING_COUNT = 4
 RECONNECT_WAIT_FRACTION = 1.5  # of heartbeat_timeout_s; a call waits this long for a session
 MIN_BACKOFF_S = 0.25
-MAX_BACKOFF_S = 4.0
 
 
 class Session:
@@ -55,7 +53,7 @@ class Session:
         self.is_rejected = False
         self.get_last_update: Callable[[], Signed | None] = lambda: None
         self.get_receipt: Callable[[], SaveReceipt | None] = lambda: None
-        self._timeout_s = CALL_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
+        self._timeout_s = REQUEST_TIMEOUT_S  # the run's heartbeat_timeout_s, once it is known
         self._interval_s = HEARTBEAT_INTERVAL_S
         self._expiry_time = math.inf
         self._entry_count = 0  # of the latest supervisor's log, which keeps this node from returning to a deposed one
@@ -76,7 +74,7 @@ class Session:
         if self.supervisor is not None:
             self.endpoint.send(self.supervisor, message)
 
-    async def call(self, message: msgspec.Struct, reply_type: type[T], timeout_s: float = CALL_TIMEOUT_S) -> T:
+    async def call(self, message: msgspec.Struct, reply_type: type[T], timeout_s: float = REQUEST_TIMEOUT_S) -> T:
         await self._changes.wait_until(lambda: self.supervisor, RECONNECT_WAIT_FRACTION * self._timeout_s)
         if self.supervisor is None:
             raise UnavailableError("no_supervisor")
@@ -138,7 +136,9 @@ class Session:
         """A forwarded port needs no relay."""
         while not self.is_dialable:
             with contextlib.suppress(UnavailableError):
-                observed = await self.endpoint.call(supervisor, ProbeWorkerPort(port), ObservedAddress, CALL_TIMEOUT_S)
+                observed = await self.endpoint.call(
+                    supervisor, ProbeWorkerPort(port), ObservedAddress, REQUEST_TIMEOUT_S
+                )
                 self.is_dialable |= observed.is_dialable
             await asyncio.sleep(PROBE_LIFETIME_S)
 
@@ -183,7 +183,7 @@ class Session:
             heartbeat = create_heartbeat()
             if not self.is_dialable:  # It would be suspended for the microbatches and tiles that do not reach it.
                 heartbeat = msgspec.structs.replace(heartbeat, is_accepting=False)
-            timeout_s = HEARTBEAT_TIMEOUT_FRACTION * self._timeout_s * 2**self._timeout_count
+            timeout_s = SILENCE_FRACTION * self._timeout_s * 2**self._timeout_count
             try:
                 await self.endpoint.call(supervisor, heartbeat, type(None), timeout_s)
             except CallTimeoutError:
@@ -211,7 +211,7 @@ class Session:
             if (contact := next(contacts)).node_id != supervisor.node_id:
                 with contextlib.suppress(UnavailableError):
                     message = self._create_registration(await get_contact())
-                    reply = await self.endpoint.call(contact, message, RegisterReply, CALL_TIMEOUT_S)
+                    reply = await self.endpoint.call(contact, message, RegisterReply, REQUEST_TIMEOUT_S)
                     if (successor := reply.redirect or contact) != supervisor:
                         return successor
             await asyncio.sleep(max(MIN_BACKOFF_S, self.round_trip.value) * random.uniform(1, 2) * self._timeout_count)
@@ -238,7 +238,7 @@ class Session:
                     backoff_s = min(MAX_BACKOFF_S, 1.25 * backoff_s)
                 if (candidate := candidates.pop()).node_id not in attempts:
                     contacts[candidate.node_id] = candidate
-                    call = self.endpoint.call(candidate, message, RegisterReply, CALL_TIMEOUT_S)
+                    call = self.endpoint.call(candidate, message, RegisterReply, REQUEST_TIMEOUT_S)
                     attempts[candidate.node_id] = asyncio.create_task(call)
                 deadline = time.monotonic() + backoff_s * random.uniform(1, 2)
                 while not candidates and (remaining_s := deadline - time.monotonic()) > 0:

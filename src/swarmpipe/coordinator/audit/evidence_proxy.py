@@ -5,9 +5,8 @@ from swarmpipe.protocol.peer_messages import Chunks
 from swarmpipe.replication.download import get_max_reply_size
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.timeouts import EVIDENCE_TIMEOUT_S
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
-
-FETCH_TIMEOUT_S = 180.0
 
 
 def register_evidence_proxy(endpoint: Endpoint, state: RunState) -> None:
@@ -18,6 +17,6 @@ def register_evidence_proxy(endpoint: Endpoint, state: RunState) -> None:
             raise UnavailableError(f"node {message.node_id} is not connected to this supervisor")
         if message.request.needs_digests:  # This request precedes the tiles of each blob.
             endpoint.raise_frame_limit(get_max_reply_size(state.config))
-        return await connection.call(message.request, Chunks, FETCH_TIMEOUT_S)
+        return await connection.call(message.request, Chunks, EVIDENCE_TIMEOUT_S)
 
     endpoint.register(ProxyFetch, fetch_chunks, ["referee"], Priority.BULK)

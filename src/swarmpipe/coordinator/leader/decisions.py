@@ -18,6 +18,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import Flag, NodeRecord, Proposal
 from swarmpipe.runlog.messages import StagePrepared, StageStatus
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.timeouts import RESEND_INTERVAL_S
 
 MAX_POOL_SIZE = 50_000  # batches that a supervisor leases at once
 MAX_RETURN_INTERVALS = 4.0  # with MAX_RETURN_S, bounds the delay that the first stage's reports can cause
@@ -29,7 +30,7 @@ STARTUP_STEPS = 3
 PLACEMENT_INTERVAL_STEPS = 0.2
 LAST_STEP_TIMEOUT_STEPS = 5
 MIN_LAST_STEP_TIMEOUT_S = 20.0
-RECORD_LIFETIME_S = 5.0  # a supervisor repeats its record every second, for as long as its holders are online
+RECORD_LIFETIME_S = 5 * RESEND_INTERVAL_S  # A supervisor repeats its record for as long as its holders are online.
 
 
 def is_step_empty(state: RunState, statuses: Mapping[int, StageStatus]) -> bool:

@@ -4,8 +4,9 @@ from collections.abc import Collection
 
 from swarmpipe.runlog.entries import Flag, StepSaved
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.timeouts import RESEND_INTERVAL_S
 
-DELAY_LIFETIME_S = 2.5  # A referee repeats DelaySaves every second.
+DELAY_LIFETIME_S = 2.5 * RESEND_INTERVAL_S  # A referee repeats DelaySaves.
 
 
 class SaveDelays:

@@ -10,8 +10,8 @@ from swarmpipe.protocol.peer_messages import Publish
 from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, CandidateTile, StoreCandidate
 from swarmpipe.protocol.session_messages import RoundPlan
 from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.runtime.timeouts import RESEND_INTERVAL_S
 
-RESEND_INTERVAL_S = 1.0
 MAX_SOURCE_COUNT = 32
 SILENCE_S = 3 * RESEND_INTERVAL_S
 

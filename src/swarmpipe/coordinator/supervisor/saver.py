@@ -26,8 +26,8 @@ from swarmpipe.protocol.referee_messages import CandidateStatus
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import StagePrepared, StageStatus
+from swarmpipe.runtime.timeouts import RESEND_INTERVAL_S
 
-RESEND_INTERVAL_S = 1.0
 REDO_DELAY_S = 0.2
 FIRST_CUTOFF_WAIT_STEPS = 20
 MIN_LATE_INTERVAL_STEPS = 0.5  # The cutoff after a late one leaves the replicas this long for new updates.

@@ -36,6 +36,7 @@ from swarmpipe.runlog.lab_directories import (
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import (
     check_format_version,
@@ -54,7 +55,6 @@ from swarmpipe.transport.stream import MAGIC
 STAGING_NAME = ".upgrade"
 MOVED_MARKER_NAME = "moved"  # With it, an archive in the directory is the new one.
 OLD_PATTERNS = (*(f"{name}*" for name in LOG_FILE_NAMES), "stage-*", "evidence", "restored")
-PROBE_TIMEOUT_S = 3.0
 
 
 @dataclass(frozen=True)
@@ -192,7 +192,7 @@ def _check_lab(directory: Path, nodes: Sequence[Node], holders: Sequence[Node]) 
     for contact in holders[0].description.coordinators:  # The directories may be copies, whose locks prove nothing.
         with (
             contextlib.suppress(OSError),
-            socket.create_connection((contact.host, contact.port), PROBE_TIMEOUT_S) as peer,
+            socket.create_connection((contact.host, contact.port), REQUEST_TIMEOUT_S) as peer,
         ):
             if peer.recv(len(MAGIC), socket.MSG_WAITALL) == MAGIC:
                 raise UserError(f"a coordinator is running at {contact.host}:{contact.port}; stop the lab first")

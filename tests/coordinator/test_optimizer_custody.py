@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from swarmpipe.coordinator.leader import rebalancing
-from swarmpipe.coordinator.leader.rebalancing import DRAIN_STEPS, MAX_DRAIN_STEPS
+from swarmpipe.coordinator.leader.rebalancing import MAX_DRAIN_STEPS
 from swarmpipe.coordinator.supervisor import aggregators
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
 from swarmpipe.protocol.contact import Contact
@@ -14,6 +14,8 @@ from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
 from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.scripted_stage import LAYOUT, UPSTREAM_ID, ScriptedStage
 from tests.coordinator.test_tile_replays import pass_referee_replays
+
+DRAIN_STEPS = 3  # max_staleness + 1
 
 
 @pytest.fixture
@@ -122,6 +124,26 @@ def test_mover_without_unsaved_work_moves_a_step_sooner(monkeypatch):
         stage.supervisor.handle(100, Heartbeat(stage.state.step, 0.1, 0.0, True, has_unsaved_work=has_unsaved_work))
         statuses = dict.fromkeys([0, 1], stage.supervisor._create_status())
         assert rebalancing.Rebalancer(stage.state, statuses, 0.0).propose_entry(stage.context.now) == expected
+
+
+@pytest.mark.parametrize("max_staleness", [2, 14])
+def test_mover_of_any_plan_drains_until_its_hops_are_stale(monkeypatch, max_staleness):
+    def plan_move(loads, _):
+        """The weakest stage gains far more than the mover computes."""
+        for load in loads:
+            load.capacity += 1e6
+        return {100: 0}
+
+    stage = ScriptedStage()
+    stage.save_steps(2)
+    stage.state.training_s, stage.state.config = 1e9, stage.state.config.replace_values(max_staleness=max_staleness)
+    monkeypatch.setattr(rebalancing, "plan_moves", plan_move)
+    rebalancer = rebalancing.Rebalancer(stage.state, dict.fromkeys([0, 1], stage.statuses[1]), 0.0)
+    stage.apply_entry(rebalancer.propose_entry(0.0))
+    stage.save_steps(max_staleness)
+    assert rebalancer.propose_entry(0.0) is None
+    stage.save_steps()
+    assert rebalancer.propose_entry(0.0) == entries.NodesMoved({100: 0})
 
 
 def test_drains_overlap_and_an_obsolete_one_is_cancelled(monkeypatch):

@@ -9,6 +9,7 @@ from swarmpipe.coordinator.supervisor.saver import StageSaver
 from swarmpipe.runlog.entries import FinishRequested, PauseChanged, SettingsChanged
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.worker import process
+from swarmpipe.worker.replica import Replica
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
 from tests.testbed.trust_cases import suspend_checks
@@ -64,6 +65,17 @@ def test_drain_before_the_first_session_waits_for_the_lab(tmp_path):
         restore_links()
         wait_for_exit(case, machine)
     assert not case.get_credit(machine).open_audit_count and case.list_losses() == []
+
+
+def test_volunteer_drains_for_as_long_as_its_hops_can_be_saved(tmp_path):
+    with start_honest_case(tmp_path, {"max_staleness": 7}) as case:
+        case.wait_for_steps(1)
+        machine, start_step = case.world.workers[0], case.state.step
+        long_round_trip = mock.patch.object(Replica, "has_unsaved_work", True)
+        with mock.patch.object(process, "MIN_DRAIN_TIMEOUT_S", 0.0), long_round_trip:
+            start_drain(case, machine)
+            wait_for_exit(case, machine)
+    assert case.state.step >= start_step + 8
 
 
 def test_drain_continues_with_the_replica_of_new_settings(tmp_path):

@@ -50,8 +50,8 @@ from swarmpipe.worker.session import Session
 from swarmpipe.worker.settings import WorkerSettings
 
 USAGE_INTERVAL_S = 5.0
-DRAIN_STEP_COUNT = 6
-MIN_DRAIN_TIMEOUT_S = 60.0  # an audit that its first auditor abandons takes longer than six short steps
+DRAIN_MARGIN_STEPS = 4  # beyond max_staleness, for the save of the last hops, their audits and a handover
+MIN_DRAIN_TIMEOUT_S = 60.0  # an audit that its first auditor abandons takes longer than a few short steps
 DRAIN_POLL_INTERVAL_S = 0.1
 MAX_LAB_OUTAGE_S = 72 * 3600.0  # during a pause, for a drain that awaits the resumption
 HANDOVER_STEP_COUNT = 3
@@ -76,6 +76,10 @@ class WorkerProgress:
     open_audit_count: int = 0
     may_have_audits: bool = False  # also those of which it has not been told yet
     unsaved_hop_count: int = 0
+
+
+def _get_drain_duration_s(context: ReplicaContext) -> float:
+    return (context.config.pipeline.max_staleness + DRAIN_MARGIN_STEPS) * context.view.step_interval_s
 
 
 class Worker:
@@ -396,7 +400,7 @@ class Worker:
             if is_due or not (self._is_draining and self.get_progress().may_have_audits):
                 return
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
-        timeout_s = max(MIN_DRAIN_TIMEOUT_S, DRAIN_STEP_COUNT * self.replica.context.view.step_interval_s)
+        timeout_s = max(MIN_DRAIN_TIMEOUT_S, _get_drain_duration_s(self.replica.context))
         deadline = start_time + timeout_s
 
         def restart_timeout() -> None:
@@ -429,7 +433,7 @@ class Worker:
         """Wait for saved work and closed audits. An aggregator also waits for a step that takes over its state."""
         context, handover_step = replica.context, -1
         last_step = context.saved_step + HANDOVER_STEP_COUNT
-        handover_deadline = time.monotonic() + DRAIN_STEP_COUNT * context.view.step_interval_s
+        handover_deadline = time.monotonic() + _get_drain_duration_s(context)
         session_time = time.monotonic()
         while self._is_draining:
             if (current := replica.averager.round) and current.machine.own_indices:

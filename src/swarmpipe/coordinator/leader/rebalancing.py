@@ -16,10 +16,7 @@ from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 
 MIN_DRAIN_STEPS = 2  # so that a whole round runs in which other replicas take over the mover's tiles
-DRAIN_STEPS = 3  # while the mover reports unsaved work
 MAX_DRAIN_STEPS = 8  # while the movers hold every copy of an optimizer state
-# If the whole run gains this many times what the movers compute, they leave at the next commit, with unsaved hops.
-MIN_PRESSING_RATIO = 10.0
 ARRIVAL_TIMEOUT_S = 15.0
 LOAD_LIFETIME_PER_REPLICA_S = 0.0003
 MIN_OUTAGE_S = 10.0  # A stage that lacks hosts for this long, and for two steps, gets replicas without a drain.
@@ -87,11 +84,10 @@ class Rebalancer:
         if is_stopped or is_early or is_unknown or elapsed_s < state.config.membership.rebalance_after_s:
             self._outage_time = now
             return None
-        capacities = [load.capacity for load in loads]
         moves = plan_moves(loads, list(state.drain_end_steps))
         if not is_urgent:
             self._outage_time = now
-            return self._advance_drains(moves, capacities, [load.capacity for load in loads])
+            return self._advance_drains(moves)
         delay_s = max(MIN_OUTAGE_S, 2 * state.step_interval_s) * 2 ** min(self._move_count, MAX_OUTAGE_DOUBLINGS)
         if not self._move_count and any(status.isolated_count for status in self._statuses.values()):
             self._outage_time = min(self._outage_time, self._commit_time)  # A link survey reports an outage late.
@@ -103,7 +99,7 @@ class Rebalancer:
             n for n in state.drain_end_steps if loads[state.nodes[n].stage_index].host_count >= MIN_HOLDER_COUNT
         ]
         is_changed = len(node_ids) < len(state.drain_end_steps)
-        return entries.NodesDraining(node_ids, state.step + MAX_DRAIN_STEPS) if is_changed else None
+        return entries.NodesDraining(node_ids, state.step + self._max_drain_steps) if is_changed else None
 
     def _find_split_stages(self, loads: list[StageLoad], now: float) -> list[int]:
         """Return the stages that have prepared no work for SPLIT_STEP_COUNT intervals since a failed round."""
@@ -118,24 +114,22 @@ class Rebalancer:
                 self._split_times.setdefault(index, now + SPLIT_STEP_COUNT * state.step_interval_s)
         return [index for index, split_time in self._split_times.items() if now > split_time]
 
-    def _advance_drains(
-        self, moves: dict[int, int], capacities: list[float], planned_capacities: list[float]
-    ) -> entries.NodesDraining | entries.NodesMoved | None:
-        """A mover first drains, since it holds open microbatches of many paths. It moves only if still in the plan."""
+    @property
+    def _max_drain_steps(self) -> int:
+        return max(MAX_DRAIN_STEPS, self._state.config.pipeline.max_staleness + 1)
+
+    def _advance_drains(self, moves: dict[int, int]) -> entries.NodesDraining | entries.NodesMoved | None:
+        """A mover first drains, until its hops are saved or stale. It moves only if it is still in the plan."""
         state, end_steps = self._state, self._state.drain_end_steps
-        gain = min(planned_capacities) - min(capacities)
-        moved_capacity = sum(max(0.0, old - new) for old, new in zip(capacities, planned_capacities, strict=True))
-        is_pressing = gain * len(capacities) > MIN_PRESSING_RATIO * moved_capacity
         drained_ids = {r.contact.node_id for status in self._statuses.values() for r in status.replicas if r.is_drained}
 
         def is_drained(node_id: int) -> bool:
             is_needed = state.stages[state.nodes[node_id].stage_index].optimizer.is_held_only_by(end_steps.keys())
-            step_count = 1 if is_pressing else MIN_DRAIN_STEPS if node_id in drained_ids else DRAIN_STEPS
-            step_count = MAX_DRAIN_STEPS if is_needed else step_count
-            return state.step >= end_steps[node_id] - MAX_DRAIN_STEPS + step_count
+            step_count = MIN_DRAIN_STEPS if node_id in drained_ids else state.config.pipeline.max_staleness + 1
+            return state.step >= end_steps[node_id] - (0 if is_needed else self._max_drain_steps - step_count)
 
         if drained := {n: index for n, index in moves.items() if n in end_steps and is_drained(n)}:
             return entries.NodesMoved(drained)
         if moves.keys() == end_steps.keys():
             return None
-        return entries.NodesDraining(list(moves), state.step + MAX_DRAIN_STEPS)
+        return entries.NodesDraining(list(moves), state.step + self._max_drain_steps)

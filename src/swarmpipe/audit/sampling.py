@@ -1,15 +1,17 @@
 """The rates at which statements are checked. They follow from the log and from what others observed."""
 
+import bisect
 import functools
 import math
+from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 
 from swarmpipe.audit.context import AuditContext
 from swarmpipe.ledger.escrow import get_deterrent_rate
 from swarmpipe.ledger.prices import PRICE_SCALE
 from swarmpipe.optimization.schedule import get_outer_rate_ratio
-from swarmpipe.protocol.audit_messages import MAX_SAMPLED_CONTRIBUTIONS
 from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.session_messages import RoundPlan
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, HopRecord
 from swarmpipe.runlog.credit import get_stake
@@ -17,6 +19,7 @@ from swarmpipe.runlog.divergence import measure_loss_rise
 
 ALARM_RATE = 0.5
 CONTRIBUTORS_PER_SAMPLE = 4
+MAX_SAMPLED_CONTRIBUTORS = 8  # of one sampled tile
 CERTAIN_CHECK_LOSS_RISE = 0.25  # In nats. This is half of the rise at which a run pauses itself.
 
 
@@ -27,6 +30,7 @@ class Sampler:
         self._stage = stage
         self._alarm_steps: dict[int, int] = {}  # By node id, this is the last step at which ALARM_RATE applies.
         self._receipt_gaps: dict[int, float] = {}  # By node id, this many mean gaps remain until its next sample.
+        self._drawn_ids: defaultdict[int, set[int]] = defaultdict(set)  # of the latest round, by tile index
 
     def raise_rate(self, node_id: int, step_count: int) -> None:
         self._alarm_steps[node_id] = max(self._stage.state.step + step_count, self._alarm_steps.get(node_id, 0))
@@ -34,10 +38,10 @@ class Sampler:
     def is_rate_raised(self, node_id: int) -> bool:
         return self._stage.state.step <= self._alarm_steps.get(node_id, -2)
 
-    def get_rate(self, node_id: int, hop_count: int) -> float:
-        """Return the rate for a statement that is worth hop_count hops: an update or a receipt."""
+    def get_rate(self, node_id: int, hop_count: int, is_admitted: bool = False) -> float:
+        """Return the rate for a statement worth hop_count hops. If is_admitted, count_unsaved_hops includes them."""
         min_rate = self._stage.config.verification.audit_rate
-        return self._bound_rate(node_id, self._get_deterrent_rate(node_id, hop_count, min_rate))
+        return self._bound_rate(node_id, self._get_deterrent_rate(node_id, hop_count, min_rate, is_admitted))
 
     def sample_attestation(self, attestation: Signed, subject_id: int, paid_hop_count: int) -> bool:
         """A false pass pays two nodes, and a subject without escrow risks nothing by waiting for one.
@@ -92,32 +96,51 @@ class Sampler:
         sampled = list(filter(is_sampled, statements)) if config.verification.audit_rate else []
         return [stage.random.choice(sampled)] if sampled else []
 
+    def draw_contributions(self, plan: RoundPlan) -> None:
+        """Sample each contribution like an update of the same hops, and select the tile of a random parameter.
+
+        Forging a share of the parameters then costs the same share of what a forged update costs.
+        """
+        stage, tiles, self._drawn_ids = self._stage, self._stage.layout.tiles, defaultdict(set)
+        for node_id, updates in plan.contributors.items():
+            rate = self.get_rate(node_id, sum(hop_count for _, hop_count in updates), is_admitted=True)
+            if (number := stage.secret.sample("contribution", plan.round_id, node_id)) < rate:
+                position = number / rate * stage.layout.parameter_count
+                self._drawn_ids[bisect.bisect(tiles, position, key=lambda tile: tile.start) - 1].add(node_id)
+
     def sample_contributions(self, statements: Sequence[Signed]) -> dict[int, list[int]]:
         """Return the checked contributors by tile index. The result does not reveal which tiles get a second replay.
 
-        Orthogonalization limits a forged contribution to a block, so only the routine sample checks those.
+        draw_contributions protects the ledger. The samples of tiles protect the weights from a forger of few tiles.
+        Orthogonalization limits a forged contribution to a block, so sample_damage omits those.
         """
         routine, tiles = self.sample_tiles(statements, "contributions"), self._stage.layout.tiles
-        others = self.sample_damage([item for item in statements if item not in routine], "contribution damage")
-        others = [item for item in others if tiles[item.read(AggregateStatement).tile_index].kind != "block"]
-        sampled = (signed.read(AggregateStatement) for signed in routine + others)
-        return {item.tile_index: self.sample_contributors(unpack_ids(item.contributor_ids)) for item in sampled}
+        damaging = self.sample_damage([item for item in statements if item not in routine], "contribution damage")
+        results = {}
+        for signed in statements:
+            statement = signed.read(AggregateStatement)
+            index, contributor_ids = statement.tile_index, unpack_ids(statement.contributor_ids)
+            node_ids = self._drawn_ids[index].intersection(contributor_ids)
+            if signed in routine or (signed in damaging and tiles[index].kind != "block"):
+                node_ids.update(self.sample_contributors(contributor_ids))
+            if node_ids:
+                results[index] = sorted(node_ids)
+        return results
 
     def sample_contributors(self, node_ids: Collection[int]) -> list[int]:
-        """Draw contributors of a sampled tile, in proportion to their rates."""
-        count = min(MAX_SAMPLED_CONTRIBUTIONS, math.ceil(len(node_ids) / CONTRIBUTORS_PER_SAMPLE))
-        return sorted(node_ids, key=lambda key: -self.get_rate(key, 1) / (1 - self._stage.random.random()))[:count]
+        count = min(MAX_SAMPLED_CONTRIBUTORS, math.ceil(len(node_ids) / CONTRIBUTORS_PER_SAMPLE))
+        return sorted(node_ids, key=lambda _: self._stage.random.random())[:count]
 
     def _draw_number(self, statement: Signed) -> float:
         return self._stage.secret.sample("check", statement.compute_id())
 
-    def _get_deterrent_rate(self, node_id: int, hop_count: int, min_rate: float) -> float:
+    def _get_deterrent_rate(self, node_id: int, hop_count: int, min_rate: float, is_admitted: bool = False) -> float:
         """The result is exact only above min_rate."""
         stage, state = self._stage, self._stage.state
         hop_credit = stage.state.get_hop_price(stage.stage_index) / PRICE_SCALE
         stake: float = get_stake(state.config, state.ledger.get_balance(node_id), state.step)
         if get_deterrent_rate(stake, hop_count * hop_credit) > min_rate:
-            stake += self._count_unsaved_hops(node_id) * hop_credit
+            stake += max(0, self._count_unsaved_hops(node_id) - is_admitted * hop_count) * hop_credit
         return get_deterrent_rate(stake, hop_count * hop_credit)
 
     def _bound_rate(self, node_id: int, deterrent_rate: float) -> float:

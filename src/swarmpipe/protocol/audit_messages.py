@@ -11,7 +11,6 @@ from swarmpipe.protocol.peer_messages import FetchChunks, Message
 from swarmpipe.protocol.signing import Signed, Statement
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement, Count, Digest, ProofStatement
 
-MAX_SAMPLED_CONTRIBUTIONS = 8  # of one checked tile
 MAX_OPEN_TASKS = 3  # of one auditor
 ACCUSATION_STEPS = 32  # No step is saved without a referee, so one has this long to fetch an accuser's copy.
 MAX_QUEUE_SHARE = 0.5  # of timeout_s. A task waits at most so long at a referee, and its timeout starts afterwards.
@@ -106,7 +105,7 @@ class Verdict(Message, frozen=True):
     reason: Annotated[str, msgspec.Meta(max_length=512)] = ""
     errors: Annotated[dict[str, float], msgspec.Meta(max_length=32)] = {}  # of a screen, by kind
     witness: Digest = b""  # After a pass, this hashes the unquantized results, which no evidence reveals.
-    contributions: Annotated[list[Signed], msgspec.Meta(max_length=MAX_SAMPLED_CONTRIBUTIONS)] = []  # of a TileTask
+    contributions: list[Signed] = []  # of TileTask.sampled_contributors
     has_progress: bool = False  # The verifier continues. With "unanswered", evidence is arriving.
     sources: Annotated[list[Signed], msgspec.Meta(max_length=2)] = []  # The receipt of a ReceiptTask names these.
 

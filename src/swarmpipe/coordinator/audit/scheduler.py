@@ -217,6 +217,7 @@ class AuditScheduler:
             self._log.changed_ids.update(self._members)
         self._cancel_replays()
         self._replays, replays.table, replays.log, replays.peers = replays, self._table, self._log, self.peers
+        self.sampler.draw_contributions(replays.plan)
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
         if self._replays and self._replays.plan.round_id == round_id:

@@ -11,7 +11,7 @@ STATES, EVENTS = get_args(OpenState), get_args(Event)
 EXPECTED_TABLE = """
 .            peer_passed  referee_passed inconclusive failed   unjudged     peer_unserved   unanswered forfeited
 with_peer    passed       with_peer      with_peer    disputed with_referee unserved        held       with_peer
-with_referee passed       passed         with_referee disputed with_referee with_referee    held       with_referee
+with_referee passed       passed         with_referee disputed with_referee unserved        held       with_referee
 unserved     unserved     passed         unserved     disputed unserved     unserved        held       unserved
 disputed     disputed     passed         disputed     disputed disputed     disputed        held       disputed
 held         held         passed         held         disputed held         held            held       forfeited

@@ -8,7 +8,7 @@ from typing import Literal
 OpenState = Literal[
     "with_peer",  # A replica of the same stage replays the statement.
     "with_referee",  # The peer gave no result.
-    "unserved",  # The subject did not serve its screener, or its auditor for a whole timeout. The referee tries.
+    "unserved",  # The subject did not serve its screener, or its auditor and a timeout has passed. The referee tries.
     "disputed",  # A replay has failed. The referee decides, and the check stays here until the log has its flag.
     "held",  # The subject has not answered. The referee tries again whenever the evidence may be available.
 ]
@@ -20,7 +20,7 @@ Event = Literal[
     "inconclusive",  # A pass is sampled for a second replay, or local weights may explain the alarm of a screen.
     "failed",  # An alarm, an auditor's accusation, or the referee's conviction.
     "unjudged",  # No peer is eligible, a peer gave no result, or the referee was unavailable.
-    "peer_unserved",  # A forger could otherwise continue for a second timeout.
+    "peer_unserved",  # A forger could otherwise continue for a second timeout, or in the referee's queue.
     "unanswered",  # The subject did not serve the referee, or was absent for the duration of an attempt.
     "forfeited",  # The subject has signed a Forfeit.
 ]
@@ -38,7 +38,13 @@ TRANSITIONS: dict[OpenState, dict[Event, State]] = {
         "unanswered": "held",
     },
     # A slow peer's pass still counts, since the subject had no second draw.
-    "with_referee": {"peer_passed": "passed", "referee_passed": "passed", "failed": "disputed", "unanswered": "held"},
+    "with_referee": {
+        "peer_passed": "passed",
+        "referee_passed": "passed",
+        "failed": "disputed",
+        "peer_unserved": "unserved",
+        "unanswered": "held",
+    },
     "unserved": {"referee_passed": "passed", "failed": "disputed", "unanswered": "held"},
     "disputed": {"referee_passed": "passed", "unanswered": "held"},
     "held": {"referee_passed": "passed", "failed": "disputed", "forfeited": "forfeited"},

@@ -6,6 +6,7 @@ The subclasses of Check say what is replayed and what a result means: logged_che
 import abc
 import contextlib
 import heapq
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import ClassVar, Literal
@@ -63,6 +64,7 @@ class Check(abc.ABC):
         self.is_proxied = False  # That attempt reaches its source through a supervisor.
         self.start_s = 0.0  # of that attempt
         self.due_s = 0.0  # of its report, or else of the next attempt
+        self.pause_s = math.inf  # Its peer was not served, so the subject does not work in a queue after this time.
         self.connected_s = 0.0  # The subject had a session at this time.
         self.failure_count = 0  # of the referee's attempts
         self.extension_count = 0  # of the timeouts during which evidence was arriving
@@ -214,11 +216,12 @@ class CheckTable:
                 self._set_due_time(check, self._stage.now + check.timeout_s + REPORT_DELAY_S)
         else:
             event = "unjudged"
-            is_overdue = check.kind == "check" and self._stage.now >= check.start_s + check.timeout_s
             if sender_id == REFEREE_ID and check.source_id == check.node_id and verdict.outcome in UNSERVED_OUTCOMES:
                 event = "unanswered"
-            elif (check.kind == "screen" or is_overdue) and verdict.outcome in ("unanswered", "withheld"):
-                event = "peer_unserved"
+            elif check.state == "with_peer" and check.kind != "tile" and verdict.outcome in ("unanswered", "withheld"):
+                check.pause_s = check.start_s + (check.timeout_s if check.kind == "check" else 0.0)
+                heapq.heappush(self._deadlines, (check.pause_s, check.node_id))
+                event = "peer_unserved" if self._stage.now >= check.pause_s else event
             self._apply_verdict(check, sender_id, verdict, event)
 
     def tick(self) -> None:
@@ -261,6 +264,8 @@ class CheckTable:
 
     def start_attempts(self, node_id: int) -> None:
         for check in list(self.list_checks(node_id)):
+            if check.state == "with_referee" and not check.verifier_id and check.pause_s <= self._stage.now:
+                self.apply_event(check, "peer_unserved")
             if not (check.verifier_id or check.is_lost) and check.due_s <= self._stage.now and check.can_start():
                 self._start_attempt(check)
             if not (check.verifier_id or check.state == "held" or self._sessions.get_subject(node_id)):

@@ -13,7 +13,7 @@ from swarmpipe.operations.runs import RunLocation, open_archive
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
-from swarmpipe.runlog import entries, pages, stored_log
+from swarmpipe.runlog import entries, follower, stored_log
 from swarmpipe.runlog.messages import ReadCurrentLog
 from swarmpipe.runlog.replica import LogReplica, Replay, iterate_entries, load_state, read_summaries, update_archive
 from swarmpipe.runtime.errors import UnavailableError
@@ -96,17 +96,17 @@ def test_copy_of_another_history_is_not_extended(tmp_path):
 
 
 def test_page_that_takes_longer_than_the_attempt_timeout_is_copied(tmp_path, monkeypatch):
-    monkeypatch.setattr(pages, "ATTEMPT_TIMEOUT_S", 1.0)
+    monkeypatch.setattr(follower, "ATTEMPT_TIMEOUT_S", 1.0)
     source, network = create_log(tmp_path / "source"), Network(tmp_path)
     source.append_entry(entries.AppealAnswered(100, "x" * 500_000))  # 2 s at upload_mbps=2
 
     async def run_case():
         server = await network.start_node(1, "coordinator", upload_mbps=2)
         server.register(
-            ReadCurrentLog, lambda _, read: pages.read_log_page(source.archive, 0, read.announced_bytes), ["referee"]
+            ReadCurrentLog, lambda _, read: follower.read_log_page(source.archive, 0, read.announced_bytes), ["referee"]
         )
         client = await network.start_node(20, "referee")
-        page = await pages.fetch_page(client, server.contact, ReadCurrentLog(LogPosition(), False))
+        page = await follower.fetch_page(client, server.contact, ReadCurrentLog(LogPosition(), False))
         assert page.items == source.archive.read_entries(0, 100)
 
     network.run(run_case)

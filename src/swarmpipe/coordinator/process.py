@@ -27,8 +27,7 @@ from swarmpipe.coordinator.log_watch import (
     LogWatch,
     count_silent_polls,
 )
-from swarmpipe.coordinator.receipt_check import ReceiptCheck
-from swarmpipe.coordinator.replicated_log import ReplicatedLog
+from swarmpipe.coordinator.replicated_log import ReceiptCheck, ReplicatedLog
 from swarmpipe.coordinator.supervisor.service import SupervisorService
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import Mixture, create_mix
@@ -38,9 +37,9 @@ from swarmpipe.protocol.log_position import DivergedLogError
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list, update_relay
 from swarmpipe.runlog.entries import Proposal
+from swarmpipe.runlog.follower import read_log_page
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.messages import AnnouncePresence, CountEntries, Page, ReadCurrentLog, StageStatus
-from swarmpipe.runlog.pages import read_log_page
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError

@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator, Sequence
 
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
+from swarmpipe.protocol.save_receipt import SaveReceipt
+from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.runlog import stored_log
 from swarmpipe.runlog.announcements import EntryAnnounced, RecordAnnounced
 from swarmpipe.runlog.decoding import decode_entry
@@ -14,10 +16,10 @@ from swarmpipe.runlog.entries import Entry, KeyIssued, Proposal
 from swarmpipe.runlog.lab_directories import RunDescription
 from swarmpipe.runlog.messages import CountEntries, LogAdvanced
 from swarmpipe.runlog.referees import list_referees
-from swarmpipe.runlog.replica import READ_LIMIT, LogReplica
+from swarmpipe.runlog.replica import READ_LIMIT, LogReplica, read_saves
 from swarmpipe.runtime.coalescing import CoalescedCall
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.runtime.tasks import Notifier, TaskSet
 from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S
 from swarmpipe.storage.log import CompactedError, OrderedLog
 from swarmpipe.store.base import Store
@@ -28,6 +30,7 @@ RETAINED_ENTRY_COUNT = 1000
 WRITER_WAIT_S = 0.2  # for the writer's word that an entry is stored. SeaweedFS delays two puts of one key by 1 s.
 STORE_PROBE_INTERVAL_S = 2.0
 _OLD_STORE_HINT = "start the lab on its current disks or bucket, or use `swarmpipe admin restore --outdated`"
+MAX_REMEMBERED_COUNT = 4096
 
 
 class ReplicatedLog:
@@ -233,6 +236,39 @@ class ReplicatedLog:
         self._record_stored_count(message.entry_count)
         with contextlib.suppress(UnavailableError):  # the periodic read reports the failure
             await self.catch_up()
+
+
+class ReceiptCheck:
+    """Compares the workers' save receipts with the log. If all disks of the lab are old, only those show it."""
+
+    def __init__(self, log: ReplicatedLog, secret: RunSecret, tasks: TaskSet) -> None:
+        self._log = log
+        self._secret = secret
+        self._tasks = tasks
+        self._receipts: set[SaveReceipt] = set()  # that are verified, or being verified
+
+    def start_check(self, receipt: SaveReceipt) -> None:
+        """receipt must be authentic. If the log lacks its step, tasks.run raises DivergedLogError."""
+        if receipt not in self._receipts:
+            if len(self._receipts) >= MAX_REMEMBERED_COUNT:
+                self._receipts.clear()
+            self._receipts.add(receipt)
+            self._tasks.spawn(self._verify_receipt(receipt))
+
+    async def _verify_receipt(self, receipt: SaveReceipt) -> None:
+        archive = self._log.replica.archive
+        try:
+            await self._log.catch_up()
+            saves = await archive.run_in_thread(read_saves, archive, range(receipt.step, receipt.step + 1))
+        except (UnavailableError, OSError):
+            self._receipts.discard(receipt)
+            return
+        if [self._secret.create_save_receipt(save.step, save.record_digests) for save in saves] != [receipt]:
+            raise DivergedLogError(
+                f"a worker has proof that this lab saved a step {receipt.step} that the log lacks, so that step could "
+                "get two contents. The lab's disks are old copies; start the current ones, or use "
+                "`swarmpipe admin backup` and `swarmpipe admin restore`"
+            )
 
 
 def _advance_position(position: LogPosition, encoded_entries: Sequence[bytes]) -> LogPosition:

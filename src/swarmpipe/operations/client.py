@@ -14,9 +14,9 @@ from swarmpipe.operations.messages import GetSettings, RunSettings
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import OperatorEntry
+from swarmpipe.runlog.follower import fetch_page
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import CountEntries, Page, ReadCurrentLog
-from swarmpipe.runlog.pages import fetch_page
 from swarmpipe.runlog.replica import LogReplica, repair_archive
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop

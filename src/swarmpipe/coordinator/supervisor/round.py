@@ -129,7 +129,7 @@ class Round:
         if first_round:
             self.round_id = get_repetition_id(first_round.round_id)
         self.plan = create_plan(
-            stage, members, offenses, self.round_id, replicas, self.admitted, assignments, first_owners, timeout_count
+            stage, offenses, self.round_id, replicas, self.admitted, assignments, first_owners, timeout_count
         )
         self.statements: dict[int, AggregateStatement] = {}  # of the result's tiles, by index
         self.phase_times: dict[str, float] = {}  # in seconds since the cutoff
@@ -143,7 +143,7 @@ class Round:
         self.forwarder = TileForwarder(stage, self.plan)
         self._start_time = stage.now
         self._timeout_s = self.plan.schedule.timeout_s
-        self._documents = DocumentSender(members, stage.send, self.plan)
+        self._documents = DocumentSender(stage.send, self.plan)
         self._previous_tiles = stage.state.stages[stage.stage_index].optimizer.list_tiles(len(stage.layout.tiles))
         self._reported: dict[int, AggregateStatement] = {}  # by tile index
         self._missing_masks: dict[int, int] = {}  # by node id: one bit for each tile that the replica lacks

@@ -13,7 +13,7 @@ from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.sessions import Member, SubmittedUpdate
 from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.aggregators import TileAssignment
-from swarmpipe.coordinator.supervisor.stage_status import StageUplinks, get_reported_median
+from swarmpipe.coordinator.supervisor.stage_status import StageUplinks
 from swarmpipe.model.layout import get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.proof_format import prefers_sketches
@@ -47,15 +47,10 @@ RELAY_LEVEL_COUNT = 4  # of the tree of a stage with 777 replicas, its three see
 FIRST_RECEIVER_FRACTION = 0.6  # of the replicas: a majority, and spares for dishonest ones
 
 
-def _get_slow_rate(replicas: Collection[Member]) -> float:
-    median_rate = get_reported_median([member.pipeline.upload_rate for member in replicas]) or math.inf
-    return min(SLOW_LINK_RATE, SLOW_LINK_SHARE * median_rate)
-
-
 def create_schedule(
     stage: StageEnvironment, replicas: Collection[Member], assignments: Sequence[TileAssignment], timeout_count: int
 ) -> RoundSchedule:
-    layout, config = stage.layout, stage.config
+    layout, config, uplinks = stage.layout, stage.config, StageUplinks(stage, replicas)
     loads: Counter[Member] = Counter()
     for tile, assignment in zip(layout.tiles, assignments, strict=False):
         loads[assignment.owner] += tile.size
@@ -67,11 +62,11 @@ def create_schedule(
         BASE_TIMEOUT_HEARTBEATS * config.membership.heartbeat_timeout_s
         + PEER_TIMEOUT_S * len(replicas)
         + layout.parameter_count / SLOW_COMPUTE_RATE
-        + (contribution_bytes + publication_bytes) / _get_slow_rate(replicas)
+        + (contribution_bytes + publication_bytes) / min(SLOW_LINK_RATE, SLOW_LINK_SHARE * uplinks.median_rate)
     )
     # A partition causes timeouts too, and needs up to three attempts with other aggregators but no more time.
     timeout_s *= 2 ** min(max(0, timeout_count - 2), MAX_TIMEOUT_DOUBLING_COUNT)
-    awaited_rates = StageUplinks(stage, replicas).list_awaited_rates()
+    awaited_rates = uplinks.list_awaited_rates()
     contribution_s = contribution_bytes / min(awaited_rates.values())
     publication_s = max((bytes_per_parameter * load / awaited_rates[key] for key, load in loads.items()), default=0.0)
     return RoundSchedule(contribution_s / ROUND_UPLINK_SHARE, publication_s / ROUND_UPLINK_SHARE, timeout_s)
@@ -107,7 +102,6 @@ def order_replicas(replicas: Collection[Member], owners: Collection[Member]) -> 
 
 def create_plan(
     stage: StageEnvironment,
-    members: Mapping[int, Member],
     offenses: OffenseTracker,
     round_id: bytes,
     replicas: Collection[Member],
@@ -144,20 +138,20 @@ def create_plan(
     seeds = plan.replicas[: count_seeds(size := len(encode(plan)))]
     if QUORUM_FRACTION * len(admitted) <= sum(seed.node_id in admitted for seed in seeds) < len(admitted):
         # The seeds alone would set the pace, and close the tiles before the others ask for a plan that was not relayed.
-        contribution_s = plan.schedule.contribution_s + _get_relay_timeout_s(members, size) + GRACE_S
+        contribution_s = plan.schedule.contribution_s + _get_relay_timeout_s(size) + GRACE_S
         return replace(plan, schedule=replace(plan.schedule, contribution_s=contribution_s))
     return plan
 
 
-def _get_relay_timeout_s(members: Mapping[int, Member], document_size: int) -> float:
-    return RELAY_LEVEL_COUNT * (GRACE_S + 2 * RELAY_FANOUT * document_size / _get_slow_rate(members.values()))
+def _get_relay_timeout_s(document_size: int) -> float:
+    """No reported uplink extends it: an early request costs one document, and a late one a replica's whole round."""
+    return RELAY_LEVEL_COUNT * (GRACE_S + 2 * RELAY_FANOUT * document_size / SLOW_LINK_RATE)
 
 
 class DocumentSender:
     """Sends a round's documents, the plan and the results, to a few seeds, and only their digests to the others."""
 
-    def __init__(self, members: Mapping[int, Member], send: Callable[[int, Struct], None], plan: RoundPlan) -> None:
-        self._members = members
+    def __init__(self, send: Callable[[int, Struct], None], plan: RoundPlan) -> None:
         self._send = send
         self._replica_ids = [contact.node_id for contact in plan.replicas]
         self._documents: dict[type, RoundPlan | RoundResult] = {}  # the latest of each type
@@ -167,7 +161,7 @@ class DocumentSender:
         self._documents[type(document)] = document
         self._served_ids.clear()
         data = encode(document)
-        timeout_s = _get_relay_timeout_s(self._members, len(data))
+        timeout_s = _get_relay_timeout_s(len(data))
         notice = RoundNotice(document.round_id, hash_bytes(data), isinstance(document, RoundPlan), timeout_s)
         seed_count = count_seeds(len(data)) if RoundPlan in self._documents else math.inf  # relays need the plan
         for index, node_id in enumerate(self._replica_ids):

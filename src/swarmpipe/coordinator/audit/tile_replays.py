@@ -46,7 +46,7 @@ MIN_OUTLIER_COUNT = 2  # of replays
 OUTLIER_RATIO = 2  # of an overdue attempt or proof to the median one
 OPENED_PERIOD = 20  # An attempt has the time to download at most one in this many inputs.
 MAX_OMISSION_CHECK_COUNT = 32  # An aggregator of `20b` has about 20 redrawn tiles.
-MAX_STRAGGLER_SHARE = 1 / 8  # of a stage. So few tiles get three median attempts in all, whatever their bytes.
+MAX_STRAGGLER_SHARE = 1 / 8  # of a stage. So few tiles get three median attempts in all, scaled by their bytes.
 REFEREE_GRACE_S = 3 * GRACE_S  # A slow attempt costs less than an omitted tile.
 
 
@@ -317,7 +317,8 @@ class TileReplays:
             computing_s = min(pass_s, OUTLIER_RATIO * GRACE_S) if are_few else pass_s
             allowed_s = max(pass_s, replay.transfer_s + computing_s)
             if are_few and pending_count <= MAX_STRAGGLER_SHARE * stage.layout.parameter_count:
-                allowed_s = min(allowed_s, _get_outlier_s(self.pass_durations) / (1 + (replay.state != "with_peer")))
+                outlier_s = load_ratio * _get_outlier_s(self.pass_durations)
+                allowed_s = min(allowed_s, outlier_s / (1 + (replay.state != "with_peer")))
             excess_s = stage.now - replay.start_s - allowed_s
             if replay.node_id not in self.replicas:
                 self.report_omission(replay.node_id)

@@ -66,3 +66,36 @@ def test_outage_during_a_fetch_does_not_give_up_the_state(stage):
         member.register()
     assert all(tile.aggregator_id for tile in stage.save_steps()[0].tiles)
     assert get_lineage(stage).reset_count == 0
+
+
+def test_states_of_a_fifth_of_the_stage_are_kept_until_their_absent_holders_return():
+    stage, absent_ids = ScriptedStage(member_count=10), (100, 101)
+    tiles = stage.save_steps(4)[-1].tiles
+    roots = {root for tile in tiles if tile.aggregator_id in absent_ids for root in tile.list_roots()}
+    for member in list(stage.members.values())[len(absent_ids) :]:
+        member.roots -= roots
+        member.register()
+    for node_id in absent_ids:
+        stage.supervisor.roster.remove_member(node_id, "disconnected")
+        stage.members[node_id].serves_state = lambda root: False
+    stage.save_steps(MAX_FETCH_COUNT)
+    for node_id in absent_ids:
+        stage.members[node_id].register()
+        del stage.members[node_id].serves_state
+    assert all(tile.aggregator_id for tile in stage.save_steps()[0].tiles)
+    assert (get_lineage(stage).reset_count, get_lineage(stage).rollback_count) == (0, 0)
+
+
+def test_supervisor_forwards_only_an_assigned_state_and_only_once(stage):
+    stage.supervisor.offenses.suspend_node("aggregating", HOLDER_ID, "")
+    stage.prepare_record()
+    current = stage.supervisor.saver.round
+    duty = next(duty for duty in current.plan.tiles if duty.source_ids == [HOLDER_ID])
+    other = next(
+        item for item in current.plan.tiles if not item.source_ids and item.aggregator_id != duty.aggregator_id
+    )
+    assert duty.is_proxied
+    assert not current.take_proxy_permit(other.aggregator_id, HOLDER_ID, duty.parent_root)
+    assert not current.take_proxy_permit(duty.aggregator_id, other.aggregator_id, other.parent_root)
+    assert current.take_proxy_permit(duty.aggregator_id, HOLDER_ID, duty.parent_root)
+    assert not current.take_proxy_permit(duty.aggregator_id, HOLDER_ID, duty.parent_root)

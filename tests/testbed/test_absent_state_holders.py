@@ -44,3 +44,16 @@ def test_holders_that_never_return_delay_one_step(tmp_path):
         assert case.world.scheduler.now - start_time < 20.0
         case.wait_for_steps(2)
         assert all(tile.aggregator_id for tile in case.state.stages[0].optimizer.tiles)
+
+
+def test_lasting_partition_among_the_workers_loses_no_state(tmp_path):
+    with start_copy_case(tmp_path, [10, 3]) as case:
+        case.wait_for_steps(3)
+        separated = case.list_workers(0)[3:]
+        restore_links = case.faults.cut_links(separated, [item for item in case.world.workers if item not in separated])
+        case.advance_time(30.0)
+        lineage = case.state.stages[0].optimizer
+        case.wait_until(lambda: all(tile.aggregator_id for tile in lineage.tiles), lambda: "every tile's update", 30.0)
+        restore_links()
+        case.wait_for_steps(3)
+        assert count_lost_states(case) == (0, 0)

@@ -241,6 +241,7 @@ class TileDuty(Message, frozen=True):
     parent_root: bytes = b""  # the optimizer state to start from; none for the zero state
     source_ids: list[int] = []  # the replicas that serve that state, unless the aggregator holds it
     has_inputs: bool = False  # The same session of the aggregator had this tile in the round that this one repeats.
+    is_proxied: bool = False  # The aggregator asks source_ids through the supervisor, with ProxyFetch.
 
 
 class RoundSchedule(Message, frozen=True):

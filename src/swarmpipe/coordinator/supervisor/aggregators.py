@@ -1,11 +1,11 @@
 """Assignment of tiles to aggregators, and the custody of each tile's optimizer state.
 
-A state is on the tile's aggregator and on its auditor, which computed it too. Any other aggregator fetches it. The
-supervisor names the parent state, so an aggregator can neither reset it nor choose an older one. A tile whose only
-state is unavailable keeps it for a few steps without an update. If many are, the round waits briefly instead.
+A state is on the tile's aggregator and on its auditor, which computed it too. Any other aggregator fetches it, if
+necessary through the supervisor, so a state is available while one holder has a session. The supervisor names the
+parent state, so an aggregator can neither reset it nor choose an older one. A tile whose state is unavailable keeps it
+for a few steps without an update. If many are, the round first waits briefly.
 """
 
-import itertools
 import statistics
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
@@ -18,7 +18,7 @@ from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.stage_status import StageUplinks, get_reported_median
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.state import get_backup_steps, get_state_size
-from swarmpipe.protocol.round_schedule import MAX_AGGREGATOR_COUNT
+from swarmpipe.protocol.round_schedule import MAX_AGGREGATOR_COUNT, QUORUM_FRACTION
 from swarmpipe.runlog.entries import TileRecord
 
 MAX_SLOWNESS = 1.8  # a new aggregator's service time, relative to the stage's median
@@ -39,6 +39,7 @@ class TileAssignment:
     parent_root: bytes = b""  # none if the state starts from zero
     source_ids: Sequence[int] = ()  # They serve the parent state, unless owner holds it.
     auditor: Member | None = None  # It holds the parent state. None draws one. The plan reveals neither.
+    is_proxied: bool = False  # No source may aggregate, as across a partition, so the supervisor forwards the state.
 
 
 def index_state_holders(members: Iterable[Member]) -> dict[bytes, list[Member]]:
@@ -116,9 +117,9 @@ class TileCustody:
 
         It waits one heartbeat_timeout_s beyond the expiry of their sessions, and while replicas return after an outage.
         """
-        stage, held_roots = self._stage, set().union(*(member.state_roots for member in replicas))
+        stage, held_roots = self._stage, set().union(*(member.state_roots for member in self._list_sources()))
         absent = _find_absent_holders(stage, replicas, lambda record: record.state_root not in held_roots)
-        if stage.state.rollback or _are_few_tiles(stage, absent):
+        if stage.state.rollback or _measure_share(stage, absent) <= MAX_ABSENT_SHARE:
             return False
         members = {**self._former_members, **self._members}
         heard_times = (members[key].heard_time for node_ids in absent.values() for key in node_ids if key in members)
@@ -142,16 +143,17 @@ class TileCustody:
         if not first_owners:
             self._count_failed_fetches()
         self._former_members = dict(self._members)
-        all_holders, allowed_holders = index_state_holders(replicas), index_state_holders(allowed)
-        parents, allowed_set = [], set(allowed)
-        for tile, record in zip(stage.layout.tiles, previous, strict=True):
-            fetch_count = self._fetch_counts.get(tile.index, 0)
-            indices = [allowed_holders] * (fetch_count > 0) + [all_holders] * (fetch_count < MAX_FETCH_COUNT)
-            parents.append(_select_parent_state(record, get_state_size(tile), indices))
+        all_holders, allowed_holders = index_state_holders(self._list_sources()), index_state_holders(allowed)
+        allowed_set = set(allowed)
+        given_up = {index for index, count in self._fetch_counts.items() if count >= MAX_FETCH_COUNT}
+        parents = [
+            _select_parent_state(record, tile, allowed_holders if tile.index in given_up else all_holders)
+            for tile, record in zip(stage.layout.tiles, previous, strict=True)
+        ]
         absent = _find_absent_holders(
             stage, replicas, lambda record: all_holders.keys().isdisjoint(record.list_roots())
         )
-        absent = absent if _are_few_tiles(stage, absent) else {}
+        absent = absent if _measure_share(stage, absent) <= 1 - QUORUM_FRACTION else {}  # More could fail the round.
         choices = [[*first_owners[index : index + 1], *holders] for index, (_, holders) in enumerate(parents)]
         owners, backup_steps = _balance_tiles(stage, choices, candidates), get_backup_steps(stage.layout, len(allowed))
         movable_count, self._assignments = stage.layout.parameter_count / backup_steps, []
@@ -166,23 +168,25 @@ class TileCustody:
             # Only the log's holders count, since a partner could claim to hold every state.
             auditors = (item for item in others if item.node_id in (record.backup_holder_id, record.state_holder_id))
             auditor = min(auditors, key=lambda item: item.node_id != record.backup_holder_id, default=None)
-            source_ids = [] if owner in holders else [item.node_id for item in others[:MAX_SOURCE_COUNT]]
-            if tile.index in absent and self._fetch_counts.get(tile.index, 0) < MAX_FETCH_COUNT:
+            source_ids = [] if owner in holders else [item.node_id for item in substitutes or others][:MAX_SOURCE_COUNT]
+            if tile.index in absent and tile.index not in given_up:
                 root, source_ids = record.state_root, absent[tile.index]  # The fetch fails, which keeps the state.
-            self._assignments.append(TileAssignment(owner, root, source_ids, auditor))
+            self._assignments.append(TileAssignment(owner, root, source_ids, auditor, not substitutes))
         return _redraw_auditors(stage, self._assignments, backup_steps)
+
+    def _list_sources(self) -> list[Member]:
+        return [member for member in self._members.values() if not member.is_silent]
 
     def _count_failed_fetches(self) -> None:
         """Such a tile goes to a holder that may aggregate. Training never waits for several rounds that they fail."""
-        stage = self._stage
-        tiles = [
-            tile
-            for tile, item in zip(stage.layout.tiles, self._assignments, strict=False)
+        indices = [
+            index
+            for index, item in enumerate(self._assignments)
             if item.source_ids and item.parent_root not in item.owner.state_roots
             if self._members.get(item.owner.node_id) is item.owner  # An outage says nothing about the sources.
         ]
-        increment = MAX_FETCH_COUNT if 2 * sum(tile.size for tile in tiles) > stage.layout.parameter_count else 1
-        self._fetch_counts = {tile.index: self._fetch_counts.get(tile.index, 0) + increment for tile in tiles}
+        increment = MAX_FETCH_COUNT if _measure_share(self._stage, indices) > 0.5 else 1
+        self._fetch_counts = {index: self._fetch_counts.get(index, 0) + increment for index in indices}
 
     def record_aggregators(self, members: Iterable[Member]) -> None:
         """These have aggregated the latest saved step."""
@@ -203,9 +207,8 @@ def _find_absent_holders(
     return absent
 
 
-def _are_few_tiles(stage: StageEnvironment, tile_indices: Iterable[int]) -> bool:
-    size = sum(stage.layout.tiles[index].size for index in tile_indices)
-    return size <= MAX_ABSENT_SHARE * stage.layout.parameter_count
+def _measure_share(stage: StageEnvironment, tile_indices: Iterable[int]) -> float:
+    return sum(stage.layout.tiles[index].size for index in tile_indices) / stage.layout.parameter_count
 
 
 def _redraw_auditors(
@@ -233,15 +236,15 @@ def _redraw_auditors(
 
 
 def _select_parent_state(
-    record: TileRecord, state_size: int, indices: Sequence[Mapping[bytes, list[Member]]]
+    record: TileRecord, tile: Tile, holders_by_root: Mapping[bytes, list[Member]]
 ) -> tuple[bytes, list[Member]]:
-    """Return the newest root of record that has holders in the first possible index, and those, the log's first.
+    """Return the newest root of record that has holders, and those, the log's first.
 
     An aggregator can report the root of another tile's state. A member that holds it with another size than
-    state_size could not decode it, and would be penalized for all its tiles, so it is no holder for this tile.
+    that of tile could not decode it, and would be penalized for all its tiles, so it is no holder for this tile.
     """
-    logged_ids = record.state_holder_id, record.backup_holder_id
-    for holders_by_root, root in itertools.product(indices, record.list_roots()):
+    logged_ids, state_size = (record.state_holder_id, record.backup_holder_id), get_state_size(tile)
+    for root in record.list_roots():
         holders = [item for item in holders_by_root.get(root, ()) if item.state_sizes.get(root) in (None, state_size)]
         if holders:
             return root, sorted(holders, key=lambda member: [member.node_id != key for key in logged_ids])

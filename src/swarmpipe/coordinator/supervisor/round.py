@@ -150,6 +150,11 @@ class Round:
         self._failed_ids: set[int] = set()  # the aggregators whose tiles were late, empty or missing
         self._lost_ids: list[int] = []  # the replicas whose departure is not yet announced
         self._loss_notice_time = 0.0
+        self._proxy_permits = {
+            (item.owner.node_id, source_id, item.parent_root)
+            for item in assignments
+            for source_id in (item.source_ids if item.is_proxied else ())
+        }
         # The aggregators that have their inputs already must not set the pace for the others.
         self._start_phases(max(self.plan.schedule.contribution_s, previous_aggregation_s if first_round else 0.0))
 
@@ -172,6 +177,12 @@ class Round:
         """Serve a replica whose relays failed, or whose connection was replaced. It ignores duplicates."""
         if node_id in self.replicas:
             self._documents.resend_documents(node_id)
+
+    def take_proxy_permit(self, node_id: int, source_id: int, root: bytes) -> bool:
+        """Return whether node_id may fetch the state root from source_id through the supervisor. It may once."""
+        is_permitted = (permit := (node_id, source_id, root)) in self._proxy_permits
+        self._proxy_permits.discard(permit)
+        return is_permitted
 
     def handle_aggregates(self, node_id: int, message: TilesAggregated) -> list[Signed]:
         """Accept an aggregator's statements, all or none. Return those that need no proof for a check."""

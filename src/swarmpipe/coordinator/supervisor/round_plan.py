@@ -126,6 +126,7 @@ def create_plan(
                 item.parent_root,
                 list(item.source_ids),
                 item.owner in first_owners[index : index + 1],
+                item.is_proxied,
             )
             for index, item in enumerate(assignments)
         ],

@@ -12,7 +12,6 @@ import msgspec
 from msgspec.structs import replace
 
 from swarmpipe.coordinator.audit import scheduler as audits
-from swarmpipe.coordinator.audit.evidence_proxy import register_evidence_proxy
 from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.leader.link_table import LinkTable
 from swarmpipe.coordinator.leader.service import LeaderService
@@ -51,6 +50,7 @@ from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.runtime.timeouts import EVIDENCE_TIMEOUT_S
 from swarmpipe.transport.certificates import Peer
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.relay import ReachabilityProber
@@ -113,7 +113,7 @@ class SupervisorService:
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
         endpoint.register(RefereeStarted, lambda c, _: self.referees.handle_loss(c.peer.node_id), ["referee"])
         endpoint.register(CandidateStatus, self._handle_candidate_status, ["referee"])
-        register_evidence_proxy(endpoint, state)
+        endpoint.register(ProxyFetch, self._handle_proxy_fetch, ["referee", "worker"], Priority.BULK)
         for message_type in MEMBER_MESSAGE_TYPES:
             endpoint.register(message_type, self._handle_member_message, WORKERS)
         for audit_type, roles in audits.MESSAGE_TYPES.items():
@@ -349,6 +349,19 @@ class SupervisorService:
         self._endpoint.raise_frame_limit(get_max_reply_size(self._state.config))
         referee = self.referees.rank_referees(node.stage_index)[0]
         return await self._endpoint.call(referee, ProxyFetch(node.node_id, request), Chunks, BASE_TIMEOUT_S)
+
+    async def _handle_proxy_fetch(self, connection: Connection, message: ProxyFetch) -> Chunks:
+        """Repeat a request on a worker's session. The referee's slots and a round's permits bound the requests."""
+        if is_worker := connection.peer.role == "worker":
+            node = self._get_node(connection)
+            current = self._get_supervisor(node.stage_index).saver.round
+            if not (current and current.take_proxy_permit(node.node_id, message.node_id, message.request.root)):
+                raise UnavailableError(f"the round assigns node {node.node_id} no such state of node {message.node_id}")
+        if (source := self._endpoint.get_connection(message.node_id)) is None:
+            raise UnavailableError(f"node {message.node_id} is not connected to this supervisor")
+        if is_worker or message.request.needs_digests:  # A referee's request for digests precedes each blob's tiles.
+            self._endpoint.raise_frame_limit(get_max_reply_size(self._state.config))
+        return await source.call(message.request, Chunks, EVIDENCE_TIMEOUT_S)
 
     def _handle_audit_message(self, connection: Connection, message: Any) -> None:
         sender_id = connection.peer.node_id

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.proof_format import decode_sum, encode_sum
 from swarmpipe.optimization.state import decode_state, get_state_size
+from swarmpipe.protocol.audit_messages import ProxyFetch
 from swarmpipe.protocol.blobs import Blob, hash_bytes, hash_chunks
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import encode, pack_ids
@@ -117,16 +118,17 @@ class Aggregator:
                     return state
             raise UnavailableError(f"the parent state of tile {tile.index} is invalid")
 
-        async def request_state(contact: Contact) -> Blob:
-            reply = await context.endpoint.call(
-                contact, FetchChunks(duty.parent_root, 0, 1, False), Chunks, schedule.timeout_s
-            )
+        async def request_state(source_id: int) -> Blob:
+            request = FetchChunks(duty.parent_root, 0, 1, False)
+            if duty.is_proxied:
+                reply = await context.session.call(ProxyFetch(source_id, request), Chunks, schedule.timeout_s)
+            else:
+                contact = next(item for item in self._plan.replicas if item.node_id == source_id)
+                reply = await context.endpoint.call(contact, request, Chunks, schedule.timeout_s)
             return await context.compute.run_beside("averaging", validate_state, reply.chunks)
 
-        if duty.parent_root not in self._tile_states.sizes and (
-            sources := [contact for contact in self._plan.replicas if contact.node_id in duty.source_ids]
-        ):
-            random.shuffle(sources)
+        if duty.parent_root not in self._tile_states.sizes:
+            sources = random.sample(duty.source_ids, len(duty.source_ids))
             with contextlib.suppress(UnavailableError):
                 state = await call_first_available(sources, request_state, GRACE_S + schedule.contribution_s / 2)
                 await self._tile_states.store(state, is_durable=False)

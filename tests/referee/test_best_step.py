@@ -36,4 +36,4 @@ def test_best_recent_step_was_never_released(tmp_path):
 def test_divergence_names_a_retained_recent_step_that_no_later_one_beats(tmp_path):
     for state in iterate_overfitting_states(tmp_path):
         step = int(re.search(r"at step (\d+) to", find_divergence(state, state.evaluated_step + 1, math.inf))[1])
-        assert step in list_return_steps(state) and state.evaluated_step - 512 < step <= find_best_loss(state)[0]
+        assert step in list_return_steps(state) and state.evaluated_step - 512 < step <= find_best_loss(state).step

@@ -37,17 +37,9 @@ class SupervisorHost:
         self.supervisors: SupervisorService | None = None
         self._link = link
         self._changes = Notifier()
-        self._follower = LogFollower(
+        self.follower = LogFollower(
             self.lab.description.coordinators, self._changes, ANNOUNCE_INTERVAL_S, LAB_TIMEOUT_S
         )
-
-    @property
-    def is_log_current(self) -> bool:
-        return self._follower.is_current
-
-    @property
-    def log_error(self) -> str:
-        return self._follower.error
 
     async def run(self) -> None:
         settings, description = self.settings, self.lab.description
@@ -64,15 +56,15 @@ class SupervisorHost:
             self._endpoint = Endpoint(self.lab.credentials, link=self._link, max_connections=MAX_CONNECTIONS)
             stack.push_async_callback(self._endpoint.close)
             self.store = GatewayStore(self._endpoint, description.coordinators)
-            self._replica = await self._follower.open_replica(archive, self._endpoint, self.store)
+            self._replica = await self.follower.open_replica(archive, self._endpoint, self.store)
             await self._endpoint.listen(settings.listen_host, contact.port)
             tasks = TaskSet()
-            tasks.spawn_service(self._follower.run())
+            tasks.spawn_service(self.follower.run())
             tasks.spawn_service(self._serve(contact, dataset, tasks))
             await tasks.run()
 
     async def _serve(self, contact: Contact, dataset: Dataset, tasks: TaskSet) -> None:
-        await self._changes.wait_until(lambda: self.is_log_current)
+        await self._changes.wait_until(lambda: self.follower.is_current)
         state = self._replica.state
         assert state is not None
         if state.dataset_digest != dataset.digest:
@@ -95,7 +87,7 @@ class SupervisorHost:
         )
         watch = LogWatch(state)
         while True:
-            watch.record_poll(self._follower.read_time, self._follower.announced_count)
+            watch.record_poll(self.follower.read_time, self.follower.announced_count)
             supervisors.set_serving(watch.may_serve)
             if watch.is_current:
                 links.record_poll(state.list_supervisor_contacts(self.lab.description.coordinators).values())

@@ -121,10 +121,10 @@ async def run_supervisor_host(directory: Path, listen_host: str | None, dataset:
         logged_condition = ""
         while True:
             await asyncio.sleep(STATE_POLL_INTERVAL_S)
-            if host.is_log_current and host.supervisors:
+            if host.follower.is_current and host.supervisors:
                 condition = f"supervising stages {sorted(host.supervisors.supervisors)}"
             else:
-                condition = f"catching up with the log; latest error: {host.log_error or 'none'}"
+                condition = f"catching up with the log; latest error: {host.follower.error or 'none'}"
             if condition != logged_condition:
                 log_line(logged_condition := condition)
 

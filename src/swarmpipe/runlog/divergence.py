@@ -10,10 +10,9 @@ RELATIVE_MARGIN = 0.25
 CONFIRMATION_COUNT = 3  # a single spike often heals
 
 
-def find_best_loss(state: RunState) -> tuple[int, float] | None:
-    """Return the (step, loss) with the lowest recent loss since the latest rollback or accepted divergence."""
-    best = find_lowest_loss(state.progress.list_comparable_losses()[-RECENT_LOSS_COUNT:], state.baseline_step)
-    return (best.step, best.loss) if best else None
+def find_best_loss(state: RunState) -> LossPoint | None:
+    """Return the lowest recent loss since the latest rollback or accepted divergence."""
+    return find_lowest_loss(state.progress.list_comparable_losses()[-RECENT_LOSS_COUNT:], state.baseline_step)
 
 
 def list_best_recent_losses(state: RunState) -> list[LossPoint]:
@@ -24,12 +23,12 @@ def list_best_recent_losses(state: RunState) -> list[LossPoint]:
 def measure_loss_rise(state: RunState) -> float:
     """Return by how many nats the latest loss exceeds the best recent one."""
     best = find_best_loss(state)
-    return min(math.inf, state.progress.losses[-1].loss) - best[1] if best else 0.0  # min replaces a NaN.
+    return min(math.inf, state.progress.losses[-1].loss) - best.loss if best else 0.0  # min replaces a NaN.
 
 
 def is_loss_elevated(state: RunState, loss: float) -> bool:
     best = find_best_loss(state)
-    return best is not None and not loss <= best[1] + max(MIN_MARGIN, RELATIVE_MARGIN * best[1])
+    return best is not None and not loss <= best.loss + max(MIN_MARGIN, RELATIVE_MARGIN * best.loss)
 
 
 def find_divergence(state: RunState, step: int, loss: float) -> str:
@@ -37,11 +36,8 @@ def find_divergence(state: RunState, step: int, loss: float) -> str:
     if step < state.baseline_step or state.has_training_ended or not state.config.optimizer.pause_on_divergence:
         return ""
     best = find_best_loss(state)
-    earlier = [(point.step, point.loss) for point in state.progress.list_comparable_losses()[1 - CONFIRMATION_COUNT :]]
-    is_confirmed = best is not None and all(
-        later_step > best[0] and is_loss_elevated(state, later_loss)
-        for later_step, later_loss in [*earlier, (step, loss)]
-    )
+    points = [*state.progress.list_comparable_losses()[1 - CONFIRMATION_COUNT :], LossPoint(step, loss)]
+    is_confirmed = best and all(point.step > best.step and is_loss_elevated(state, point.loss) for point in points)
     if math.isfinite(loss) and not is_confirmed:
         return ""
     retained = find_lowest_loss(list_best_recent_losses(state), state.baseline_step)

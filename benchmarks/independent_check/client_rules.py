@@ -1,4 +1,4 @@
-"""Judges the replies that lab.py recorded: against each other in real time, and against the final log and ledger."""
+"""Judges the replies that lifecycle.py recorded: against each other in real time, and against the final log and ledger."""
 
 import json
 import re
@@ -16,12 +16,19 @@ class ClientRules:
     def check_ledgers(self, balances):
         """An export that starts after another has returned must not show less final credit, on any coordinator."""
         exports, last_credit = [], Counter({row["node_id"]: row["final"] for row in balances})
-        for event in self.list_replies("ledger export"):
+        for event in self.list_replies("ledger export 127"):
             credit = Counter({row["node_id"]: row["final"] for row in map(json.loads, event["stdout"].splitlines())})
             is_current = all(earlier <= credit for end_time, earlier in exports if end_time < event["start_time"])
             self.require(is_current and credit <= last_credit, "promise 4: final credit fell", event["time"])
             exports.append((event["time"], credit))
         self.counts["polled ledgers"] = len(exports)
+        for event in self.list_replies("volunteer ledger"):
+            if match := re.search(r"node (\d+) .*: ([\d,]+) final", event["stdout"]):
+                node_id, final = int(match[1]), int(match[2].replace(",", ""))
+                earlier = max((credit[node_id] for end, credit in exports if end < event["start_time"]), default=0)
+                rule = "promise 4: a volunteer saw other final credit than the operator"
+                self.require(earlier <= final <= last_credit[node_id], rule, event["time"], node_id)
+                self.counts["polled ledgers of volunteers"] += 1
 
     def check_statuses(self):
         statuses = []
@@ -49,4 +56,8 @@ class ClientRules:
         sent_count = sum(event["command"].startswith("admin rollback") for event in self.commands)
         is_once = len(self.list_replies("admin rollback")) <= self.counts["rollbacks"] <= sent_count
         self.require(is_once or not self.commands, "a rollback was lost or repeated", self.counts["rollbacks"])
+        for event in self.commands:
+            self.require("Traceback" not in event["stderr"], "a command printed a traceback", event["command"])
+            is_check = event["command"].startswith("check")
+            self.require(not is_check or not event["exit_status"], "`swarmpipe check` failed", event["stdout"])
         self.counts["commands that failed"] = sum(bool(event["exit_status"]) for event in self.commands)

@@ -1,12 +1,8 @@
-"""Runs a real lab on loopback through its commands, under random faults, and records every command and its reply.
+"""A real lab on loopback, which is operated through its commands. Every command and its reply is recorded.
 
-python -m benchmarks.independent_check.lab NEW_DIRECTORY --dataset DATASET [--seed 1] [--store s3]
-
-The lab has three coordinators with etcd, two referees, and two stages of five honest workers and a cheater. One fault
-follows another as soon as a step is saved. Then verify.py judges NEW_DIRECTORY. `swarmpipe local` tests partitions.
+It has three coordinators with etcd, two referees, a portal, and two stages of five honest workers.
 """
 
-import argparse
 import hashlib
 import json
 import os
@@ -20,52 +16,77 @@ import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from swarmpipe.testbed.s3_server import STORE_URL, S3Server
+from benchmarks.independent_check.disks import attach_disk
 
 COORDINATORS = [f"coordinator-{index}" for index in range(3)]
 ETCD_MEMBERS = [f"etcd-{index}" for index in range(3)]
 REFEREES = ["referee", "referee-1"]
 WORKERS = [f"worker-{index}" for index in range(10)]
-CACHE_PATTERNS = ("store", "cache", "*.sqlite*", "stage-*/checkpoints")  # What a node can get back from the others.
-STRATEGIES = ("zero_update", "bad_aggregate", "skip_layers", "bad_contribution", "withhold_evidence", "stale_weights")
+LAB_MACHINES = COORDINATORS + REFEREES
+ADDRESSES = [f"127.0.0.1:{7400 + 10 * index}" for index in range(6)]  # of LAB_MACHINES, and of the portal
+RUN_KEYS = "step_interval_s = 3\naudit_rate = 0.1\nholding_steps = 40\n"
 RECOVERY_TIMEOUT_S = 150
-SWARMPIPE = [sys.executable, "-m", "swarmpipe"]
+LOW_PRIORITY = ["nice", "-n", "5"]  # The workers use all CPU time that the lab and the commands leave.
 
 
-def list_caches(directory):
-    return [path for pattern in CACHE_PATTERNS for path in directory.glob(pattern)]
+def get_directory(name):
+    return Path("workers" if name.startswith(("worker", "cheater")) else "lab", name)
 
 
-def copy_caches(source, target):
-    for path in list_caches(target):
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
-    for path in list_caches(source):
-        (copy_path := target / path.relative_to(source)).parent.mkdir(parents=True, exist_ok=True)
-        (shutil.copytree if path.is_dir() else shutil.copy2)(path, copy_path)
+def kill_groups(processes):
+    """Return once the processes and their children have ended. All of them stop before the first connection closes."""
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for process in processes:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal_number)
+    for process in processes:
+        with suppress(ProcessLookupError):
+            while True:
+                process.poll()
+                os.killpg(process.pid, 0)
+                time.sleep(0.02)
 
 
 class Lab:
     """Restarts each process that exits with an error, as a service manager does. It works in the current directory."""
 
-    def __init__(self, base_port):
-        self.addresses = [f"127.0.0.1:{base_port + 10 * index}" for index in range(5)]
+    def __init__(self, builds_directory, previous_python=None):
+        self.builds_directory, self.previous_python = builds_directory, previous_python
         self.processes, self.stopped_names, self.is_running = {}, set(), True
-        self.lock, self.origin_time = threading.RLock(), time.time()
+        self.lock, self.command_lock, self.commands = threading.RLock(), threading.RLock(), set()
+        self.forfeiting_names, self.periods, self.origin_time = set(), [], time.time()
+
+    def get_python(self):
+        return [self.previous_python, "-I"] if self.previous_python else [sys.executable]
+
+    def get_program(self, command):
+        return [*self.get_python(), "-m", "swarmpipe", *command.split()]
 
     def record_event(self, event, **fields):
         with Path("history.jsonl").open("ab", buffering=0) as file:
             file.write(json.dumps({"event": event, "time": time.time(), **fields}).encode() + b"\n")
 
+    def print_progress(self, text):
+        print(f"{time.time() - self.origin_time:4.0f} s {text}", flush=True)
+
     def run_command(self, command, timeout_s=120):
-        start_time, digest = time.time(), None
-        arguments = ["timeout", str(timeout_s), *SWARMPIPE, *command.split()]
-        result = subprocess.run(arguments, capture_output=True, text=True)
-        if command.startswith("export") and not result.returncode:
+        """SIGKILL ends it after timeout_s."""
+        with self.command_lock:
+            start_time, digest, pipes = time.time(), None, {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+            process = subprocess.Popen(self.get_program(command), text=True, process_group=0, **pipes)
+            self.commands.add(process)
+        try:
+            stdout, stderr = process.communicate(timeout=timeout_s)
+        except subprocess.TimeoutExpired:
+            kill_groups([process])
+            stdout, stderr = process.communicate()
+        self.commands.discard(process)
+        if command.startswith("export") and not process.returncode:
             data = b"".join(path.read_bytes() for path in sorted(Path("model").glob("*.safetensors")))
             digest = hashlib.sha256(data[8 + int.from_bytes(data[:8], "little") :]).hexdigest()
-        outputs = {"exit_status": result.returncode, "stdout": result.stdout, "stderr": result.stderr}
+        outputs = {"exit_status": process.returncode, "stdout": stdout, "stderr": stderr}
         self.record_event("command", command=command, start_time=start_time, digest=digest, **outputs)
-        return result
+        return subprocess.CompletedProcess(command, process.returncode, stdout, stderr)
 
     def require_command(self, command):
         deadline = time.monotonic() + RECOVERY_TIMEOUT_S
@@ -75,217 +96,157 @@ class Lab:
             time.sleep(1)
         return result.stdout
 
-    def start_service(self, name, arguments, role="", strategy=None, directory="."):
+    def start_service(self, name, get_arguments, role="", strategy=None, directory="."):
         def restart_process():
             while self.is_running:
                 with self.lock:
-                    if is_started := name not in self.stopped_names:
+                    if is_started := name not in self.stopped_names and self.is_running:
                         with Path("logs", f"{name}.log").open("ab") as log:
-                            process = subprocess.Popen(arguments, cwd=directory, stdout=log, stderr=log)
-                        self.processes[name] = process
+                            options = {"cwd": directory, "stdout": log, "stderr": log, "process_group": 0}
+                            process = self.processes[name] = subprocess.Popen(get_arguments(), **options)
                         self.record_event("started", name=name)
                 if is_started:
                     self.record_event("exited", name=name, exit_code=process.wait())
                     if process.returncode == 0 or (strategy and process.returncode > 0):
                         return
-                time.sleep(0.5)
+                time.sleep(2 if is_started and process.returncode > 0 else 0.5)
 
         self.record_event("planned", name=name, role=role, host_id=name, strategy=strategy)
         threading.Thread(target=restart_process, daemon=True).start()
 
-    def start_worker(self, name, stage_index, strategy=None, cheat_delay_s=0):
-        program = [sys.executable, Path(__file__).with_name("join.py"), strategy or "honest"]
-        options = f"--directory workers/{name} --account {name} --host-id {name} --stage {stage_index} --threads 1"
-        command = f"{time.monotonic() + cheat_delay_s} join invite.txt {options} --listen-host 127.0.0.1"
-        self.start_service(name, [*program, *command.split(), "--no-port-mapping"], "worker", strategy)
+    def start_worker(self, name, stage_index, strategy=None, cheat_delay_s=0, probability=1.0):
+        """An honest worker of this release runs a build, which updates itself."""
+        cheat = [strategy or "honest", str(time.monotonic() + cheat_delay_s), str(probability)]
+        command = f"join invite.txt --directory workers/{name} --account {name} --host-id {name} --stage {stage_index}"
+        command += " --threads 1 --listen-host 127.0.0.1 --no-port-mapping --dedicated"
 
-    def start_lab(self, dataset, store_url):
+        def get_arguments():
+            if strategy or self.previous_python:
+                return [
+                    *LOW_PRIORITY,
+                    *self.get_python(),
+                    Path(__file__).with_name("join.py"),
+                    *cheat,
+                    *command.split(),
+                ]
+            options = " --auto-update release-key/1.root.json" + " --forfeit-audits" * (name in self.forfeiting_names)
+            python = self.builds_directory / "installed/bin/python3"
+            return [*LOW_PRIORITY, python, "-I", "-m", "swarmpipe", *(command + options).split()]
+
+        if not get_directory(name).is_mount():
+            attach_disk(get_directory(name))
+        self.start_service(name, get_arguments, "worker", strategy)
+
+    def set_store(self, store_url):
+        lines = [line for line in Path("run.toml").read_text().splitlines(True) if not line.startswith("store =")]
+        Path("run.toml").write_text("".join(lines).replace("\n[lab]\n", f'\n[lab]\nstore = "{store_url}"\n'))
+
+    def create_lab(self, corpus_directory, store_url):
         Path("logs").mkdir()
-        options = [f"--coordinator {address}" for address in self.addresses[:3]]
-        options += [f"--referee {address}" for address in self.addresses[3:]]
-        self.require_command(f"init run.toml --dataset {dataset} --model tiny --stage-count 2 {' '.join(options)}")
-        text = Path("run.toml").read_text().replace("\n[run]\n", "\n[run]\nstep_interval_s = 3\naudit_rate = 0.1\n")
-        Path("run.toml").write_text(text.replace("\n[lab]\n", f'\n[lab]\nstore = "{store_url}"\n'))
+        options = "--format files --heldout-fraction 0.06 --output-directory dataset"
+        self.require_command(f"data prepare {corpus_directory} {options}")
+        options = [f"--coordinator {address}" for address in ADDRESSES[:3]]
+        options += [f"--referee {address}" for address in ADDRESSES[3:5]]
+        self.require_command(f"init run.toml --dataset dataset --model tiny --stage-count 2 {' '.join(options)}")
+        keys = RUN_KEYS if self.previous_python else f"{RUN_KEYS}total_tokens = 0\n"
+        Path("run.toml").write_text(Path("run.toml").read_text().replace("\n[run]\n", f"\n[run]\n{keys}"))
+        if store_url:
+            self.set_store(store_url)
         self.require_command("init run.toml --output-directory lab")
+        attach_disk(Path("payouts"))
+        self.attach_lab()
+
+    def attach_lab(self):
+        for name in (*LAB_MACHINES, "admin"):
+            attach_disk(get_directory(name))
+
+    def start_lab(self):
         for name, member_name in zip(COORDINATORS, ETCD_MEMBERS, strict=True):
-            self.start_service(member_name, ["etcd", "--config-file", "etcd/etcd.yaml"], directory=f"lab/{name}")
-            self.start_service(name, [*SWARMPIPE, "coordinator", f"lab/{name}"], "coordinator")
+            self.start_service(member_name, lambda: ["etcd", "--config-file=etcd/etcd.yaml"], directory=f"lab/{name}")
+            self.start_service(name, lambda name=name: self.get_program(f"coordinator lab/{name}"), "coordinator")
         for name in REFEREES:
-            self.start_service(name, [*SWARMPIPE, "referee", f"lab/{name}", "--threads", "1"], "referee")
-        Path("invite.txt").write_text(self.require_command("invite create lab --account lab --trusted"))
+            self.start_service(name, lambda name=name: self.get_program(f"referee lab/{name} --threads 1"), "referee")
+
+    def start_portal(self):
+        """A restore needs a new key for it."""
+        if is_new := "portal" not in self.processes:
+            self.stopped_names.add("portal")
+            self.start_service("portal", lambda: self.get_program(f"portal portal --listen {ADDRESSES[5]}"))
+        with self.kill_processes(["portal"]):
+            if not is_new:
+                shutil.rmtree("portal")
+            self.require_command("admin add-portal lab/coordinator-0 --output-directory portal")
+
+    def start_workers(self):
         for index, name in enumerate(WORKERS):
             self.start_worker(name, index % 2)
 
     def poll_lab(self):
         while self.is_running:
-            for address in self.addresses[:3]:
-                self.run_command(f"status {address} --json", 10)
-                self.run_command(f"ledger export {address} --format jsonl", 10)
+            address = random.choice(ADDRESSES[:3])
+            self.run_command(f"status {address} --json", 10)
+            self.run_command(f"ledger export {address} --format jsonl", 10)
+            self.run_command(f"volunteer ledger --directory workers/{random.choice(WORKERS)}", 10)
+            if self.periods:
+                self.run_command(random.choice(self.periods), 10)
             shutil.rmtree("model", ignore_errors=True)
             self.run_command("export lab --output-directory model", 20)
 
+    def close_period(self, options):
+        """Export a period now, and again in later polls."""
+        self.require_command(command := f"ledger export lab {options} --format jsonl")
+        self.periods.append(command)
+
+    def get_status(self):
+        return json.loads(self.require_command("status lab --json"))
+
     def get_step(self):
-        return json.loads(self.require_command("status lab --json"))["step"]
+        return self.get_status()["step"]
+
+    def wait_until(self, condition, description, timeout_s=RECOVERY_TIMEOUT_S):
+        start_time = time.monotonic()
+        while not condition():
+            if time.monotonic() - start_time > timeout_s:
+                raise TimeoutError(f"expected {description} within {timeout_s=}")
+            time.sleep(1.5)
+        print(f"         {description} after {time.monotonic() - start_time:.0f} s", flush=True)
 
     def wait_for_steps(self, step_count):
-        start_time, expected_step = time.monotonic(), self.get_step() + step_count
-        while self.get_step() < expected_step:
-            if time.monotonic() - start_time > RECOVERY_TIMEOUT_S:
-                raise TimeoutError(f"{expected_step=} was not saved in {RECOVERY_TIMEOUT_S} s")
-            time.sleep(1)
-        print(f"      step {expected_step} after {time.monotonic() - start_time:.0f} s", flush=True)
+        expected_step = self.get_step() + step_count
+        self.wait_until(lambda: self.get_step() >= expected_step, f"step {expected_step}")
 
     @contextmanager
     def kill_processes(self, names):
         with self.lock:
             self.stopped_names.update(names)
-            processes = [self.processes[name] for name in names]
-        for process in processes:
-            process.kill()
-        for process in processes:
-            process.wait()
+            processes = [self.processes[name] for name in names if name in self.processes]
+        kill_groups(processes)
         yield
         self.stopped_names.difference_update(names)
 
     @contextmanager
+    def kill_commands(self):
+        """Only the calling thread can start a command meanwhile."""
+        with self.command_lock:
+            kill_groups(list(self.commands))
+            yield
+
+    @contextmanager
     def pause_processes(self, names):
+        def send_signals(signal_number):
+            for name in names:
+                with suppress(ProcessLookupError):
+                    os.killpg(self.processes[name].pid, signal_number)
+
+        send_signals(signal.SIGSTOP)
         for name in names:
-            self.processes[name].send_signal(signal.SIGSTOP)
             self.record_event("paused", name=name)
         yield
         for name in names:
             self.record_event("resumed", name=name)
-            self.processes[name].send_signal(signal.SIGCONT)
+        send_signals(signal.SIGCONT)
 
     def stop_lab(self):
         self.is_running = False
-        with self.kill_processes(list(self.processes)):
+        with self.kill_processes(list(self.processes)), self.kill_commands():
             self.record_event("stopped")
-
-
-class Faults:
-    """Each inject_ method causes one fault that the manual says the lab survives."""
-
-    def __init__(self, lab, seed, bucket):
-        self.lab, self.random, self.bucket = lab, random.Random(seed), bucket
-
-    def get_directory(self, name):
-        return Path("workers" if name in WORKERS else "lab", name)
-
-    def select_names(self):
-        groups = (COORDINATORS, ETCD_MEMBERS, REFEREES, WORKERS)
-        return [name for group in groups for name in self.random.sample(group, self.random.randint(0, len(group)))]
-
-    def sleep_randomly(self):
-        time.sleep(self.random.uniform(0.2, 12))
-
-    def inject_kills(self):
-        with self.lab.kill_processes(self.select_names()):
-            self.sleep_randomly()
-
-    def inject_pauses(self):
-        with self.lab.pause_processes(self.select_names()):
-            self.sleep_randomly()
-
-    def inject_total_crash(self):
-        with self.lab.kill_processes(list(self.lab.processes)):
-            self.sleep_randomly()
-
-    def inject_old_disks(self):
-        """A worker keeps its evidence, and only its checkpoints are old."""
-        names = [self.random.choice(COORDINATORS), self.random.choice(REFEREES), *self.random.sample(WORKERS, 4)]
-        with self.lab.kill_processes(names):
-            for name in names:
-                copy_caches(self.get_directory(name), Path("images", name))
-        self.lab.wait_for_steps(3)
-        with self.lab.kill_processes(names):
-            for name in names:
-                copy_caches(Path("images", name), self.get_directory(name))
-                self.lab.record_event("wiped", name=name)
-
-    def inject_empty_disks(self):
-        names = [self.random.choice(COORDINATORS), *REFEREES, *self.random.sample(WORKERS, self.random.choice((3, 10)))]
-        with self.lab.kill_processes(names):
-            for name in names:
-                copy_caches(Path("empty"), self.get_directory(name))
-                self.lab.record_event("wiped", name=name)
-
-    def inject_damaged_objects(self):
-        """One bit changes in a tenth of the objects of a running coordinator."""
-        name = self.random.choice(COORDINATORS)
-        for path in Path("lab", name, "store/objects").rglob("*"):
-            if self.random.random() < 0.1:
-                with suppress(OSError), path.open("r+b") as file:
-                    os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 1]), 0)
-        self.lab.record_event("wiped", name=name)
-
-    def inject_bucket_crash(self):
-        if self.bucket:
-            self.bucket.kill_process()
-            self.sleep_randomly()
-            self.bucket.start_process()
-
-    def inject_rollback(self):
-        """The command runs while processes crash."""
-        command = f"admin rollback lab --step {self.lab.get_step() - 2}"
-        (thread := threading.Thread(target=self.lab.run_command, args=[command])).start()
-        time.sleep(self.random.uniform(0.5, 3))
-        self.inject_kills()
-        thread.join()
-
-    def inject_restore(self):
-        """The backup is old and the lab still runs, so the restore must find its latest store and fence it."""
-        self.lab.require_command("admin backup lab --output-directory backup")
-        self.lab.wait_for_steps(2)
-        self.lab.require_command("admin restore backup run.toml --output-directory new-lab --yes")
-        self.sleep_randomly()
-        with self.lab.kill_processes(COORDINATORS + ETCD_MEMBERS + REFEREES):
-            Path("lab").rename(f"replaced-lab-{time.time():.0f}")
-            Path("new-lab").rename("lab")
-
-    def inject_all(self, round_count):
-        names = [name for name in vars(Faults) if name.startswith("inject_") and name != "inject_all"] * round_count
-        self.random.shuffle(names)
-        for index, name in enumerate(names):
-            if index % 2 == 0:
-                strategy, delay_s = self.random.choice(STRATEGIES), self.random.uniform(5, 20)
-                self.lab.start_worker(f"cheater-{index}", index // 2 % 2, strategy, delay_s)
-            print(f"{time.time() - self.lab.origin_time:4.0f} s {name}", flush=True)
-            getattr(self, name)()
-            self.lab.wait_for_steps(2)
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("directory", type=Path)
-    parser.add_argument("--dataset", type=Path, required=True, help="the output of `swarmpipe data prepare`")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--round-count", type=int, default=1, help="how often each fault occurs")
-    parser.add_argument("--store", choices=("directories", "s3"), default="directories")
-    parser.add_argument("--base-port", type=int, default=14400, help="the first of 60")
-    options = parser.parse_args()
-    dataset, lab, bucket = options.dataset.absolute(), Lab(options.base_port), None
-    options.directory.mkdir()
-    os.chdir(options.directory)
-    try:
-        if options.store == "s3":
-            bucket = S3Server(Path("s3"), range(options.base_port + 50, options.base_port + 58))
-            os.environ.update(bucket.environment)
-            bucket.start_process()
-            bucket.wait_until_ready()
-        lab.start_lab(dataset, STORE_URL if bucket else "")
-        threading.Thread(target=lab.poll_lab, daemon=True).start()
-        lab.wait_for_steps(4)
-        Faults(lab, options.seed, bucket).inject_all(options.round_count)
-        lab.require_command("admin finish lab")
-        print(lab.run_command("check lab").stdout)
-        if bucket:
-            lab.require_command("admin backup lab --output-directory bucket")
-    finally:
-        lab.stop_lab()
-        if bucket:
-            bucket.kill_process()
-
-
-if __name__ == "__main__":
-    main()

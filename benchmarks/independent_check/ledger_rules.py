@@ -3,7 +3,8 @@
 from collections import Counter, defaultdict
 from operator import itemgetter
 
-PRICE_SCALE = 100
+from benchmarks.independent_check.log_rules import PRICE_SCALE
+
 MAX_CARRY = 2  # Fractions of a credit carry over from one update to the next, at both ends of a state.
 
 
@@ -74,7 +75,8 @@ class LedgerRules:
             has_check = node_id in self.hold_indices or not log.is_log_complete
             self.require(has_check or not self.is_finished, "rule 6: credit is pending without a check", update)
         elif state == "void":
-            self.require(not self.observations.is_honest(node_id), "rule 1: honest credit is void", update)
+            is_excused = node_id in log.forfeited_ids or not self.observations.is_honest(node_id)
+            self.require(is_excused, "rule 1: honest credit is void", update)
 
     def check_balances(self, balances):
         """balances has the rows of `ledger export`. No name of credit may add to what the log's work earned."""
@@ -100,13 +102,15 @@ class LedgerRules:
             is_summed = abs(row["final_hops"] - final[node_id]) <= MAX_CARRY
             self.require(is_summed, "promise 4: final credit differs from its hops", row, final[node_id])
             if self.observations.is_honest(node_id):
-                self.require(not row["void"], "rule 1: honest credit is void", row)
+                self.require(not row["void"] or node_id in self.log.forfeited_ids, "rule 1: honest credit is void", row)
                 self.counts["honest nodes with held credit"] += bool(row["held"])
                 self.counts["refusals of honest hops, which may be repeated and paid"] += row["refused"]
         self.require(not earned, "rule 1: a node with saved hops has no balance", *earned)
 
     def count_unpaid_hops(self):
         """Count the traced batches that an honest node computed, except those that the last step left in flight."""
+        events = self.observations.list_events("update_started"), self.observations.list_events("update_ended")
+        calm_steps = {n for a, b in zip(*events, strict=True) if a["is_calm"] for n in range(a["step"], b["step"] - 2)}
         max_lease_step = self.log.step - self.log.max_staleness - 1
         for (batch_id, node_id), rows in self.observations.hops.items():
             row = next((row for row in rows if row.backward_step is not None), None)
@@ -114,3 +118,5 @@ class LedgerRules:
                 update = self.log.hops[batch_id][row.stage] if batch_id in self.log.hops else None
                 is_paid = update and update.node_id == node_id and update.price is not None
                 self.counts["traced honest hops: " + ("paid" if is_paid else "computed, and never paid")] += 1
+                if row.lease_step in calm_steps:
+                    self.counts["of those, in a calm update of the workers: " + ("paid" if is_paid else "unpaid")] += 1

@@ -1,5 +1,6 @@
 """Follows the log, and judges staleness, repetition and exclusion. It collects what the other rules need."""
 
+import math
 import statistics
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass
@@ -18,6 +19,7 @@ from benchmarks.independent_check.formats import (
     unpack_ids,
 )
 
+PRICE_SCALE = 100
 MIN_DELIVERED_SHARE, FULLY_PAID_RATIO = 0.5, 0.9
 # A change of these discards the work in flight when the next step is saved.
 PASS_KEYS = {"step_interval_s", "sequence_length", "microbatch_size", "arithmetic", "gradient_dither"}
@@ -56,10 +58,11 @@ class LogRules:
         self.updates, self.forged_hops = [], {}  # forged_hops has the forged value, by batch id and stage index
         self.flags, self.flag_steps, self.flagged_ids, self.overturned_ids = {}, {}, set(), set()
         self.convicted_ids, self.checks, self.audit_amounts = set(), {}, defaultdict(int)
-        self.penalties = set()
+        self.penalties, self.forfeited_ids = set(), set()
         self.state_sources = {b"": frozenset()}  # the contributors and aggregators in each optimizer state
         self.rollback_step, self.min_version, self.is_log_complete = None, 0, True
         self.lineages, self.discards_work = {}, False
+        self.audit_rates, self.holding_steps, self.import_count, self.finish_index = [], 0, 0, math.inf
 
     def check_entries(self, entries):
         for self.entry_index, entry in enumerate(map(decode, entries)):
@@ -70,8 +73,16 @@ class LogRules:
         match entry["type"]:
             case "RunCreated":
                 self.max_staleness, self.stage_count = entry["config"]["max_staleness"], entry["config"]["stage_count"]
+                self.audit_rates, self.holding_steps = [entry["config"]["audit_rate"]], entry["config"]["holding_steps"]
+            case "CreditImported":
+                self.add_imported_credit(entry)
+            case "ImportFinished":
+                self.import_count = self.entry_index + 1
+            case "RunFinished":
+                self.finish_index = self.entry_index
             case "SettingsChanged":
                 self.discards_work |= not PASS_KEYS.isdisjoint(entry["values"])
+                self.audit_rates.append(entry["values"].get("audit_rate", self.audit_rates[-1]))
             case "NodesAdmitted":  # A testbed node's account is its name.
                 for node_id, _, account, *_ in entry["nodes"]:
                     self.observations.names.setdefault(node_id, account)
@@ -92,6 +103,13 @@ class LogRules:
                 self.is_log_complete &= entry["is_complete"]
             case "StepSaved":
                 self.check_step(entry)
+
+    def add_imported_credit(self, entry):
+        """An upgrade replaces the checks of the previous release with their results."""
+        for node_id, sequence in entry["passes"]:
+            self.checks[node_id, sequence] = Check(node_id, sequence, self.entry_index, "passed")
+        for node_id, source, _, _, audit_credit, *_ in entry["transfers"]:
+            self.audit_amounts[node_id] += PRICE_SCALE * audit_credit * (source == "unearned")
 
     def check_leases(self, batch_ids):
         for batch_id in batch_ids:
@@ -117,6 +135,10 @@ class LogRules:
             elif tag == CLOSED_TAG and check and check.outcome == "open" and node_id not in self.flagged_ids:
                 check.outcome, check.auditor_ids = fields[0], fields[1]
                 self.require(fields[0] == "passed" or fields[4], "rule 6: a forfeit has no signature", node_id)
+                is_allowed = self.observations.may_forfeit(node_id) or not self.observations.is_honest(node_id)
+                self.require(fields[0] == "passed" or is_allowed, "rule 1: a forfeit lacks consent", node_id)
+                self.counts["forfeited checks"] += fields[0] != "passed"
+                self.forfeited_ids.update([node_id] * (fields[0] != "passed"))
                 self.require(node_id not in fields[1], "rule 2: a node audits itself", node_id)
                 for auditor_id in set(fields[1]) if fields[0] == "passed" else ():
                     self.audit_amounts[auditor_id] += fields[2]

@@ -90,6 +90,11 @@ class Observations:
     def is_honest(self, node_id):
         return bool(self.get_plan(node_id)) and not self.get_strategy(node_id)
 
+    def may_forfeit(self, node_id):
+        """Return whether the node ran with `--forfeit-audits`, after its owner restored an old directory."""
+        names = {event["name"] for event in self.list_events("forfeit_allowed")}
+        return self.names.get(node_id) in names
+
     def list_outages(self, name):
         """Return the intervals in which the process was killed or paused."""
         intervals = []

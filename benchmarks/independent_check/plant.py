@@ -3,15 +3,20 @@
 python -m benchmarks.independent_check.plant RUN_DIRECTORY
 
 The run needs a flagged cheater, a partition with a coordinator, and `finish`, as scenario.toml has.
+In a run of lifecycle.py, it plants the violations of payouts instead.
 """
 
 import copy
+import csv
 import sys
+from decimal import Decimal
 from pathlib import Path
 
 from msgspec.msgpack import decode, encode
 
 from benchmarks.independent_check.formats import PREFIX_SIZE, hash_bytes
+from benchmarks.independent_check.observations import Findings
+from benchmarks.independent_check.payout_rules import PayoutRules
 from benchmarks.independent_check.verify import RunCheck
 
 WORK_INDEX, TILES_INDEX, AUDITS_INDEX, UPDATES_INDEX = 6, 8, 9, 2
@@ -150,6 +155,18 @@ class PlantedRun:
         self.observations.forgeries[self.node_id]["sequence", int(self.row["sequence"])].append(("update", self.step))
         return "passed an honest audit"
 
+    def plant_unsampled_node(self):
+        self.entries[0]["config"]["audit_rate"] = 1.0
+        return "sampled below audit_rate"
+
+    def plant_early_release(self):
+        row = next(row for row in self.check.transfers if row["source"] == "unearned" and int(row["step"]) > 3)
+        index = self.check.transfers.index(row)
+        rows = [other for other in self.check.transfers[: index + 1] if other["node_id"] == row["node_id"]]
+        credit = sum(int(other["credit"]) * (1 if other["target"] == "pending" else -1) for other in rows)
+        self.check.transfers.insert(index + 1, row | {"source": "pending", "target": "final", "credit": credit})
+        return "without a stake"
+
     def plant_honest_flag(self):
         self.observations.get_plan(self.flagged_id)["strategy"] = None
         return "an honest node is flagged"
@@ -182,14 +199,67 @@ class PlantedRun:
         return "without a majority"
 
 
+class PlantedPayouts:
+    """A copy of the history of a judged run of lifecycle.py."""
+
+    def __init__(self, check):
+        self.observations = copy.copy(check.observations)
+        self.observations.history = copy.deepcopy(check.observations.history)
+        self.files = [event for event in self.observations.list_events("payout_file") if "budget" in event]
+        self.file = next(event for event in self.files[::-1] if not event["minimum"])
+
+    def list_rules(self):
+        PayoutRules(self.observations, findings := Findings()).check_run()
+        return list(findings.violation_counts)
+
+    def change_file(self, **increments):
+        """Add to the first row of the last payout."""
+        rows = list(csv.DictReader(self.file["text"].splitlines()))
+        rows[0] |= {name: str(Decimal(rows[0][name]) + value) for name, value in increments.items()}
+        self.file["text"] = "\n".join(map(",".join, [rows[0].keys(), *(row.values() for row in rows)]))
+
+    def plant_repeated_credit(self):
+        self.change_file(credit=1)
+        return "a total differs"
+
+    def plant_unearned_credit(self):
+        self.change_file(credit=1, total_credit=1)
+        return "paid twice, or before it was final"
+
+    def plant_omitted_credit(self):
+        self.change_file(credit=-1, total_credit=-1)
+        return "the sum differs"
+
+    def plant_larger_share(self):
+        self.change_file(amount=self.file["budget"] + 1, total_amount=self.file["budget"] + 1)
+        return "exceed the budget"
+
+    def plant_shared_number(self):
+        self.observations.history.append(self.file | {"path": "other"})
+        return "two commands got one number"
+
+    def plant_lost_file(self):
+        text = self.files[len(self.files) // 2]["text"]
+        self.observations.history = [event for event in self.observations.history if event.get("text") != text]
+        return "a file never arrived"
+
+    def plant_changed_period(self):
+        commands = self.observations.list_events("command")
+        event = next(event for event in commands[::-1] if "--to-step" in event["command"])
+        event["stdout"] = event["stdout"].replace('"payable":', '"payable":1', 1)
+        return "a closed period changed"
+
+
 def list_missed_plants(directory):
     check = RunCheck(directory)
     check.hop_rows, check.balances = list(check.hop_rows), list(check.balances)
+    check.transfers = list(check.transfers)
     if rules := list(check.judge_run().violation_counts):
         raise ValueError(f"{directory} already violates {rules}")
     missed_names = []
-    for name in (name for name in vars(PlantedRun) if name.startswith("plant_")):
-        run = PlantedRun(check)
+    run_class = PlantedPayouts if check.observations.list_events("payout_file") else PlantedRun
+    for name in (name for name in vars(run_class) if name.startswith("plant_")):
+        run = run_class(check)
         expected_rule = getattr(run, name)()
         is_found = any(expected_rule in rule for rule in run.list_rules())
         print("found " if is_found else "MISSED", name)

@@ -71,7 +71,7 @@ class StorageRules:
             is_durable = self.is_durable(lambda store, key=key: key in store.entries)
             self.require(is_durable, "promise 1: the store lacks an entry", index)
             if self.has_bucket and decode(entry)["type"] == "RunFinished":
-                break  # lab.py copies its bucket then.
+                break  # lifecycle.py copies its bucket then.
         for digest in self.log.record_digests:
             is_durable = self.is_durable(lambda store, digest=digest: digest[:PREFIX_SIZE] in store.records)
             self.require(is_durable, "promise 1: the store lacks a record", digest.hex())

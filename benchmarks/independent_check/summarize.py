@@ -21,7 +21,8 @@ from benchmarks.independent_check.formats import PREFIX_SIZE, hash_bytes, iterat
 UNSYNCED_MODE_BIT = stat.S_ISVTX  # The testbed marks each file that was written without fsync.
 MIN_PASS_BYTES = 16 << 10
 HISTORY_EVENTS = {"planned", "identity", "started", "killed", "exited", "leaving", "paused", "resumed", "wiped"}
-HISTORY_EVENTS |= {"event_started", "event_ended", "clock_started", "stopped", "command"}
+HISTORY_EVENTS |= {"event_started", "event_ended", "clock_started", "stopped", "command", "forfeit_allowed"}
+HISTORY_EVENTS |= {"payout_file", "period_paid", "all_paid", "store_lost", "update_started", "update_ended"}
 LAB_EVENTS = {"step_saved", "convicted"}
 
 
@@ -136,7 +137,7 @@ class MachineSummary:
         return {"entries": encode_rows(entries), "records": records, "files": encode_rows(files), "evidence": evidence}
 
     def find_stores(self):
-        """At their end, lab.py and the testbed copy a bucket into a directory."""
+        """At their end, lifecycle.py and the testbed copy a bucket into a directory."""
         if (self.directory / "bucket").exists():
             return {"bucket": self.directory / "bucket/store/objects"}
         paths = {path.parents[1].name: path for path in self.directory.glob("lab/*/store/objects")}

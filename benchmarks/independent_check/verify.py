@@ -3,7 +3,7 @@
 python -m benchmarks.independent_check.verify RUN_DIRECTORY
 python -m benchmarks.independent_check.verify MERGED_DIRECTORY SUMMARY...
 
-RUN_DIRECTORY is the output of `swarmpipe local` or of lab.py. For several machines, summarize.py writes each SUMMARY,
+RUN_DIRECTORY is an output of `swarmpipe local` or of run.py. For several machines, summarize.py writes each SUMMARY,
 and MERGED_DIRECTORY, from `swarmpipe merge`, supplies only the log. Exits with 1 if there is a violation.
 """
 
@@ -20,9 +20,11 @@ from pathlib import Path
 
 from benchmarks.independent_check.client_rules import ClientRules
 from benchmarks.independent_check.formats import find_object, open_archive, read_entries
+from benchmarks.independent_check.incentive_rules import IncentiveRules
 from benchmarks.independent_check.ledger_rules import LedgerRules
 from benchmarks.independent_check.log_rules import LogRules
 from benchmarks.independent_check.observations import Findings, Observations
+from benchmarks.independent_check.payout_rules import PayoutRules
 from benchmarks.independent_check.storage_rules import StorageRules
 from benchmarks.independent_check.summarize import MachineSummary
 
@@ -50,9 +52,10 @@ class RunCheck:
     """Reading and judging are separate, so that a test can plant a violation between them."""
 
     def __init__(self, directory, summaries=()):
-        source = directory / "bucket" if (directory / "bucket").exists() else directory  # lab.py leaves a backup.
+        source = directory / "bucket" if (directory / "bucket").exists() else directory  # lifecycle.py leaves a backup.
         self.hop_rows = csv.reader(export_ledger(source, "--hops"))
         self.balances = map(json.loads, export_ledger(source, "--format", "jsonl"))
+        self.transfers = csv.DictReader(export_ledger(source, "--transfers"))
         self.observations = Observations(summaries or [MachineSummary(directory).encode_summary()])
         paths = sorted(directory.glob("lab/*/archive.sqlite"))
         self.archives = {path.parent.name: read_entries(path) for path in paths}
@@ -83,6 +86,10 @@ class RunCheck:
         self.ledger.check_balances(balances)
         self.ledger.count_unpaid_hops()
         ClientRules(observations, findings, log).check_commands(balances)
+        PayoutRules(observations, findings).check_run()
+        incentives = IncentiveRules(observations, findings, log)
+        incentives.check_sampling()
+        incentives.check_escrow(self.transfers)
         findings.counts["nodes without a summary"] = sum(not observations.get_plan(key) for key in observations.names)
         return findings
 
@@ -90,8 +97,7 @@ class RunCheck:
         log, observations = self.log, self.observations
         state = "finished" if "RunFinished" in log.entry_types else "not finished"
         print(f"{log.step} steps, {state}; {len(log.flags)} flags; one batch in {observations.period} was traced.")
-        for name, value in sorted((+findings.counts).items()):
-            print(f"{value:>12,}  {name}")
+        print_counts(findings)
         print(f"\n{'Credit for hops':<26}", *(f"{column:>14}" for column in CREDIT_COLUMNS), f"{'flagged':>8}")
         for strategy, credits in sorted(self.ledger.credits.items(), key=lambda item: item[0] or ""):
             flag_count = sum(observations.get_strategy(node_id) == strategy for node_id in log.flags)
@@ -99,9 +105,19 @@ class RunCheck:
             print(f"{strategy or 'honest':<26}", *values, f"{flag_count:>8}")
         total, forged = (sum(row[key] for row in self.ledger.credits.values()) for key in ("final", "forged final"))
         print(f"Undetected forgeries earned {forged:,.0f} of {total:,.0f} final credits for hops.")
-        print(f"\nViolations: {findings.violation_counts.total()}")
-        for rule, value in findings.violation_counts.items():
-            print(f"{value:>12,}  {rule}", *(f"\n{'':14}{details}" for details in findings.examples[rule]))
+
+
+def print_counts(findings):
+    for name, value in sorted((+findings.counts).items()):
+        print(f"{value:>12,}  {name}")
+
+
+def judge_restored_run(directory):
+    """The lost log is not there to compare with, so only the payouts are judged."""
+    findings = Findings()
+    PayoutRules(Observations([MachineSummary(directory).encode_summary()]), findings).check_run()
+    print_counts(findings)
+    return findings
 
 
 def main():
@@ -110,8 +126,14 @@ def main():
     parser.add_argument("summaries", type=Path, nargs="*")
     options = parser.parse_args()
     gc.disable()  # Millions of tuples without cycles.
-    check = RunCheck(options.directory, [path.read_bytes() for path in options.summaries])
-    check.print_report(findings := check.judge_run())
+    if (options.directory / "authority").exists():  # lifecycle.py has restored a backup with it.
+        findings = judge_restored_run(options.directory)
+    else:
+        check = RunCheck(options.directory, [path.read_bytes() for path in options.summaries])
+        check.print_report(findings := check.judge_run())
+    print(f"\nViolations: {findings.violation_counts.total()}")
+    for rule, value in findings.violation_counts.items():
+        print(f"{value:>12,}  {rule}", *(f"\n{'':14}{details}" for details in findings.examples[rule]))
     return int(bool(findings.violation_counts))
 
 

@@ -1,4 +1,4 @@
-"""Judges the replies that lifecycle.py recorded: against each other in real time, and against the final log and ledger."""
+"""Judges the replies that lab.py recorded: against each other in real time, and against the final log and ledger."""
 
 import json
 import re
@@ -7,7 +7,7 @@ from collections import Counter
 
 class ClientRules:
     def __init__(self, observations, findings, log):
-        self.commands, self.log = observations.list_events("command"), log
+        self.observations, self.commands, self.log = observations, observations.list_events("command"), log
         self.require, self.counts = findings.require, findings.counts
 
     def list_replies(self, prefix):
@@ -30,6 +30,13 @@ class ClientRules:
                 self.require(earlier <= final <= last_credit[node_id], rule, event["time"], node_id)
                 self.counts["polled ledgers of volunteers"] += 1
 
+    def check_held_credit(self, balances):
+        """No crash or power loss may cost a worker the evidence of a check. Each ran until the lab let it exit."""
+        lost_names = {event["name"] for event in self.observations.list_events("wiped") if event.get("is_whole")}
+        for row in balances if self.commands else ():
+            if self.observations.is_honest(row["node_id"]) and row["account"] not in lost_names:
+                self.require(not row["pending"], "rule 1: an intact honest worker ends with pending credit", row)
+
     def check_statuses(self):
         statuses = []
         for event in self.list_replies("status"):
@@ -51,6 +58,7 @@ class ClientRules:
 
     def check_commands(self, balances):
         self.check_ledgers(balances)
+        self.check_held_credit(balances)
         self.check_statuses()
         self.check_models()
         sent_count = sum(event["command"].startswith("admin rollback") for event in self.commands)

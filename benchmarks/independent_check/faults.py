@@ -116,7 +116,7 @@ class Faults:
         with self.lab.kill_processes(names), self.lab.kill_commands():
             for name in names:
                 replace_contents(get_directory(name), Path("images", name))
-                self.lab.record_event("wiped", name=name)
+                self.lab.record_event("wiped", name=name, is_whole=True)
         shutil.rmtree("images")
         time.sleep(15)
         with self.lab.kill_processes(names[1:]):
@@ -129,10 +129,13 @@ class Faults:
         with self.lab.kill_processes(names := self.random.sample(WORKERS, 3)), self.lab.kill_commands():
             for name in names:
                 replace_contents(get_directory(name))
-                self.lab.record_event("wiped", name=name)
+                self.lab.record_event("wiped", name=name, is_whole=True)
         self.lab.wait_for_steps(3)
         for name in (*names, names[0]):
             self.lab.run_command(f"admin compensate lab --account {name} --reason disk")
+        rows = map(json.loads, self.lab.require_command("ledger export lab --format jsonl").splitlines())
+        for row in (row for row in rows if row["void"] and row["account"] in WORKERS):
+            self.lab.run_command(f"admin compensate lab --node {row['node_id']} --reason forfeit")
 
     def inject_lost_coordinator(self):
         index = self.random.randrange(len(COORDINATORS))

@@ -62,6 +62,7 @@ def finish_run(lab, faults, payouts):
     faults.cut_machines(faults.select_names([LAB_MACHINES]))
     thread.join()
     lab.require_command("admin finish lab")
+    lab.wait_until(lambda: all(lab.processes[name].returncode == 0 for name in WORKERS), "the exit of all workers")
     payouts.stop_operators()
     with lab.kill_processes(WORKERS + faults.cheater_names):
         time.sleep(5)  # for the checks that the lab can close alone

@@ -4,7 +4,7 @@
 cutoffs that waited, a delay budget against cheaters who provoked the waits, and steps without work to make deferred updates stale. A simulation of 2 stages had saved twice as many forged
 batches without the waits, but refused a fifth as many honest hops. Nobody had compared the loss.
 
-**Method.** `benchmarks/verification/suspect_waits.py --duration-s 200`, simulated: 24 stages of width 32, four honest replicas each, about 88 steps of 2,600 tokens. Five gross forgers, 5% of the workers, start one after another
+**Method.** `python -m benchmarks.verification.suspect_waits --duration-s 200`, simulated: 24 stages of width 32, four honest replicas each, about 88 steps of 2,600 tokens. Five gross forgers, 5% of the workers, start one after another
 and send noise, zeros or flipped gradients. In the control they are honest. The loss is that of the last step on 65,536 held-out tokens. The first three rows share one control, which has no waits either.
 
 | Variant, 4 seeds | Loss above the control (standard error) | Range | Steps | Forged hops in saved steps | Honest hops unpaid |

@@ -1,33 +1,28 @@
 """Simulates a busy swarm whose cheaters return under new keys, and prints the costs of its checks by cause.
 
-journal/audit-costs.md has the results. Set TMPDIR to a RAM disk, PYTHONHASHSEED=0 and OMP_NUM_THREADS=1.
+journal/audit-costs.md has the results. Run it as `python -m benchmarks.verification.causes`.
+Set TMPDIR to a RAM disk, PYTHONHASHSEED=0 and OMP_NUM_THREADS=1.
 """
 
 import argparse
-import gc
+import functools
 import itertools
 import json
 import re
-import resource
-import sys
-import tempfile
-import time
 from collections import Counter
 from pathlib import Path
 from unittest import mock
 
 import msgspec
 
+from benchmarks.verification.simulated_runs import simulate_scenario
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
-from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.events import EVENTS_FILE_NAME
 from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.history import iterate_records
 from swarmpipe.testbed.scenario import Scenario
-from swarmpipe.testbed.simulation.run import Simulation
-from swarmpipe.testbed.simulation.settings import SimulationSettings, get_polling_constants
 
 PERIOD_COUNT = 4
 REPORT_KEYS = ("saved_step_count", "goodput_tokens_per_s", "honest_unpaid_fraction", "refused_hops")
@@ -75,13 +70,6 @@ def summarize_events(directory: Path) -> dict[str, object]:
 
 
 def main() -> None:
-    def print_progress(entry, records) -> None:
-        if records:
-            hop_count = min(sum(len(u.batch_ids) for work in item.work for u in work.updates) for item in records)
-            now = simulation.world.scheduler.now
-            print(entry.step, f"{now:.1f} s, {hop_count} hops, {time.process_time():.0f} s of CPU", file=sys.stderr)
-            gc.freeze()
-
     def count_pauses(audits: AuditScheduler) -> None:
         tick(audits)
         tick_counts["all"] += len(audits._members)
@@ -99,18 +87,11 @@ def main() -> None:
     parser.add_argument("--strategies", nargs="+", default=["returning_cheater", "noise_activation", "flip_gradient"])
     arguments = parser.parse_args()
     tick, tick_counts, pauses = AuditScheduler.tick, Counter(), Counter()
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with (
-        tempfile.TemporaryDirectory() as name,
         mock.patch.object(AuditScheduler, "tick", count_pauses),
         mock.patch.object(RunState, "get_suspension_end", return_value=-1),  # as if each new key had a new account
+        simulate_scenario(functools.partial(create_scenario, arguments), 0.2) as directory,
     ):
-        directory = Path(name)
-        prepare_stdlib_corpus(directory / "dataset")
-        scenario = create_scenario(arguments, directory / "dataset")
-        simulation = Simulation(SimulationSettings(scenario=scenario, constants=get_polling_constants(0.2)), directory)
-        simulation.oracle.listeners.append(print_progress)
-        simulation.run_unchecked()
         report, summary = report_run(directory), summarize_events(directory)
     cheater_ids, honest_pauses = {item["node_id"] for item in report["cheaters"]}, Counter()
     for (node_id, cause), count in pauses.items():

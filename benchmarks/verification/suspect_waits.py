@@ -1,30 +1,25 @@
 """Simulates 24 stages with or without gross forgers, and prints the final held-out loss as a line of JSON.
 
 journal/suspect-waits.md has the results. The variants are release 0.5.0 and its patches in benchmarks/alternatives.
+Run it as `python -m benchmarks.verification.suspect_waits`.
 Set TMPDIR to a RAM disk, PYTHONHASHSEED=0 and OMP_NUM_THREADS=1.
 """
 
 import argparse
 import asyncio
-import gc
+import functools
 import json
 import random
-import resource
-import sys
-import tempfile
-import time
 from pathlib import Path
 from unittest import mock
 
 import msgspec
 
-from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from benchmarks.verification.simulated_runs import simulate_scenario
 from swarmpipe.testbed.cheaters.base import Dishonest
 from swarmpipe.testbed.cheaters.factory import COMPONENTS
 from swarmpipe.testbed.completion import report_run
 from swarmpipe.testbed.scenario import Scenario
-from swarmpipe.testbed.simulation.run import Simulation
-from swarmpipe.testbed.simulation.settings import SimulationSettings, get_polling_constants
 from swarmpipe.worker.replica import Replica
 
 STAGE_COUNT = 24
@@ -67,13 +62,6 @@ def create_scenario(seed: int, duration_s: float, probability: float, dataset: P
 
 
 def main() -> None:
-    def print_progress(entry, records) -> None:
-        if records:
-            hop_count = min(sum(len(u.batch_ids) for work in item.work for u in work.updates) for item in records)
-            now = simulation.world.scheduler.now
-            print(entry.step, f"{now:.1f} s, {hop_count} hops, {time.process_time():.0f} s of CPU", file=sys.stderr)
-            gc.freeze()
-
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=float, default=300.0)
@@ -82,16 +70,12 @@ def main() -> None:
     arguments = parser.parse_args()
     for strategy in set(STRATEGIES) if arguments.silent else ():
         COMPONENTS[strategy] = (*COMPONENTS[strategy], IgnoreFetches)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with tempfile.TemporaryDirectory() as name:
-        directory = Path(name)
-        prepare_stdlib_corpus(directory / "dataset")
-        scenario = create_scenario(arguments.seed, arguments.duration_s, arguments.probability, directory / "dataset")
-        simulation = Simulation(SimulationSettings(scenario=scenario, constants=get_polling_constants(0.1)), directory)
-        simulation.oracle.listeners.append(print_progress)
-        simulation.run_unchecked()
-        with mock.patch("swarmpipe.model.evaluation_size.MAX_EVALUATED_SEQUENCES", 1024):
-            report = report_run(directory)
+    values = arguments.seed, arguments.duration_s, arguments.probability
+    with (
+        simulate_scenario(functools.partial(create_scenario, *values), 0.1) as directory,
+        mock.patch("swarmpipe.model.evaluation_size.MAX_EVALUATED_SEQUENCES", 1024),
+    ):
+        report = report_run(directory)
     result = {key: report[key] for key in (*REPORT_KEYS, "refused_hops", "promise_violations")}
     flag_delays = [item["flagged_s"] and item["flagged_s"] - item["first_cheat_s"] for item in report["cheaters"]]
     print(json.dumps(vars(arguments) | result | {"flag_delays_s": flag_delays, **report["heldout_loss"][-1]}))

@@ -6,17 +6,18 @@ import functools
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from swarmpipe.optimization.published import compute_saved_tile, validate_published_tile
 from swarmpipe.protocol.audit_messages import ProxyFetch
 from swarmpipe.protocol.blobs import Blob, hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, CandidateTile, StoreCandidate
 from swarmpipe.protocol.session_messages import StepSummary
-from swarmpipe.referee.candidate_tiles import CandidateTiles
+from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.referee.subjects import call_proxy
 from swarmpipe.replication.download import Source, download_update
-from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.replication.stored_steps import (
     MissingStepError,
     confirm_snapshot,
@@ -43,6 +44,60 @@ class Attempt:
     reason: str = "it has not started"
     is_unserved: bool = False
     tiles: dict[bytes, bytes] = field(default_factory=dict)  # by digest, of a download that has not ended
+
+
+class CandidateTiles:
+    """The latest payload of each tile of a step, from any round. Their roots are computed while the others arrive."""
+
+    def __init__(self, stage: StageCopy, step: int, learning_rate: float) -> None:
+        self.step = step
+        self.learning_rate = learning_rate
+        self.payloads: dict[int, bytes] = {}  # by tile index
+        self._stage = stage
+        self._digests: dict[int, bytes] = {}  # of payloads
+        self._roots: dict[int, tuple[bytes, bytes]] = {}  # by tile index: a payload, and the tile's root after it
+        self._new_payloads: dict[int, bytes] = {}  # since the latest prepare_roots
+        self._lock = asyncio.Lock()  # Each stage takes one thread.
+
+    def add_tile(self, tile_index: int, payload: bytes) -> None:
+        self.payloads[tile_index], self._digests[tile_index] = payload, hash_bytes(payload)
+        self._new_payloads[tile_index] = payload
+
+    def get_update_root(self) -> bytes:
+        """Return the root of the held payloads, or b"" while one is missing."""
+        tiles = self._stage.layout.tiles
+        is_complete = len(self._digests) == len(tiles)
+        return hash_bytes(b"".join(self._digests[tile.index] for tile in tiles)) if is_complete else b""
+
+    def index_payloads(self) -> dict[bytes, bytes]:
+        """Return the held payloads by digest."""
+        return {digest: self.payloads[index] for index, digest in self._digests.items()}
+
+    async def prepare_roots(self) -> None:
+        """compute_roots repeats a computation that fails here, and reports its error."""
+        with contextlib.suppress(ProtocolError, UnavailableError):
+            async with self._lock:
+                if self._new_payloads and self._stage.step == self.step - 1:
+                    payloads, self._new_payloads = self._new_payloads, {}
+                    await asyncio.to_thread(list, map(self._compute_root, payloads, payloads.values()))
+
+    async def compute_roots(self, payloads: Sequence[bytes]) -> bytes:
+        """Return the joined tile roots. Raises ProtocolError for a tile that replicas refuse."""
+        await self._stage.wait_for_step(self.step - 1)
+        async with self._lock:
+            return await asyncio.to_thread(b"".join, map(self._compute_root, range(len(payloads)), payloads))
+
+    def _compute_root(self, tile_index: int, payload: bytes) -> bytes:
+        known_payload, root = self._roots.get(tile_index, (None, b""))
+        if known_payload != payload:
+            config, tile = self._stage.layout.config, self._stage.layout.tiles[tile_index]
+            validate_published_tile(config, tile, payload)
+            parent = self._stage.saved.read_tile(tile, self.step - 1)
+            root = hash_weight_tile(
+                view_bytes(compute_saved_tile(config, tile, parent, [(payload, self.learning_rate)]))
+            )
+            self._roots[tile_index] = payload, root
+        return root
 
 
 class CandidateStore:

@@ -75,9 +75,6 @@ class ConvictionStore:
         self._events.emit("convicted", flagged_id=flag.node_id, reason=flag.reason, evidence_id=flag.evidence_id)
         return flag
 
-    def has_pending_flag(self, node_id: int) -> bool:
-        return node_id in self.pending_flags and self._state.accepts_flag(self.pending_flags[node_id])
-
     async def commit_flag(self, flag: Flag) -> None:
         if self._state.accepts_flag(flag):
             await self._client.call(FlagNode(flag), type(None))

@@ -19,7 +19,6 @@ from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import encode
-from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.referee_messages import (
     CandidateTile,
     Evaluation,
@@ -238,7 +237,7 @@ class Referee:
             raise UnavailableError("this referee cannot follow the log")
         steps = {index: stage.step for index, stage in enumerate(self._stages) if stage.step >= 0}
         dataset_error = self._evaluator.dataset_errors.get((0, "report"), "")
-        return RefereeStatus(steps, self._service.task_counts.total(), dataset_error)
+        return RefereeStatus(steps, len(self._task_supervisors), dataset_error)
 
     def _is_lead(self) -> bool:
         """Return whether this is the first available referee, which drives the evaluation and computes the scores."""
@@ -253,10 +252,6 @@ class Referee:
             if rejection := (await self._client.call(AddReferee(contact), OperateReply, math.inf)).rejection:
                 raise UserError(f"this referee cannot join the run: {rejection}")
             await self._changes.wait_until(lambda: contact in list_referees(description, self._state))
-
-    def _send_to_supervisor(self, stage_index: int, message: Message) -> None:
-        if contact := self._state.find_supervisor(stage_index, self.lab.description.coordinators):
-            self.endpoint.send(contact, message)
 
     async def _wait_for_step(self, min_step: int) -> int:
         """Return the latest step that every stage holds, once it reaches min_step and this referee is the lead."""
@@ -309,7 +304,8 @@ class Referee:
             for node_id in alarms.keys() & self._state.nodes.keys():
                 risks[self._state.nodes[node_id].stage_index][node_id] = alarms[node_id]
             for stage_index, scores in enumerate(risks):
-                self._send_to_supervisor(stage_index, RiskScores(stage_index, scores))
+                if contact := self._state.find_supervisor(stage_index, self.lab.description.coordinators):
+                    self.endpoint.send(contact, RiskScores(stage_index, scores))
             self._send_report()
 
     def _send_report(self) -> None:

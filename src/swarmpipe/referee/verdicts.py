@@ -5,7 +5,6 @@ import contextlib
 import dataclasses
 import functools
 import weakref
-from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -145,7 +144,6 @@ class VerdictService:
         self.state = state
         self.thread = thread
         self.changes = changes  # of the log or of a stage's step
-        self.task_counts: Counter[int] = Counter()  # waiting or running, by stage
         self._convictions = convictions
         self._stages = stages
         self._client = client
@@ -153,8 +151,8 @@ class VerdictService:
         self._events = events
         slot_count = count_referee_replays(stage.layout for stage in stages)
         self._cache, self._card = ExecutorCache(), card
-        if self._card:
-            self._card.device.on_failure = lambda error: events.emit("gpu_failed", reason=str(error))
+        if card:
+            card.device.on_failure = lambda error: events.emit("gpu_failed", reason=str(error))
         self._subjects = SubjectClient(client.endpoint, convictions.store, directory / "spill")
         self._task_slots = {is_urgent: asyncio.Semaphore(TASK_SLOT_COUNT) for is_urgent in (True, False)}
         self._replay_slots = {is_urgent: asyncio.Semaphore(slot_count) for is_urgent in (True, False)}
@@ -165,8 +163,6 @@ class VerdictService:
     async def verify_assignment(self, assignment: AuditAssignment) -> Verdict:
         """Return once the leader has the flag of each node that the verdict convicts. Raises UnavailableError."""
         async with contextlib.AsyncExitStack() as stack:
-            self.task_counts[assignment.stage_index] += 1
-            stack.callback(self.task_counts.subtract, [assignment.stage_index])
             if self._waiting_counts[assignment.is_urgent] >= MAX_WAITING_COUNT:
                 return Verdict("deferred", reason=f"{MAX_WAITING_COUNT} tasks are waiting")
             self._waiting_counts[assignment.is_urgent] += 1
@@ -245,8 +241,8 @@ class VerdictService:
         async with self._flag_locks.setdefault(node_id, asyncio.Lock()):
             if self.state.is_convicted(node_id):
                 return None
-            if convictions.has_pending_flag(node_id):
-                return convictions.pending_flags[node_id]
+            if (flag := convictions.pending_flags.get(node_id)) and self.state.accepts_flag(flag):
+                return flag
             arguments = task, assignment.seed, assignment.attestations, node_id, draft.reason, materials, steps
             header, weights_roots = await asyncio.to_thread(create_header, *arguments)
             for step, root in weights_roots.items():

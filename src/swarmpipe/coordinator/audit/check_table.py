@@ -11,6 +11,8 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import ClassVar, Literal
 
+from msgspec.structs import replace
+
 from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, OpenState, get_next_state
 from swarmpipe.coordinator.audit.peers import PeerSelector
 from swarmpipe.coordinator.offenses import OffenseTracker
@@ -109,8 +111,8 @@ class Check(abc.ABC):
     def can_start(self) -> bool:
         return True
 
-    @abc.abstractmethod
-    def complete_assignment(self, assignment: AuditAssignment, verifier_id: int) -> Iterable[AuditAssignment]: ...
+    def complete_assignment(self, assignment: AuditAssignment, verifier_id: int) -> Iterable[AuditAssignment]:
+        return [assignment]
 
     @abc.abstractmethod
     def read_result(self, sender_id: int, report: AuditReport) -> Event | None:
@@ -378,23 +380,15 @@ class CheckTable:
         return has_turn and not self._is_busy(REFEREE_ID, check)
 
     def _create_assignment(self, check: Check, verifier_id: int, source: Contact | None) -> AuditAssignment:
-        stage, state, is_referee = self._stage, self._stage.state, verifier_id == REFEREE_ID
-        signer_ids = () if is_referee else _list_signer_ids(check.task)
-        proxy_id = 0
-        if is_referee and source and source.node_id in self._proxied_ids:
-            proxy_id = FIRST_COORDINATOR_ID + state.supervisor_indices[state.nodes[source.node_id].stage_index]
-        return AuditAssignment(
-            task_id=check.task_id,
-            stage_index=stage.stage_index,
-            task=check.task,
-            seed=derive_seed(stage, check.task),
-            contact=source,
-            public_keys={key: state.nodes[key].public_key for key in signer_ids if key in state.nodes},
-            timeout_s=check.timeout_s * (1 << min(check.failure_count, MAX_TIMEOUT_DOUBLINGS)),
-            is_urgent=True,
-            entry_count=state.entry_count,
-            proxy_id=proxy_id,
-        )
+        state, timeout_s = self._stage.state, check.timeout_s * (1 << min(check.failure_count, MAX_TIMEOUT_DOUBLINGS))
+        assignment = create_assignment(self._stage, check.task_id, check.task, source, timeout_s)
+        if verifier_id != REFEREE_ID:
+            signer_ids = filter(state.nodes.__contains__, _list_signer_ids(check.task))
+            return replace(assignment, public_keys={key: state.nodes[key].public_key for key in signer_ids})
+        if source and source.node_id in self._proxied_ids:
+            stage_index = state.nodes[source.node_id].stage_index
+            return replace(assignment, proxy_id=FIRST_COORDINATOR_ID + state.supervisor_indices[stage_index])
+        return assignment
 
     def _apply_verdict(self, check: Check, verifier_id: int, verdict: Verdict, event: Event) -> None:
         stage, task, is_running = self._stage, check.task, verifier_id == check.verifier_id
@@ -438,13 +432,16 @@ class CheckTable:
             check.reporter_id = 0
 
 
-def derive_seed(stage: StageEnvironment, task: Task) -> bytes:
+def create_assignment(
+    stage: StageEnvironment, task_id: bytes, task: Task, source: Contact | None, timeout_s: float
+) -> AuditAssignment:
     """A seed also authenticates its task. An aggregator's tiles of one round share an assignment, and so a seed."""
     if isinstance(task, TileTask):
         subject = encode((task.statement.read(AggregateStatement).round_id, task.admitted, task.sampled_contributors))
     else:
         subject = task.statement.compute_id()
-    return stage.secret.derive("seed", encode((type(task).__name__, task.stage_index, task.node_id, subject)))
+    seed = stage.secret.derive("seed", encode((type(task).__name__, task.stage_index, task.node_id, subject)))
+    return AuditAssignment(task_id, stage.stage_index, task, seed, source, {}, timeout_s, True, stage.state.entry_count)
 
 
 def verify_attestation(stage: StageEnvironment, auditor_id: int, report: AuditReport, statement: Signed) -> Signed:

@@ -4,7 +4,7 @@ import contextlib
 import math
 import statistics
 from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from swarmpipe.audit.transitions import Event
@@ -14,7 +14,6 @@ from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.protocol.audit_messages import (
-    AuditAssignment,
     AuditReport,
     CheckTask,
     ReceiptTask,
@@ -55,9 +54,6 @@ class Screen(Check):
 
     def excludes_peer(self, node_id: int) -> bool:
         return any(alarm.screener_id == node_id for alarm in self._screens.false_alarms.values())
-
-    def complete_assignment(self, assignment: AuditAssignment, verifier_id: int) -> Iterable[AuditAssignment]:
-        return [assignment]
 
     def read_result(self, sender_id: int, report: AuditReport) -> Event:
         if report.verdict.outcome == "passed":

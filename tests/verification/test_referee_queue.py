@@ -27,3 +27,17 @@ def test_subject_that_serves_no_peer_is_paused_after_one_timeout_in_the_queue(ou
     harness.advance(1)
     assert harness.audits.excluded_ids == ({SUBJECT_ID} if is_paused else set())
     assert harness.report_all("passed") == [REFEREE_ID] * is_paused and not harness.audits.excluded_ids
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_early_report_counts_against_its_auditor_only_if_it_has_paused_the_subject(is_paused):
+    harness = Harness(audit_rate=1.0)
+    harness.submit()
+    timeout_s = (assignment := harness.pop_task())[1].timeout_s
+    auditor_id, _ = harness.report("withheld", assignment)
+    harness.report("deferred")
+    harness.advance(timeout_s if is_paused else timeout_s / 2)
+    assert bool(harness.audits.excluded_ids) == is_paused
+    with mock.patch.object(harness.offenses, "record_outcome") as record_outcome:
+        assert harness.report_all("passed") == [REFEREE_ID]
+    assert record_outcome.call_args_list == [mock.call("auditing", auditor_id, True, SUBJECT_ID)] * is_paused

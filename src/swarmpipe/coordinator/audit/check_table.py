@@ -60,13 +60,13 @@ class Check(abc.ABC):
         self.timeout_s = timeout_s  # of the first attempt
         self.state = state
         self.peer_id = 0  # the latest one that was drawn, until it reports
-        self.reporter_id = 0  # This peer has paused the subject by reporting that it was not served.
+        self.reporter_id = 0  # This peer has reported that it was not served.
         self.verifier_id = 0  # of the running attempt
         self.source_id = task.node_id  # It serves the evidence in that attempt.
         self.is_proxied = False  # That attempt reaches its source through a supervisor.
         self.start_s = 0.0  # of that attempt
         self.due_s = 0.0  # of its report, or else of the next attempt
-        self.pause_s = math.inf  # Its peer was not served, so the subject does not work in a queue after this time.
+        self.pause_s = math.inf  # After that report, the subject is paused if the check waits at this time or later.
         self.connected_s = 0.0  # The subject had a session at this time.
         self.failure_count = 0  # of the referee's attempts
         self.extension_count = 0  # of the timeouts during which evidence was arriving
@@ -221,6 +221,7 @@ class CheckTable:
             if sender_id == REFEREE_ID and check.source_id == check.node_id and verdict.outcome in UNSERVED_OUTCOMES:
                 event = "unanswered"
             elif check.state == "with_peer" and check.kind != "tile" and verdict.outcome in ("unanswered", "withheld"):
+                check.reporter_id = sender_id
                 check.pause_s = check.start_s + (check.timeout_s if check.kind == "check" else 0.0)
                 heapq.heappush(self._deadlines, (check.pause_s, check.node_id))
                 event = "peer_unserved" if self._stage.now >= check.pause_s else event
@@ -418,18 +419,16 @@ class CheckTable:
             check.failure_count += 1
             check.is_deferred = verdict.outcome == "deferred"
         if check.kind != "tile":
-            self._record_outcomes(check, verifier_id, verdict, event)
+            self._record_outcomes(check, verifier_id, verdict)
         self.apply_event(check, event, verifier_id, verdict)
 
-    def _record_outcomes(self, check: Check, verifier_id: int, verdict: Verdict, event: Event) -> None:
+    def _record_outcomes(self, check: Check, verifier_id: int, verdict: Verdict) -> None:
         """A peer fails if it sends no report, or pauses a subject that then serves the referee."""
-        offenses = self._offenses
+        offenses, is_judged = self._offenses, verdict.outcome != "deferred"
         if verifier_id in self._members:
             offenses.record_outcome("auditing", verifier_id, has_failed=verdict is NO_REPORT)
-            check.reporter_id = verifier_id if event == "peer_unserved" else 0
-        elif verifier_id == REFEREE_ID and check.reporter_id and verdict.outcome != "deferred":
+        elif verifier_id == REFEREE_ID and check.reporter_id and check.state == "unserved" and is_judged:
             offenses.record_outcome("auditing", check.reporter_id, verdict.outcome == "passed", check.node_id)
-            check.reporter_id = 0
 
 
 def create_assignment(

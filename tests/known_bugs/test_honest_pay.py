@@ -25,23 +25,22 @@ SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 CHEATER_STAGES = range(3, 22, 3)
 
 
-def mark_open(reason, strict=True):
-    return pytest.mark.xfail(raises=AssertionError, strict=strict, reason=reason)
+def mark_open(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
-def simulate_run(directory, scenario):
-    with create_pool(1) as pool:
-        pool.apply(simulate_quietly, (scenario, directory, False))
-    report_run(directory)
-    return summarize_run(directory)
-
-
-def compare_with_calm_run(directory, strategy):
-    calm = read_scenario(SCENARIO_DIRECTORY / "strategies_deep.toml")
+def compare_with_calm_runs(directory, strategy, seeds):
+    """Return the summaries of a calm and an attacked run for each seed. Each run takes six minutes of CPU time."""
+    scenario = read_scenario(SCENARIO_DIRECTORY / "strategies_deep.toml")
     cheaters = [CheaterGroup(strategy=strategy, stage=index, start_s=5.0) for index in CHEATER_STAGES]
-    return simulate_run(directory / "calm", calm), simulate_run(
-        directory / "attacked", replace(calm, cheaters=cheaters)
-    )
+    scenarios = [replace(scenario, seed=seed, cheaters=groups) for seed in seeds for groups in ([], cheaters)]
+    directories = [directory / str(index) for index in range(len(scenarios))]
+    with create_pool(len(scenarios)) as pool:
+        pool.starmap(simulate_quietly, zip(scenarios, directories, [False] * len(scenarios), strict=True), chunksize=1)
+    for run_directory in directories:
+        report_run(run_directory)
+    summaries = list(map(summarize_run, directories))
+    return list(zip(summaries[::2], summaries[1::2], strict=True))
 
 
 @mark_open("leads-10: a drain for SIGTERM or a cap loses the hops that missed the last step of a pause")
@@ -67,16 +66,18 @@ def test_each_submitted_hop_is_saved_or_refused_after_both_ends_of_its_session_h
 
 
 @pytest.mark.known_bug
-@mark_open("K28: a coalition that delays one worker's microbatches takes half of its credit", strict=False)
+@pytest.mark.timeout(3600)
+@mark_open("K28: a coalition that delays one worker's microbatches takes up to a fifth of its credit")
 def test_victim_of_delays_keeps_most_of_its_credit(tmp_path):
-    calm, attacked = compare_with_calm_run(tmp_path, "delay_victim_paths")
-    assert attacked["victim_credit"] >= MIN_GOODPUT_RATIO * calm["victim_credit"]
+    pairs = compare_with_calm_runs(tmp_path, "delay_victim_paths", seeds=[1, 2])
+    assert min(attacked["victim_credit"] / calm["victim_credit"] for calm, attacked in pairs) >= MIN_GOODPUT_RATIO
 
 
 @pytest.mark.known_bug
-@mark_open("K42: in 19 steps, 5% of the workers that drop every microbatch leave over 3% unpaid", strict=False)
+@pytest.mark.timeout(3600)
+@mark_open("K42: in 19 steps, 5% of the workers that drop every microbatch leave over 3% unpaid")
 def test_black_holes_leave_most_of_the_goodput_and_few_hops_unpaid(tmp_path):
-    calm, attacked = compare_with_calm_run(tmp_path, "black_hole")
+    [(calm, attacked)] = compare_with_calm_runs(tmp_path, "black_hole", seeds=[1])
     if attacked["goodput"] < MIN_GOODPUT_RATIO * calm["goodput"]:
         pytest.fail(f"goodput={attacked['goodput']}, against {calm['goodput']} in the calm run")
     assert attacked["honest_unpaid_fraction"] < 0.03

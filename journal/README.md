@@ -113,6 +113,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [tile-attacks](tile-attacks.md): attacks on sketches, standing auditors and reported uplinks, and what a pair can save
 - [audit-policy](audit-policy.md): replay, scores, or both
 - [audit-costs](audit-costs.md): what checks cost a busy swarm, and who waits for whom
+- [open-pay-issues](open-pay-issues.md): forged contributions, and the last known issues about pay
 - [audit-rates](audit-rates.md): audit rates that follow the stake
 - [audit-state-machine](audit-state-machine.md): the audit policy as a transition table
 - [held-checks](held-checks.md): one table for every check, and no deadline on pay

@@ -78,7 +78,7 @@ the repeated accusations (56 lines), the check of the last updates at the finish
 | A header without `offset_root` allowed the partly checked offset of 0.5.0 | Admission rejects it |
 | A silent subject serves the second route a few bytes, and delays the finish | A held check gets no extension |
 | A subject uploads slowly for four timeouts | Open. A pause after two would hit honest 10 Mbps uplinks at `20b`, and give a lying auditor a pause that no referee examines |
-| Six slow colluders fill a stage's slots, so that no backlog counts | Accepted. The escrow stays held, and at the default rate a forger has no backlog |
+| Six slow colluders fill a stage's slots, so that no backlog counts | Accepted at first; [fixed later](open-pay-issues.md#six-slow-colluders-shielded-a-silent-forger) |
 | Conflicting receipts across a failover | Open. A forger would not repeat its commitment, so only the log can keep it: a keyed hash of two bytes a hop suffices. The forger cannot foresee the failover, so it gains nothing on average |
 | An understated uplink | Open. The supervisor could bound a replica's capacity by its reported rate, which routers would enforce. A hop's bytes vary twofold with its entropy, and a wrong bound would starve honest thin uplinks |
 

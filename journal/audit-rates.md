@@ -99,6 +99,7 @@ These runs screened every replica at every cutoff, which is a fixed cost a step.
 | One pass of an update that was not sampled | `pass_audit_share` times `audit_rate` for each hop: a half, and a quarter in `20b` |
 | A paid attestation | `4c / (s + 2c)` with the auditor's escrow, since a false pass pays two nodes. It is 1 until the subject has passed a check |
 | An unmatched receipt, or an unpaid attestation | Like an update of one hop |
+| A contribution, in the tile of a random parameter | Like an update of the same hops |
 | A tile's attestation, and a quarter of its contributions | `audit_rate`, and more if the held-out loss rises |
 | A screen | One hop in `screen_interval_hops`, and each node at least every third step |
 

@@ -73,7 +73,7 @@ Every kind of check follows one table, `audit/transitions.py`.
 | State | Event | Next state |
 |---|---|---|
 | With a peer | It passes | Closed, unless a second replay is sampled |
-| With a peer | No result, or no eligible peer | With the referee. A subject that did not serve its screener, or its auditor for a whole timeout, is paused meanwhile |
+| With a peer | No result, or no eligible peer | With the referee. A subject that did not serve its screener is paused meanwhile. So is one that did not serve its auditor, once the check waits after that attempt's timeout |
 | With a peer or the referee | A replay fails | Disputed |
 | With the referee, disputed or held | The referee passes it | Closed |
 | With the referee, disputed or held | The referee convicts | Disputed, until the log has the flag |

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `test_step_takes_at_most_three_round_trips_without_queueing[29]` in `tests/testbed/test_simulation.py`, unchanged.
-Seed 9300535 exceeds that limit, and is an expected failure in `tests/known_bugs/test_step_duration.py`. It also has [queueing](K58-queueing-lengthens-steps.md), and the share of the screens was not measured.
+Seed 9300535 exceeded that limit until 0.6.0. It also has [queueing](K58-queueing-lengthens-steps.md), and the share of the screens was not measured.

@@ -1,6 +1,7 @@
 import dataclasses
 import re
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from swarmpipe.planning.calibration import calibrate_swarm, read_calibration
 from swarmpipe.planning.lab_requirements import estimate_lab_requirements
 from swarmpipe.planning.reference_stage import REFERENCE_STAGE
 from swarmpipe.planning.requirements import count_hop_operations, estimate_requirements
-from swarmpipe.planning.roofline import Machine, Swarm, estimate_run
+from swarmpipe.planning.roofline import Machine, Swarm, _get_placement_gain, estimate_run
 from swarmpipe.protocol.encoding import encode_json
 from tests.cli.commands import get_error, run_command
 
@@ -191,3 +192,9 @@ def test_store_of_the_target_needs_at_most_4_5_tb_whatever_the_churn():
     calm_bytes = estimate_store_bytes(50_000)
     assert estimate_store_bytes(500) < calm_bytes == estimate_store_bytes(50_000, churn_per_hour=0.15)
     assert calm_bytes < estimate_store_bytes(50_000, flags_per_hour=15) < 4.5e12
+
+
+def test_stages_of_equal_capacity_gain_nothing_from_moves():
+    capacity = 45.093  # 1000 * capacity / capacity is below 1000.
+    stage = SimpleNamespace(get_capacity=lambda _: capacity, replica_count=4, swarm=SimpleNamespace(is_rebalanced=True))
+    assert _get_placement_gain([stage, stage], interval_s=1.0) == 1

@@ -368,7 +368,7 @@ def _get_placement_gain(stages: Sequence[StageModel], interval_s: float) -> floa
     def lacks_replicas(permille: int) -> bool:
         return sum(count_spare_replicas(*item, permille / 1000) for item in zip(stages, capacities, strict=True)) < 0
 
-    permilles = range(1000, 1 + int(1000 * max(capacities) / min_capacity))
+    permilles = range(1000, 1 + int(1000 * (max(capacities) / min_capacity)))
     return permilles[max(0, bisect.bisect_left(permilles, True, key=lacks_replicas) - 1)] / 1000
 
 

@@ -73,7 +73,7 @@ def add_join_arguments(parser: argparse.ArgumentParser) -> None:
         help="install and run the releases that are signed for this root.json; the installer sets it if you agree",
     )
     trusted = parser.add_argument_group("for the lab's own machines, with a trusted invite")
-    trusted.add_argument("--account", metavar="NAME", default="", help="(default: the invite's)")
+    trusted.add_argument("--account", metavar="NAME", default="", help="is paid, unlike the invite's account")
     trusted.add_argument("--host-id", metavar="NAME", default="", help="the failure domain (default: by address)")
     trusted.add_argument("--stage", metavar="N", type=parse_index, help="(default: the stage with the least capacity)")
 

@@ -70,7 +70,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         return 1
     except ModuleNotFoundError as error:
-        print(f"swarmpipe: error: {error}; this command needs the extra `lab`: pip install '.[lab]'", file=sys.stderr)
+        remedy = "this command needs the extra `lab`: pip install 'WHEEL[lab]', or '.[lab]' in a clone"
+        print(f"swarmpipe: error: {error}; {remedy}", file=sys.stderr)
         return 1
     except (UserError, UnavailableError, ProtocolError, OSError) as error:
         print(f"swarmpipe: error: {error}", file=sys.stderr)

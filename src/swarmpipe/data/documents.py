@@ -131,7 +131,9 @@ def _read_parquet(file: InputFile, stream: BinaryIO, options: InputOptions) -> I
 def _validate_line(line: str, file_format: str, options: InputOptions) -> str:
     _check_length(line, file_format)
     if "\0" in line or not _is_valid_unicode(line):
-        raise _RecordError(f"not valid {options.encoding} text; specify --encoding, for example cp1252 or utf-16")
+        raise _RecordError(
+            f"not valid {options.encoding} text; convert this file, or specify --encoding for all inputs"
+        )
     return line.lstrip("\ufeff")  # A byte order mark can start any line of concatenated files.
 
 

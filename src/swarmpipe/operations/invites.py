@@ -47,12 +47,12 @@ async def list_invites(client: AdminClient) -> str:
         (
             _format_id(usage),
             escape_text(usage.invite.account),
-            f"{usage.node_count} of {usage.invite.max_node_count}",
+            "no limit" if usage.invite.is_trusted else f"{usage.node_count} of {usage.invite.max_node_count}",
             "revoked" if usage.is_revoked else "trusted" if usage.invite.is_trusted else "active",
         )
         for usage in await fetch_usages(client)
     ]
-    return format_table([("id", "account", "nodes", "state"), *rows], "<<><")
+    return format_table([("id", "account", "account's nodes", "state"), *rows], "<<><")
 
 
 async def revoke_invites(client: AdminClient, invite_id: str | None, account: str | None) -> list[str]:

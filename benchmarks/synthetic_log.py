@@ -20,8 +20,9 @@ AUDIT_INTERVAL = 50  # in updates
 class SyntheticLog:
     """The first worker_count nodes stay. Each step admits joiner_count more, which work once; one gets a flag."""
 
-    def __init__(self, state, worker_count, joiner_count, step_count):
+    def __init__(self, state, worker_count, joiner_count, step_count, weights_roots=None):
         self.state = state
+        self._weights_roots = weights_roots  # of each stage, in every step
         self._worker_count = worker_count
         self._joiner_count = joiner_count
         self._start_time = time.time() - step_count * state.step_interval_s
@@ -83,7 +84,7 @@ class SyntheticLog:
             step=step,
             round_id=os.urandom(16),
             update_root=os.urandom(32) if step else b"",
-            weights_root=os.urandom(32),
+            weights_root=self._weights_roots[stage_index] if self._weights_roots else os.urandom(32),
             holders=[entries.Holder(node_id, f"host-{node_id}") for node_id in holder_ids],
             work=work,
             dependencies=pack_ids(range(FIRST_WORKER_ID, FIRST_WORKER_ID + self._worker_count * bool(tile_count))),
@@ -92,11 +93,12 @@ class SyntheticLog:
         )
 
 
-def write_log(archive, creation, worker_count, joiner_count, step_count, full_step_count):
+def write_log(archive, creation, worker_count, joiner_count, step_count, full_step_count, weights_roots=None):
     """Write creation and step_count steps to an empty archive. The workers work in the last full_step_count."""
     archive.append_entries(0, [encode(creation)])
     replay = Replay(archive)
-    log, encoded_entries, blobs = SyntheticLog(replay.state, worker_count, joiner_count, step_count), [], []
+    log = SyntheticLog(replay.state, worker_count, joiner_count, step_count, weights_roots)
+    encoded_entries, blobs = [], []
     for step in range(step_count + 1):
         for entry, records in log.iterate_step(is_full=step > step_count - full_step_count):
             replay.apply_entry(entry, records)

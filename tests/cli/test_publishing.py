@@ -30,8 +30,9 @@ def lab(tmp_path, dataset):
 def test_published_model_loads_and_credits_those_who_still_agree(lab):
     with serve_hub(lab.root) as hub:
         hub.files = {"model-00001-of-00009.safetensors": b"an earlier upload", "LICENSE": b"the owner's choice"}
-        (lab.root / "name").mkdir()
-        (lab.root / "name/notes.txt").write_text("private")
+        (lab.root / "name-step-1").mkdir()
+        (lab.root / "name-step-1/notes.txt").write_text("private")
+        assert hub.run_command("export", lab.lab, "--step=0", "--push-to-hub=org/name").returncode == 0
         result = hub.run_command("export", lab.lab, "--step=1", "--dtype=bfloat16", "--push-to-hub=org/name")
     assert result.returncode == 0, result.stderr
     assert "LICENSE" in hub.files and not {"notes.txt", "model-00001-of-00009.safetensors"} & hub.files.keys()
@@ -53,7 +54,7 @@ def test_refused_token_or_public_repository_costs_no_export(lab):
         for options, token, expected in [([], "hf_wrong", "HF_TOKEN"), (["--private"], "hf_mock", "is public")]:
             result = hub.run_command("export", lab.lab, "--push-to-hub=org/name", *options, token=token)
             assert result.returncode == 1 and expected in result.stderr and "Traceback" not in result.stderr
-    assert not hub.files and not (lab.root / "name").exists()
+    assert not hub.files and not list(lab.root.glob("name*"))
 
 
 def test_export_keeps_an_existing_model_card(lab):

@@ -7,6 +7,7 @@ import pytest
 from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator.leader.reachability import ReachabilityMonitor
 from swarmpipe.operations.client import AdminClient
+from swarmpipe.operations.live_archive import open_live_archive
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog import entries
@@ -179,7 +180,7 @@ def test_log_is_not_read_through_a_coordinator_without_a_quorum(start_simulation
 
     async def copy_log():
         endpoint = SimulatedEndpoint(world.network, location.live.admin.credentials)
-        await location._copy_live_log(AdminClient(endpoint, location.live.coordinators))
+        await open_live_archive(location.live, AdminClient(endpoint, location.live.coordinators), False)
 
     task = world.scheduler.environment.create_task(copy_log())
     simulation.wait_until(task.done, lambda: "the end of the command")

@@ -29,7 +29,7 @@ class PayingLab(RunLog):
         self.before_commit = self.after_commit = lambda entry: None  # for injected faults
         live = SimpleNamespace(execute=lambda operation: asyncio.run(operation(self)))
         self.location = SimpleNamespace(
-            name="lab:1", live=live, archive_paths=[], require_live=lambda: live, open_archive=lambda: self.archive
+            name="lab:1", live=live, archive_paths=[], require_live=lambda: live, open_archive=lambda **_: self.archive
         )
         monkeypatch.setattr("swarmpipe.cli.ledger.get_run_location", lambda _: self.location)
 

@@ -104,7 +104,7 @@ def patch_live_location(monkeypatch, log, archive_paths):
         log.append_entry(entry)
 
     live = SimpleNamespace(execute=lambda operation: asyncio.run(operation(SimpleNamespace(commit_entry=commit_entry))))
-    location = SimpleNamespace(live=live, archive_paths=archive_paths, open_archive=lambda: log.archive)
+    location = SimpleNamespace(live=live, archive_paths=archive_paths, open_archive=lambda **_: log.archive)
     monkeypatch.setattr("swarmpipe.cli.ledger.get_run_location", lambda _: location)
 
 

@@ -42,7 +42,7 @@ def create_coordinator(state, catch_up, handlers):
         lab=SimpleNamespace(
             description=SimpleNamespace(coordinators=[], relays=[], referees=[], settings=LabSettings())
         ),
-        endpoint=SimpleNamespace(call=AsyncMock(), register=lambda kind, handler, _: handlers.update({kind: handler})),
+        endpoint=SimpleNamespace(call=AsyncMock(), register=lambda kind, handler, *_: handlers.update({kind: handler})),
     )
 
 

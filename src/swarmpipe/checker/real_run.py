@@ -49,7 +49,7 @@ def examine_log(location: RunLocation, resumes: bool = True) -> Findings:
     If resumes, a long log is read only from where the previous examination on this machine ended.
     """
     with suspend_garbage_collection(), ExitStack() as stack:
-        archives = {location.name: stack.enter_context(closing(location.open_archive()))}
+        archives = {location.name: stack.enter_context(closing(location.open_archive(copies_records=True)))}
         for path in location.archive_paths:
             archives[path.parent.name] = stack.enter_context(closing(Archive(path, read_only=True)))
         examination = _read_new_entries(archives, location.name, resumes)

@@ -70,7 +70,7 @@ def _check_store(location: RunLocation, archive: Archive, state: RunState, findi
     for stage_index in range(len(state.stages) if state.step >= 0 else 0):
         with tempfile.TemporaryDirectory(prefix=".check-", dir=parent) as name:
             try:
-                SavedStep(location, archive, state).load_weights(stage_index, Path(name))
+                SavedStep(location, archive, state, state.step).load_weights(stage_index, Path(name))
                 findings.coverage["stages in the store"] += 1
             except (UserError, UnavailableError) as error:
                 _report_missing(location, findings, Promise.DURABILITY, f"the latest step is not rebuilt: {error}")

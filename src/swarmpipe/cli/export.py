@@ -10,7 +10,9 @@ from swarmpipe.runtime.errors import UserError
 def add_commands(subparsers: Subparsers) -> None:
     parser = add_command(subparsers, "export", "write a saved step as a Hugging Face Llama directory")
     add_run_arguments(parser)
-    parser.add_argument("--output-directory", metavar="DIR", type=Path, help="(default with --push-to-hub: ./NAME)")
+    parser.add_argument(
+        "--output-directory", metavar="DIR", type=Path, help="(default with --push-to-hub: ./NAME-step-N)"
+    )
     parser.add_argument("--step", metavar="N", type=parse_index, help="(default: the latest saved step)")
     parser.add_argument("--dataset", metavar="DIR|URL", help="supplies the tokenizer (default: the run's dataset)")
     parser.add_argument("--dtype", choices=["float32", "bfloat16"], default="float32", help="(default: float32)")
@@ -30,8 +32,8 @@ def run_export(arguments: argparse.Namespace) -> None:
 
         repository = hub_upload.create_repository(repository, arguments.private)
     title = (repository or "").rpartition("/")[2]
-    directory = arguments.output_directory or Path(title)
-    step, file_names = export_step(location, arguments.step, arguments.dataset, directory, arguments.dtype, title)
+    options = arguments.dataset, arguments.output_directory, arguments.dtype, title
+    step, directory, file_names = export_step(location, arguments.step, *options)
     print(f"Wrote step {step} to {directory}.", flush=True)
     if repository is not None:
         hub_upload.upload_files(repository, directory, file_names, step)

@@ -195,7 +195,8 @@ def run_export(arguments: argparse.Namespace) -> None:
     from swarmpipe.reports.statements import AccountRow, NodeRow, sum_by_account
 
     location = get_run_location(arguments)
-    statements = load_statements(location, archive := location.open_archive())
+    archive = location.open_archive(copies_records=arguments.hops or arguments.transfers)
+    statements = load_statements(location, archive)
     period = get_payout_period(arguments, statements)
     if arguments.before:
         record_period_end(location, statements, arguments.before)

@@ -53,11 +53,11 @@ def evaluate_step(location: RunLocation, step: int | None, settings: EvaluationS
         with contextlib.closing(location.open_archive()) as archive:
             saved_step, directory = SavedStep.open(location, archive, step), Path(name)
             state = saved_step.state
-            write_tokenizer(state.config, read_tokenizer(location, state, settings.dataset), directory)
+            write_tokenizer(saved_step.config, read_tokenizer(location, state, settings.dataset), directory)
             for index in range(len(state.stages)):
                 np.save(directory / f"{index}.npy", saved_step.load_weights(index, directory))
         staged_model = StagedModel(
-            state.config,
+            saved_step.config,
             lambda index: np.load(directory / f"{index}.npy", mmap_mode="r"),
             select_evaluation_precision(state.get_config(0)),
             settings.thread_count,
@@ -66,7 +66,7 @@ def evaluate_step(location: RunLocation, step: int | None, settings: EvaluationS
         with contextlib.redirect_stdout(sys.stderr):
             metrics = settings.benchmarks.measure_model(model) if settings.benchmarks else []
         texts = model.continue_prompts(settings.prompts, settings.new_token_count)
-    return Evaluation(state.step, metrics, list(zip(settings.prompts, texts, strict=True)))
+    return Evaluation(saved_step.step, metrics, list(zip(settings.prompts, texts, strict=True)))
 
 
 def record_scores(location: RunLocation, evaluation: Evaluation) -> None:

@@ -32,7 +32,6 @@ from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import BackupFinished, BackupStarted, ObjectsReleased
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.messages import CountEntries
-from swarmpipe.runlog.replica import iterate_entries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import LOG_PREFIX, EntryKey, fetch_entries, read_generation, write_marker
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -171,7 +170,7 @@ async def _check_not_released(source: Store, position: LogPosition) -> None:
 
 async def _delete_released(source: Store, target: Store, archive: Archive, state: RunState, start: int) -> None:
     """Apply the log's decisions since entry start. What source has lost without one stays in target."""
-    entries = (entry for entry, _ in iterate_entries(archive, start)) if start else ()
+    entries = map(decode_entry, archive.read_entries(start, state.entry_count)) if start else ()
     names = {name for entry in entries if isinstance(entry, ObjectsReleased) for name in entry.names}
 
     def is_key_released(key: str) -> bool:

@@ -3,9 +3,8 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
-from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -14,21 +13,17 @@ from swarmpipe.operations.messages import GetSettings, RunSettings
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import OperatorEntry
-from swarmpipe.runlog.follower import fetch_page
 from swarmpipe.runlog.lab_directories import LabDirectory
-from swarmpipe.runlog.messages import CountEntries, Page, ReadCurrentLog
-from swarmpipe.runlog.replica import LogReplica, repair_archive
+from swarmpipe.runlog.messages import CountEntries
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
-from swarmpipe.storage.archive import Archive, DamagedArchiveError
 from swarmpipe.store.gateway import GatewayStore
 from swarmpipe.transport.endpoint import Endpoint
 from swarmpipe.transport.hedging import call_first_available
 
 T = TypeVar("T")
 
-LOG_CACHE_FILE_NAME = "log-cache.sqlite"
 COMMIT_TIMEOUT_S = 60.0
 START_TIMEOUT_S = 20.0
 START_POLL_INTERVAL_S = 0.5
@@ -84,41 +79,3 @@ class AdminClient(CoordinatorClient):
         await self.wait_for_start()
         if rejection := await self.submit_entry(entry, is_confirmed, COMMIT_TIMEOUT_S):
             raise UserError(rejection)
-
-
-async def update_log_cache(client: AdminClient, path: Path) -> None:
-    with closing(Archive(path)) as cache:
-        try:
-            await _update_cache(cache, client)
-        except DamagedArchiveError as error:  # The caller takes an UnavailableError for a lab that is down.
-            raise UserError(str(error)) from error
-
-
-async def _update_cache(cache: Archive, client: AdminClient) -> None:
-    """Return once cache is a verified copy of the log, with every entry that was committed before this call."""
-    while True:
-        with suppress(DamagedArchiveError):
-            replica = LogReplica(cache, client.store)
-            break
-        await repair_archive(client.store, cache)
-    try:
-        entry_count = await client.fetch_entry_count()
-    except UnavailableError as error:
-        raise UserError(
-            f"no coordinator that answers has a quorum, so its log may be out of date: {error}. "
-            "To read such a copy anyway, give a coordinator's directory as RUN"
-        ) from error
-
-    async def read_page(contact: Contact) -> Page:
-        page = await fetch_page(client.endpoint, contact, ReadCurrentLog(position, is_linearizable=False))
-        if not (page.items or page.rejection or position.entry_count >= entry_count):
-            raise UnavailableError(f"{contact.host}:{contact.port} lacks entry {position.entry_count}")
-        return page
-
-    while True:
-        position = replica.position
-        if (page := await call_first_available(client.contacts, read_page)).rejection:
-            raise UserError(f"cannot update {cache.path}: {page.rejection}")
-        await replica.extend(position.entry_count, page.items)
-        if replica.entry_count >= entry_count:
-            return

@@ -36,6 +36,25 @@ class Roster(Message, frozen=True):
     max_key_generation: int = 0
 
 
+class PrepareSnapshot(Message, frozen=True):
+    """From the operator. Reply: the size of a result with a current Snapshot or None, and its LogPosition."""
+
+
+class PrepareIndexRows(Message, frozen=True):
+    """From the operator. Reply: the size of a result with the first rows of Archive.query_index, or None if damaged."""
+
+    kind: str
+    start: int
+    stop: int
+    is_last_only: bool
+
+
+class ReadPrepared(Message, frozen=True):
+    """From the operator. Reply: MAX_OBJECT_BYTES bytes of the connection's latest result."""
+
+    offset: int
+
+
 class GetProgress(Message, frozen=True):
     """From the operator. Reply: RunProgress."""
 

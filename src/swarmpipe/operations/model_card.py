@@ -1,18 +1,21 @@
 """The README.md of an exported model."""
 
 import re
+from collections.abc import Sequence
+
+import numpy as np
 
 from swarmpipe.model.layout import count_parameters
+from swarmpipe.runlog.progress import StepPoint
 from swarmpipe.runlog.state import RunState
 
 
-def render_model_card(state: RunState, latest_state: RunState, title: str) -> str:
-    """state is that of the exported step. Scores and consents are logged later, so they come from latest_state."""
-    config, step, progress = state.config, state.step, latest_state.progress
+def render_model_card(state: RunState, step: int, title: str) -> str:
+    config, progress = state.get_config(step), state.progress
     rows = [
         ("Parameters", f"{count_parameters(config):,}"),
         ("Step", f"{step:,}"),
-        ("Tokens trained in this run", f"{state.token_count:,.0f}"),
+        ("Tokens trained in this run", _describe_token_count(progress.steps, step)),
         ("Sequence length", f"{config.model.sequence_length:,}"),
         *(("Held-out loss, nats a token", f"{point.loss:.4f}") for point in progress.losses if point.step == step),
         *(
@@ -22,7 +25,7 @@ def render_model_card(state: RunState, latest_state: RunState, title: str) -> st
             if point.step == step
         ),
     ]
-    accounts = latest_state.accounts
+    accounts = state.accounts
     credits = {name: accounts.get_account(name).credit for name in accounts.public_names}
     earners = [name for name, credit in credits.items() if credit.final or credit.pending]
     earners.sort(key=lambda name: (-credits[name].final - credits[name].pending, name))
@@ -39,6 +42,13 @@ def render_model_card(state: RunState, latest_state: RunState, title: str) -> st
         *(f"- {_quote_name(accounts.public_names.read_value(name))}" for name in earners),
     ]
     return "\n".join(lines) + "\n"
+
+
+def _describe_token_count(points: Sequence[StepPoint], step: int) -> str:
+    """A long run keeps the counts of about 500 steps, and the others are interpolated."""
+    steps = [point.step for point in points]
+    token_count = np.interp(step, steps, [point.token_count for point in points])
+    return f"{token_count:,.0f}" if step in steps else f"about {float(f'{token_count:.3g}'):,.0f}"
 
 
 def _escape_markdown(text: str) -> str:

@@ -8,7 +8,6 @@ from swarmpipe.model.export import STAGING_DIRECTORY_NAME, export_model
 from swarmpipe.operations.model_card import render_model_card
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.operations.saved_steps import SavedStep
-from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 
@@ -17,24 +16,24 @@ def export_step(
     location: RunLocation,
     step: int | None,
     dataset_location: str | None,
-    output_directory: Path,
+    output_directory: Path | None,
     dtype: str = "float32",
     title: str = "",
-) -> tuple[int, list[str]]:
-    """Return the exported step and its files. No step selects the latest one, and no dataset_location the run's own."""
+) -> tuple[int, Path, list[str]]:
+    """Return the step, directory and files. The defaults are the latest step, the run's dataset and ./TITLE-step-N."""
     saved_step = SavedStep.open(location, location.open_archive(), step)
-    state = saved_step.state
-    latest_state = state if step is None else require_state(saved_step.archive)
-    card = render_model_card(state, latest_state, title or f"{state.config.model.preset}, step {state.step}")
+    state, step = saved_step.state, saved_step.step
+    directory = output_directory or Path(f"{title}-step-{step}")
+    card = render_model_card(state, step, title or f"{state.config.model.preset}, step {step}")
     file_names = export_model(
-        state.config,
-        lambda stage_index: saved_step.load_weights(stage_index, output_directory / STAGING_DIRECTORY_NAME),
+        saved_step.config,
+        lambda stage_index: saved_step.load_weights(stage_index, directory / STAGING_DIRECTORY_NAME),
         read_tokenizer(location, state, dataset_location),
-        output_directory,
+        directory,
         dtype,
         card,
     )
-    return state.step, file_names
+    return step, directory, file_names
 
 
 def read_tokenizer(location: RunLocation, state: RunState, dataset_location: str | None) -> StoredTokenizer | None:

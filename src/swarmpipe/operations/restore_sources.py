@@ -10,7 +10,8 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.operations.client import LOG_CACHE_FILE_NAME, LiveRun
+from swarmpipe.operations.client import LiveRun
+from swarmpipe.operations.live_archive import LOG_CACHE_FILE_NAME
 from swarmpipe.operations.store_copy import ORIGIN_FILE_NAME, SUCCESSOR_PREFIX, fetch_manifest, find_missing_step
 from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
 from swarmpipe.protocol.encoding import decode, decode_json

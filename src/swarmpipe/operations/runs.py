@@ -14,7 +14,8 @@ from pathlib import Path
 import msgspec
 
 from swarmpipe.data.locations import LocationKeyring
-from swarmpipe.operations.client import LOG_CACHE_FILE_NAME, AdminClient, LiveRun, update_log_cache
+from swarmpipe.operations.client import LiveRun
+from swarmpipe.operations.live_archive import open_live_archive
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
@@ -28,7 +29,6 @@ from swarmpipe.runlog.lab_directories import (
     check_directory_format,
     parse_address,
 )
-from swarmpipe.runlog.messages import CountEntries
 from swarmpipe.runlog.replica import update_archive
 from swarmpipe.runlog.stored_log import fetch_entries, read_generation
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -81,11 +81,14 @@ class RunLocation:
                     store = client.store
             yield store or await stack.enter_async_context(open_store(self.store_location or self.name))
 
-    def open_archive(self) -> Archive:
-        """Return the log of the live run, or the longest one on disk if no coordinator answers. It never grows."""
-        if self.live is not None:
+    def open_archive(self, copies_records: bool = False) -> Archive:
+        """Return the log of the live run, or the longest one on disk if no coordinator answers. It never grows.
+
+        A caller that reads every stage record passes copies_records, so that a live run's are downloaded only once.
+        """
+        if live := self.live:
             try:
-                return self.live.execute(self._copy_live_log)
+                return live.execute(lambda client: open_live_archive(live, client, copies_records))
             except UnavailableError:
                 if not (self.archive_paths or self.store_location):
                     raise
@@ -136,12 +139,6 @@ class RunLocation:
             return False
         lab = LabDirectory.open(Path(self.name))
         return lab.role in ("referee", "supervisor") or len(lab.description.coordinators) > 1
-
-    async def _copy_live_log(self, client: AdminClient) -> Archive:
-        await client.query(CountEntries(), int)
-        path = self.require_live().admin.path / LOG_CACHE_FILE_NAME
-        await update_log_cache(client, path)
-        return Archive.open_pinned(path)
 
 
 def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocation:

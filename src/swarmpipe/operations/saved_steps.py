@@ -6,13 +6,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Self, TypeVar
 
+from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.retention import is_step_retained
 from swarmpipe.replication.stored_steps import MissingStepError, list_stored_steps, load_step
-from swarmpipe.reports.statements import Period, iterate_states, require_period, require_state
+from swarmpipe.reports.statements import Period, require_period, require_state
 from swarmpipe.runlog.entries import Flag
+from swarmpipe.runlog.replica import read_saves
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -65,23 +67,26 @@ def download_evidence(location: RunLocation, archive: Archive, flag: Flag, path:
 class SavedStep:
     location: RunLocation
     archive: Archive
-    state: RunState
+    state: RunState  # after the whole log
+    step: int
 
     @classmethod
     def open(cls, location: RunLocation, archive: Archive, step: int | None = None) -> Self:
         """No step selects the latest one."""
         state = require_period(require_state(archive), Period(last_step=step or 0))
-        if step is not None and step < state.step:
-            state = next(state for state in iterate_states(archive) if state.step >= step)
-            if state.step != step:
-                raise UserError(f"step {step} was skipped by a restore; the next saved step is {state.step}")
-        return cls(location, archive, state)
+        if step is not None and not read_saves(archive, range(step, step + 1)):
+            next_step = read_saves(archive, range(step, state.step + 1))[0].step
+            raise UserError(f"step {step} was skipped by a restore; the next saved step is {next_step}")
+        return cls(location, archive, state, state.step if step is None else step)
+
+    @property
+    def config(self) -> RunConfig:
+        return self.state.get_config(self.step)
 
     def load_weights(self, stage_index: int, scratch_directory: Path) -> Floats:
         """The step's files are spooled under scratch_directory."""
-        layout, step = create_layout(self.state.config, stage_index), self.state.step
+        layout = create_layout(self.config, stage_index)
         with tempfile.TemporaryDirectory(prefix=".download-", dir=scratch_directory) as directory:
             cache = Checkpoints(Path(directory), layout, is_durable=False)
-            return read_store(self.location, lambda store: load_step(store, self.archive, cache, step)).read_weights(
-                step
-            )
+            weights = read_store(self.location, lambda store: load_step(store, self.archive, cache, self.step))
+            return weights.read_weights(self.step)

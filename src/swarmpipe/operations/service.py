@@ -13,6 +13,7 @@ from swarmpipe.dashboard.status import AccountMatches, FindAccounts, GetStatus, 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.data.mixture import check_batch_shape
 from swarmpipe.operations.account_service import AccountService
+from swarmpipe.operations.archive_service import ArchiveService
 from swarmpipe.operations.messages import (
     ROSTER_INVITE_COUNT,
     CheckDataset,
@@ -71,6 +72,7 @@ class OperatorService:
         coordinator.endpoint.register(DescribeRun, self._describe_run, ["anonymous"])
         VolunteerService(coordinator, self._read_state)
         AccountService(coordinator, self._read_state)
+        ArchiveService(coordinator)
         await self.status.run()
 
     async def _catch_up(self) -> bool:

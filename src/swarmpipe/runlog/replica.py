@@ -290,6 +290,12 @@ class LogReplica:
         async with self._lock:
             return self.position
 
+    async def save_snapshot(self) -> None:
+        """Make the archive's snapshot and index as recent as the state."""
+        async with self._lock:
+            if self.entry_count > self._replay.index.stored_count:
+                await self._replay.save_snapshot_in_thread()
+
     def add_record(self, data: bytes) -> None:
         """Keep a stage's latest record ahead of its step, which then needs no download and no decoding."""
         digest = hash_bytes(data)

@@ -224,12 +224,30 @@ class Archive:
 
     def read_index_rows(self, kind: str, start: int, stop: int) -> list[bytes]:
         """Return the data of this kind for the entries from start to stop, in order."""
-        condition = "entry_index >= ? AND entry_index < ? ORDER BY entry_index"
-        return [data for _, data in self._query_index(condition, kind, start, stop)]
+        return [data for _, data in self.query_index(kind, start, stop)]
 
     def find_index_row(self, kind: str, stop: int) -> tuple[int, bytes] | None:
         """Return (entry_index, data) of the last row of this kind before stop."""
-        return next(iter(self._query_index("entry_index < ? ORDER BY entry_index DESC LIMIT 1", kind, stop)), None)
+        return next(iter(self.query_index(kind, 0, stop, is_last_only=True)), None)
+
+    def query_index(
+        self, kind: str, start: int, stop: int, is_last_only: bool = False, max_bytes: float = math.inf
+    ) -> list[tuple[int, bytes]]:
+        """Return (entry_index, data) of the rows from start to stop. The row that exceeds max_bytes is the last."""
+        query = (
+            "SELECT entry_index, digest, CAST(COALESCE(data, '') AS BLOB) FROM index_rows WHERE kind = ? "
+            f"AND entry_index >= ? AND entry_index < ? ORDER BY entry_index {'DESC LIMIT 1' * is_last_only}"
+        )
+        rows = []
+        with self._database.begin_read() as connection:
+            has_rows = _has_table(connection, "index_rows")
+            for index, digest, data in connection.execute(query, (kind, start, stop)) if has_rows else ():
+                if digest != _hash_index_row(kind, index, data):
+                    raise DamagedArchiveError(self.path, f"the ledger's index at entry {index}")
+                rows.append((index, data))
+                if (max_bytes := max_bytes - len(data)) < 0:
+                    break
+        return rows
 
     def measure_index_rows(self, after_kind: str) -> int:
         """Return the bytes of the index rows that follow the last row of after_kind."""
@@ -294,18 +312,6 @@ class Archive:
         if position.entry_count < stop:
             self.has_damaged_entry = True
             raise DamagedArchiveError(self.path, f"log entry {position.entry_count}")
-
-    def _query_index(self, condition: str, kind: str, *bounds: int) -> list[tuple[int, bytes]]:
-        with self._database.begin_read() as connection:
-            if not _has_table(connection, "index_rows"):
-                return []
-            columns = "entry_index, digest, CAST(COALESCE(data, '') AS BLOB)"
-            query = f"SELECT {columns} FROM index_rows WHERE kind = ? AND {condition}"
-            rows = connection.execute(query, (kind, *bounds)).fetchall()
-        for index, digest, data in rows:
-            if digest != _hash_index_row(kind, index, data):
-                raise DamagedArchiveError(self.path, f"the ledger's index at entry {index}")
-        return [(index, data) for index, _, data in rows]
 
 
 def _has_table(connection: sqlite3.Connection, name: str) -> bool:

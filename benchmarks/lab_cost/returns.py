@@ -1,8 +1,9 @@
 """Kills the whole lab under 5,000 workers' sessions, restarts it, and times their return.
 
-python -m benchmarks.lab_cost.returns [--worker-count 5000] [--host-count 12] [--outage-s 20]
+python -m benchmarks.lab_cost.returns [--worker-count 5000] [--host-count 12] [--outage-s 20] [--starve 6]
 
 The lab's processes, the sessions and their TLS connections are real. The run is paused, so a worker has only a session.
+With --starve N, the coordinators share one core with busy loops, so that each has 1/N of it.
 """
 
 import argparse
@@ -15,7 +16,15 @@ import time
 
 from nacl.signing import SigningKey
 
-from benchmarks.lab_cost.lab import FORK, STAGE_COUNT, create_lab, fork_processes, print_usage, run_lab_process
+from benchmarks.lab_cost.lab import (
+    COORDINATOR_COUNT,
+    FORK,
+    STAGE_COUNT,
+    create_lab,
+    fork_processes,
+    print_usage,
+    run_lab_process,
+)
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_WORKER_ID, Contact
 from swarmpipe.protocol.session_messages import FlowControl, Heartbeat, StageView, Wiring
 from swarmpipe.runlog import entries
@@ -62,12 +71,22 @@ def wait_for_welcomes(welcomes, worker_count, start_time):
     return sorted(times.values()), count
 
 
+def print_welcomes(name, times, count):
+    first, median, high = (times[int(fraction * len(times))] for fraction in (0, 0.5, 0.9))
+    durations = f"first after {first:.1f} s, 50% {median:.1f} s, 90% {high:.1f} s, last {times[-1]:.1f} s"
+    print(f"{name}: {count} welcomes; {durations}", flush=True)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--worker-count", type=int, default=5000)
     parser.add_argument("--host-count", type=int, default=12)
     parser.add_argument("--outage-s", type=float, default=20)
+    parser.add_argument("--starve", type=int, default=0)
     arguments = parser.parse_args()
+    shared_core, *other_cores = sorted(os.sched_getaffinity(0))
+    if arguments.starve:
+        os.sched_setaffinity(0, other_cores)
     seeds = {FIRST_WORKER_ID + index: os.urandom(32) for index in range(arguments.worker_count)}
     nodes = [
         entries.NodeRecord(key, bytes(SigningKey(seed).verify_key), str(key), b"", str(key), key % STAGE_COUNT)
@@ -84,22 +103,29 @@ def main():
                 part = nodes[len(state.nodes) :][:ADMISSION_COUNT]
                 await coordinator.log.append(lambda part=part: (entries.NodesAdmitted(part), []))
 
+    async def run_process(item):
+        if arguments.starve and (item is None or item.etcd_endpoints):
+            os.sched_setaffinity(0, [shared_core])
+        while item is None:
+            pass
+        await run_lab_process(item, usages, admit_nodes)
+
     with create_lab(arguments.host_count) as settings, contextlib.ExitStack() as clients:
         lab, welcomes, usages = LabDirectory.open(settings[0].directory), FORK.Queue(), FORK.Queue()
-        with fork_processes(lambda item: run_lab_process(item, usages, admit_nodes), settings):
+        settings += [None] * (arguments.starve - COORDINATOR_COUNT)
+        with fork_processes(run_process, settings):
             groups = [dict(list(seeds.items())[i::CLIENT_PROCESS_COUNT]) for i in range(CLIENT_PROCESS_COUNT)]
             clients.enter_context(fork_processes(lambda group: run_sessions(lab, group, welcomes), groups))
-            wait_for_welcomes(welcomes, len(seeds), 0.0)
+            print_welcomes("start", *wait_for_welcomes(welcomes, len(seeds), time.monotonic()))
         time.sleep(arguments.outage_s)
         start_time, usages, samples = time.monotonic(), FORK.Queue(), []
-        with fork_processes(lambda item: run_lab_process(item, usages, admit_nodes), settings):
+        with fork_processes(run_process, settings):
             times, count = wait_for_welcomes(welcomes, len(seeds), start_time)
             with contextlib.suppress(queue.Empty):
                 while (usage := usages.get(timeout=1)).time < start_time + times[-1]:
                     samples.append(usage)
     print_usage(samples)
-    first, median, high = (times[int(fraction * len(times))] for fraction in (0, 0.5, 0.9))
-    print(f"{count} welcomes; first after {first:.1f} s, 50% {median:.1f} s, 90% {high:.1f} s, last {times[-1]:.1f} s")
+    print_welcomes("return", times, count)
 
 
 if __name__ == "__main__":

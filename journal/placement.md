@@ -49,3 +49,17 @@ If the run gains ten times what the movers compute, as when one stage of 24 is s
 
 I expected the tighter tolerance to gain everywhere. With an error of 3%, a tolerance of 1% chased it, and the second hour fell from 0.974 to 0.958. The time zone gained only fewer plans: its stages thin out at random,
 so the weakest is always a few percent short while its movers drain and download. What remains of both gaps is mostly the download, which could overlap the drain. That is not built.
+
+## A drain lasts until its hops are saved or stale
+
+The short drains above are removed. They assumed a round trip of one step, as did the limit of three steps for any mover and of six for a volunteer. With `max_staleness = 14`, a mover left with most of its hops open.
+A claim whose path has a moved node is refused, so such a microbatch was lost in every stage: 138 times in the calm run of 10,008 workers. 155 movers of its first stage also left with their whole windows.
+
+A mover now leaves after two commits if it reports no unsaved work, and otherwise after `max_staleness + 1`, when that work is stale. A volunteer's timeout is `max_staleness + 4` steps. Both are as before for the default of 2.
+
+| Simulated, as above | Stage 9 loses 40: first 30 minutes; lost steps; unsaved share | A third of all leave: that hour; lost steps; unsaved share |
+|---|---|---|
+| With short drains | 0.919; 1.72; 0.04% | 0.940; 2.00; 0.01% |
+| **Without** | 0.891; 1.97; 0 | 0.938; 1.84; 0 |
+
+A quarter of a step after the loss of a third of a stage is the price of one rule, and of never taking a volunteer's pay. I had expected these moves to explain the calm run's unpaid hops, and they do not: [where-the-time-goes.md](where-the-time-goes.md).

@@ -11,7 +11,7 @@ connection.
 
 **Fix.** The test reports the disconnection after the link's delay, as the transport does, and runs with both kept and
 recomputed passes. With a silent failure at that moment, the microbatch still times out and stays partly applied, which
-is K34, and an expected failure.
+is K34. It is a limit of the design, which `test_segments.py` asserts: the earlier stages lose that microbatch.
 
 **Rejected or failed.** Reporting the disconnection at once: it overtook the acknowledgement, which one connection
 cannot do.

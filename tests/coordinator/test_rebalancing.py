@@ -13,11 +13,11 @@ def count_steps_until_move(replica_count, speeds):
     return swarm.state.step - 1 if swarm.move_count else None
 
 
-def test_drain_ends_at_the_next_commit_only_if_the_run_gains_much_more_than_the_movers_lose():
-    assert count_steps_until_move(12, {9: 0.6}) == 1
+def test_mover_drains_for_two_steps_however_much_the_run_gains():
+    assert count_steps_until_move(12, {9: 0.6}) == 2
     assert count_steps_until_move(12, dict.fromkeys(range(STAGE_COUNT // 2), 0.6)) >= 2
 
 
 def test_no_replica_moves_for_a_gain_within_the_error_of_the_estimates():
     assert count_steps_until_move(60, {9: 0.95}) is None
-    assert count_steps_until_move(60, {9: 0.92}) == 1
+    assert count_steps_until_move(60, {9: 0.92}) == 2

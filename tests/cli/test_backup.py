@@ -10,7 +10,7 @@ from safetensors.numpy import load_file
 from swarmpipe.dashboard.alerts import _iterate_backup_alerts
 from swarmpipe.operations import backup
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.backups import PIN_STEPS
+from swarmpipe.runlog.state import PIN_STEPS
 from swarmpipe.runtime.errors import UnavailableError
 from tests.cli.commands import get_error, run_command
 from tests.cli.stored_lab import StoredLab, read_state, use_store

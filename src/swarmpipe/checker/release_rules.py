@@ -3,7 +3,7 @@
 from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.config.run import RunConfig
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.backups import PIN_STEPS
+from swarmpipe.runlog.state import PIN_STEPS
 
 
 class ReleaseRules:

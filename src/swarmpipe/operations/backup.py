@@ -27,12 +27,11 @@ from swarmpipe.protocol.encoding import encode_json
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.replication.stored_steps import STEPS_PREFIX, StepFile
 from swarmpipe.reports.statements import require_state
-from swarmpipe.runlog.backups import DEFAULT_MAX_AGE_S, PIN_STEPS
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import BackupFinished, BackupStarted, ObjectsReleased
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.messages import CountEntries
-from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, PIN_STEPS, RunState
 from swarmpipe.runlog.stored_log import LOG_PREFIX, EntryKey, fetch_entries, read_generation, write_marker
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
@@ -49,7 +48,9 @@ Report = Callable[[str], None]
 MAX_RETRY_DELAY_S = 600.0  # of a scheduled backup that has failed
 
 
-def back_up_run(location: RunLocation, destination: str, report: Report, max_age_s: float = DEFAULT_MAX_AGE_S) -> int:
+def back_up_run(
+    location: RunLocation, destination: str, report: Report, max_age_s: float = DEFAULT_MAX_BACKUP_AGE_S
+) -> int:
     """Return the latest step of the backup, which holds no key. If it fails, the previous one stays restorable."""
     backup_id, files = secrets.token_bytes(16), _read_files(location)
     if destination.rstrip("/") == location.load_description().store.rstrip("/"):

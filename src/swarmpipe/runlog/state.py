@@ -12,6 +12,7 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DataPhase, DatasetRecord
 from swarmpipe.ledger.prices import compute_hop_price
 from swarmpipe.protocol.account_names import canonicalize_account_name
+from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, Contact
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.hosts import count_independent
@@ -20,7 +21,6 @@ from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.accounts import Accounts
 from swarmpipe.runlog.appeals import Appeal
-from swarmpipe.runlog.backups import Backups
 from swarmpipe.runlog.batches import BatchTable
 from swarmpipe.runlog.credit import Ledger
 from swarmpipe.runlog.entries import Flag, Holder, InviteRecord, NodeRecord, RefusalReason, StageRecord
@@ -33,6 +33,8 @@ from swarmpipe.runlog.tables import Table
 
 INACTIVITY_S = 24 * 3600  # A node without work in the steps of this duration does not count against a limit.
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
+PIN_STEPS = 64  # A running backup renews its pin, so only that of a killed one expires.
+DEFAULT_MAX_BACKUP_AGE_S = 48 * 3600.0  # allows a daily backup to fail once
 
 
 def describe_node_limit(account: str, max_node_count: int) -> str:
@@ -50,6 +52,30 @@ class StageState(msgspec.Struct):
     optimizer: OptimizerLineage = msgspec.field(default_factory=OptimizerLineage)
     worker_count: int = 0  # This many nodes have work in the latest step.
     scores: list[entries.OutcomeScore] = []
+
+
+class Backups(msgspec.Struct):
+    """What the log records of backups and restores."""
+
+    grant_keys: list[bytes] = []  # of each lab of the run, the current one last
+    run_id: str = ""  # names one history of steps
+    generation: int = 0  # of the current lab
+    lost_step: int = -1  # The latest incomplete restore discarded everything after this step.
+    pin_end_steps: dict[bytes, int] = {}  # by backup id
+    latest: entries.BackupFinished | None = None
+
+    @property
+    def former_grant_keys(self) -> list[bytes]:
+        return list(filter(None, self.grant_keys[:-1]))  # An upgraded backup lacks its key.
+
+    def is_pinned(self, step: int) -> bool:
+        """Return whether a running backup forbids the release of objects while step is the latest."""
+        return any(step < end_step for end_step in self.pin_end_steps.values())
+
+    def add_lab(self, grant_public_key: bytes, starts_history: bool) -> None:
+        self.grant_keys.append(grant_public_key)
+        if starts_history:
+            self.run_id = hash_bytes(grant_public_key)[:8].hex()
 
 
 class RunState(msgspec.Struct):

@@ -6,7 +6,7 @@ import msgspec
 
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import InviteRecord
-from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.state import PIN_STEPS, RunState
 
 
 def reduce_workers(state: RunState, entry: entries.Entry) -> None:
@@ -56,6 +56,7 @@ def reduce_accounts(state: RunState, entry: entries.Entry) -> None:
 
 
 def reduce_lab(state: RunState, entry: entries.Entry) -> None:
+    backups = state.backups
     match entry:
         case entries.RolesAssigned():
             state.leader_index, state.supervisor_indices = entry.leader_index, entry.supervisor_indices
@@ -70,13 +71,18 @@ def reduce_lab(state: RunState, entry: entries.Entry) -> None:
         case entries.RefereeRemoved():
             state.added_referees = [item for item in state.added_referees if item.node_id != entry.node_id]
             state.removed_referee_ids.add(entry.node_id)
-        case entries.BackupStarted() | entries.BackupFinished():
-            state.backups.apply_entry(entry, state.step)
+        case entries.BackupStarted():
+            pins = {key: end_step for key, end_step in backups.pin_end_steps.items() if state.step < end_step}
+            backups.pin_end_steps = pins | {entry.backup_id: state.step + PIN_STEPS}
+        case entries.BackupFinished():
+            backups.pin_end_steps.pop(entry.backup_id, None)
+            backups.latest = entry
         case entries.RunRestored():
-            state.removed_referee_ids = set()
             if not entry.is_complete:
                 state.ledger.apply_loss(state.entry_count)
-            state.backups.apply_entry(entry, state.step)
+                backups.lost_step = state.step
+            backups.add_lab(entry.grant_public_key, starts_history=not entry.is_complete)
+            backups.generation, backups.pin_end_steps, state.removed_referee_ids = entry.generation, {}, set()
             state.leader_index, state.supervisor_indices, state.supervisor_hosts, state.added_referees = -1, [], [], []
             state.revoked_invite_ids.update(state.invites if entry.revokes_invites else ())
 

@@ -57,7 +57,7 @@ def describe_progress(
             + (f", {credit.void:,} void (`swarmpipe volunteer ledger` says why)" if credit.void else "")
         )
         if credit.held:
-            lines.append(f"         {credit.held:,} pending credits are held until the worker answers its checks")
+            lines.append(f"         {credit.held:,} pending credits are held (`swarmpipe volunteer ledger` says why)")
         elif credit.pending and not credit.final:
             lines.append("         later work, or a holding period, makes pending credit final")
         lines += [f"         {line}" for line in describe_refusals(credit.refused)]

@@ -37,6 +37,17 @@ def confirm_log(lab):
         return '"is_leader":true' in capture_command("status", lab.lab, "--json")[1]
 
 
+@contextlib.contextmanager
+def run_coordinator(lab):
+    process = ForkedCommand(lab.root / "output.log", ["coordinator", lab.coordinators[0]], reduce_part_size)
+    try:
+        wait_until(lambda: confirm_log(lab), (lab.root / "output.log").read_text)
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+
+
 def execute_sql(path, statement):
     with contextlib.closing(sqlite3.connect(path)) as connection, connection:
         return connection.execute(statement).fetchall()
@@ -50,10 +61,7 @@ def lab(tmp_path, dataset, monkeypatch):
         for _ in range(6):
             lab.save_work()
         lab.write_stores()
-        lab.process = ForkedCommand(tmp_path / "output.log", ["coordinator", lab.coordinators[0]], reduce_part_size)
-        stack.callback(lab.process.wait)
-        stack.callback(lab.process.kill)
-        wait_until(lambda: confirm_log(lab), (tmp_path / "output.log").read_text)
+        lab.process = stack.enter_context(run_coordinator(lab))
         lab.admin, lab.cache_path = lab.lab / "admin", lab.lab / "admin" / live_archive.LOG_CACHE_FILE_NAME
         yield lab
 
@@ -71,7 +79,7 @@ def test_statements_equal_those_of_a_replay_without_reading_a_record(lab):
     assert execute_sql(lab.cache_path, "SELECT COUNT(*) FROM blobs") == [(2 * (lab.state.step + 1),)]
 
 
-def test_damaged_copies_give_the_same_statements_and_a_stopped_lab_gives_an_error(lab):
+def test_damaged_copies_give_the_same_statements_and_a_stopped_or_rebuilt_coordinator_gives_an_error(lab):
     command = "ledger", "export", *PERIOD
     expected = run_command(*command, lab.admin)
     for path, statement in [
@@ -86,4 +94,9 @@ def test_damaged_copies_give_the_same_statements_and_a_stopped_lab_gives_an_erro
         lab.process.kill()
         lab.process.wait()
         with pytest.raises(UnavailableError):
+            archive.read_index_rows("changes", 0, archive.count_entries())
+
+        for path in lab.coordinators[0].glob("archive.sqlite*"):
+            path.unlink()
+        with run_coordinator(lab), pytest.raises(UnavailableError, match="has restarted"):
             archive.read_index_rows("changes", 0, archive.count_entries())

@@ -1,6 +1,7 @@
 """Serves the state and the ledger's index that a coordinator has derived from the log, so no command replays it."""
 
 import contextlib
+import secrets
 import weakref
 
 from swarmpipe.coordinator.process import Coordinator
@@ -18,6 +19,7 @@ class ArchiveService:
 
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
+        self._index_id = secrets.token_bytes(16)
         self._results = weakref.WeakKeyDictionary[Connection, bytes]()
         coordinator.endpoint.register(PrepareSnapshot, self._prepare_snapshot, ["admin"])
         coordinator.endpoint.register(PrepareIndexRows, self._prepare_index_rows, ["admin"])
@@ -31,12 +33,14 @@ class ArchiveService:
 
         def encode_snapshot() -> bytes:
             snapshot = archive.load_snapshot()
-            return encode((snapshot, archive.read_position(snapshot.entry_count if snapshot else 0)))
+            return encode((snapshot, archive.read_position(snapshot.entry_count if snapshot else 0), self._index_id))
 
         self._results[connection] = result = await archive.run_in_thread(encode_snapshot)
         return len(result)
 
     async def _prepare_index_rows(self, connection: Connection, request: PrepareIndexRows) -> int:
+        if request.index_id != self._index_id:
+            raise UnavailableError("the coordinator has restarted during the command; repeat it")
         archive = self._coordinator.replica.archive
 
         def encode_rows() -> bytes:

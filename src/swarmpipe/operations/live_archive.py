@@ -11,6 +11,7 @@ import math
 import threading
 import weakref
 from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -41,10 +42,10 @@ LOG_CACHE_FILE_NAME = "log-cache.sqlite"
 class LiveArchive(Archive):
     """Like a pinned archive, it does not grow. A read raises UnavailableError if the lab has stopped meanwhile."""
 
-    def __init__(self, live: LiveRun, contact: Contact, snapshot: Snapshot | None, entry_count: int) -> None:
-        """contact has written snapshot, so its index has the rows of those entries."""
+    def __init__(self, live: LiveRun, pin: tuple[Snapshot | None, int], contact: Contact, index_id: bytes) -> None:
+        """The index with index_id, at contact, has the rows of the pinned snapshot's entries."""
         super().__init__(live.admin.path / LOG_CACHE_FILE_NAME, read_only=True)
-        self._pin, self._contact, self._client = (snapshot, entry_count), contact, _BlockingClient(live)
+        self._pin, self._contact, self._index_id, self._client = pin, contact, index_id, _BlockingClient(live)
         weakref.finalize(self, self._client.close)
 
     def get_blob(self, digest: bytes) -> bytes | None:
@@ -55,7 +56,7 @@ class LiveArchive(Archive):
     ) -> list[tuple[int, bytes]]:
         rows: list[tuple[int, bytes]] = []
         while start < stop:
-            request = PrepareIndexRows(kind, start, stop, is_last_only)
+            request = PrepareIndexRows(self._index_id, kind, start, stop, is_last_only)
             data = self._client.execute(functools.partial(_download_result, contact=self._contact, request=request))
             if (page := decode(data, list[tuple[int, bytes]] | None)) is None:  # type: ignore[arg-type]
                 raise DamagedArchiveError(Path(f"{self._contact.host}:{self._contact.port}"), "the ledger's index")
@@ -73,28 +74,33 @@ class _BlockingClient:
 
     def __init__(self, live: LiveRun) -> None:
         self._live = live
-        self._lock, self._is_started = threading.Lock(), threading.Event()
+        self._lock = threading.Lock()  # A coordinator keeps one result for each connection.
+        self._start: Future[AdminClient] | None = None
 
     def execute(self, operation: Callable[[AdminClient], Awaitable[T]]) -> T:
-        async def run_operation() -> T:
-            return await operation(self._client)
+        async def run_operation(client: AdminClient) -> T:
+            return await operation(client)
 
-        with self._lock:  # A coordinator keeps one result for each connection.
-            if not self._is_started.is_set():
-                threading.Thread(target=lambda: run_event_loop(self._serve()), daemon=True).start()
-                self._is_started.wait()
-            return asyncio.run_coroutine_threadsafe(run_operation(), self._loop).result()
+        with self._lock:
+            if self._start is None:
+                self._start = Future()
+                threading.Thread(target=run_event_loop, args=[self._serve(self._start)], daemon=True).start()
+            return asyncio.run_coroutine_threadsafe(run_operation(self._start.result()), self._loop).result()
 
     def close(self) -> None:
-        if self._is_started.is_set():
-            self._is_started.clear()
+        start, self._start = self._start, None
+        if start and not start.exception():
             self._loop.call_soon_threadsafe(self._is_closed.set)
 
-    async def _serve(self) -> None:
+    async def _serve(self, start: Future[AdminClient]) -> None:
         self._loop, self._is_closed = asyncio.get_running_loop(), asyncio.Event()
-        async with self._live.connect() as self._client:
-            self._is_started.set()
-            await self._is_closed.wait()
+        async with contextlib.AsyncExitStack() as stack:
+            try:
+                start.set_result(await stack.enter_async_context(self._live.connect()))
+            except Exception as error:
+                start.set_exception(error)
+            else:
+                await self._is_closed.wait()
 
 
 async def open_live_archive(live: LiveRun, client: AdminClient, copies_records: bool) -> LiveArchive:
@@ -119,14 +125,14 @@ async def open_live_archive(live: LiveRun, client: AdminClient, copies_records: 
     with contextlib.closing(Archive(live.admin.path / LOG_CACHE_FILE_NAME)) as cache:
         await _repair_and_retry(cache, client, lambda: _copy_entries(cache, client, entry_count))
         contact, data = await call_first_available(client.contacts, fetch_snapshot, is_alive=is_alive)
-        snapshot, position = decode(data, tuple[Snapshot | None, LogPosition])
+        snapshot, position, index_id = decode(data, tuple[Snapshot | None, LogPosition, bytes])
         entry_count = max(entry_count, position.entry_count)
         await _repair_and_retry(cache, client, lambda: _copy_entries(cache, client, entry_count))
         if not cache.contains_position(position):
             raise UserError(f"the state of {contact.host}:{contact.port} belongs to another log than {cache.path}")
         if copies_records:
             await _repair_and_retry(cache, client, lambda: _copy_all_records(cache, client))
-    return LiveArchive(live, contact, snapshot, entry_count)
+    return LiveArchive(live, (snapshot, entry_count), contact, index_id)
 
 
 async def _download_result(client: AdminClient, contact: Contact, request: PrepareSnapshot | PrepareIndexRows) -> bytes:

@@ -37,12 +37,13 @@ class Roster(Message, frozen=True):
 
 
 class PrepareSnapshot(Message, frozen=True):
-    """From the operator. Reply: the size of a result with a current Snapshot or None, and its LogPosition."""
+    """From the operator. Reply: the size of a result with a current Snapshot or None, its position and an index_id."""
 
 
 class PrepareIndexRows(Message, frozen=True):
     """From the operator. Reply: the size of a result with the first rows of Archive.query_index, or None if damaged."""
 
+    index_id: bytes  # A restarted coordinator may have rebuilt its index, whose rows then do not match the snapshot.
     kind: str
     start: int
     stop: int

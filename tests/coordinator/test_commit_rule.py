@@ -99,5 +99,5 @@ def test_round_whose_update_is_not_served_is_repeated(stage):
 def test_round_that_three_of_sixty_hosts_store_does_not_fail():
     stage = ScriptedStage(member_count=60)
     stage.save_steps(2)
-    stage.supervisor.saver.partitions.handle_unsaved_round(set(list(stage.supervisor.members.values())[3:]))
+    stage.supervisor.saver._left_out_steps = dict.fromkeys(list(stage.supervisor.members.values())[3:], 2)
     assert len(stage.prepare_record().holders) == 3 and not stage.list_events("round_restarted")

@@ -1,6 +1,5 @@
 """What a round omits when replicas fail, and what its plan costs the lab."""
 
-import dataclasses
 import random
 
 import pytest
@@ -12,7 +11,6 @@ from swarmpipe.coordinator.stage_environment import Clock, StageEnvironment
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.holders import select_stored_tiles
-from swarmpipe.coordinator.supervisor.partitions import STALLED_STEP_COUNT, PartitionTracker
 from swarmpipe.coordinator.supervisor.round import Round
 from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.contact import Contact
@@ -72,18 +70,6 @@ def test_colluders_that_withhold_their_tiles_cannot_choose_the_root():
     (record,) = stage.save_steps()
     assert record.has_work and record.weights_root == WEIGHTS.root
     assert {node_id for node_id, _ in stage.list_offenses()} == colluder_ids
-
-
-def test_first_stage_tries_the_other_side_once_no_step_has_had_work_in_every_stage():
-    stage = ScriptedStage()
-    context, members = dataclasses.replace(stage.context, stage_index=0), list(stage.supervisor.members.values())
-    tracker = PartitionTracker(context)
-    tracker.handle_unsaved_round(set(members[:3]))
-    assert tracker.select_replicas(members) == members[3:] and not tracker.is_stalled
-    context.clock.now += (STALLED_STEP_COUNT + 1) * stage.state.step_interval_s
-    assert tracker.is_stalled and not tracker.try_other_side(members, has_work=lambda _: False)
-    assert tracker.try_other_side(members, has_work=lambda _: True)
-    assert tracker.select_replicas(members) == members[:3] and not tracker.is_stalled
 
 
 def test_sole_contributors_of_a_large_stage_cannot_take_all_tiles_with_one_timeout():
@@ -260,7 +246,7 @@ def test_three_of_sixty_replicas_that_are_alone_in_a_round_cannot_choose_its_roo
     stage = ScriptedStage(member_count=60)
     stage.save_steps(2)
     others = {member for node_id, member in stage.supervisor.members.items() if node_id not in COLLUDER_IDS}
-    stage.supervisor.saver.partitions.handle_unsaved_round(others)
+    stage.supervisor.saver._left_out_steps = dict.fromkeys(others, 2)
     for member in map(stage.members.get, COLLUDER_IDS):
         member.handle_result = lambda result, send=member.send: send(messages.StepStored(result.round_id, bytes(32)))
     assert stage.prepare_record().weights_root == WEIGHTS.root

@@ -8,8 +8,11 @@ from swarmpipe.coordinator.supervisor.sides import ProbeResult, group_replicas, 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.round_schedule import GRACE_S
 from swarmpipe.protocol.session_messages import MAX_PROBED_PEERS, PeersReached, ProbePeers
+from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import ReplicaGroup, StageStatus
 
+SURVEY_STEP_COUNT = 3  # step intervals without work in every stage, after which the workers probe their links
+STALLED_STEP_COUNT = 24  # such intervals, after which a referee serves the saved step to any replica
 PROBE_COUNTS = {0: 12, -1: 8, 1: 8}  # by stage offset; the remainder of MAX_PROBED_PEERS is drawn from all stages
 RETAINED_FRACTION = 0.25  # of each count: peers that answered before, so that a small side stays connected
 # While the run trains. It exceeds the transport's dial timeout, or a slow NAT traversal could keep a node isolated.
@@ -33,10 +36,22 @@ class LinkSurvey:
         self._start_step = -1  # the saved step at _start_time
         # The _start_step of groups. Heartbeats have reported it by now, so an early report gains a side no preference.
         self._surveyed_step = -1
+        self._training_time = stage.now  # of the latest step with work in every stage
+        self._training_interval_s = 0.0  # step_interval_s then; failed rounds inflate the current one
 
-    def advance_survey(self, is_stalled: bool) -> bool:
+    def handle_step_saved(self, records: Sequence[StageRecord]) -> None:
+        if all(record.has_work or not record.update_root for record in records):
+            self._training_time, self._training_interval_s = self._stage.now, self._stage.state.step_interval_s
+
+    def is_stalled(self, step_count: int = STALLED_STEP_COUNT) -> bool:
+        interval_s = self._training_interval_s or self._stage.state.step_interval_s
+        return self._stage.now > self._training_time + step_count * interval_s
+
+    def advance_survey(self) -> bool:
         """Start or close a survey when that is due. Return whether groups has changed."""
-        stage, previous_groups = self._stage, self.groups
+        stage, previous_groups, step = self._stage, self.groups, self._stage.state.step
+        # The first step with work is slow without any partition, since all connections open in it.
+        is_stalled = step >= 0 and self.is_stalled(SURVEY_STEP_COUNT if step else STALLED_STEP_COUNT)
         elapsed_s, timeout_s = stage.now - self._start_time, stage.config.membership.heartbeat_timeout_s
         for member in self._members.values():
             if member.step == stage.state.step:  # A replica that lags accepts no work either.

@@ -1,6 +1,6 @@
 """When a stage starts a round, and what it tells the leader of the result."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -15,7 +15,6 @@ from swarmpipe.coordinator.supervisor.abandoned_updates import AbandonedUpdates
 from swarmpipe.coordinator.supervisor.admission import AdmissionControl, has_unresolved_update
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.holders import count_hosts
-from swarmpipe.coordinator.supervisor.partitions import PartitionTracker, is_small_side
 from swarmpipe.coordinator.supervisor.repetition import Repetition
 from swarmpipe.coordinator.supervisor.rollback import RollbackRound
 from swarmpipe.coordinator.supervisor.round import Failed, Prepared, Round
@@ -33,6 +32,7 @@ FIRST_CUTOFF_WAIT_STEPS = 20
 MIN_LATE_INTERVAL_STEPS = 0.5  # The cutoff after a late one leaves the replicas this long for new updates.
 ADVANCE_COUNT = 16  # of a round, while each replica sends one message; advancing it reads all replicas and tiles
 MAX_ATTEMPT_COUNT = 3  # of a step, after which a round that fails with a few contributors is repeated without them
+MIN_CONTRIBUTOR_FRACTION = 0.25  # Of the replicas. Fewer may be colluders that feign a partition.
 
 ROUND_MESSAGE_TYPES = (
     Publish,
@@ -62,7 +62,6 @@ class StageSaver:
         self.cutoff_time = self._scheduled_time = max(cutoff_time, stage.now)
         self.is_changed = False
         self.abandoned = AbandonedUpdates(stage, members)
-        self.partitions = PartitionTracker(stage)
         self.custody = TileCustody(stage, members, offenses)
         self._stage, self._admission, self._audits = stage, admission, audits
         self._members = members
@@ -76,22 +75,14 @@ class StageSaver:
         self._timeout_count = 0  # the rounds since the latest saved step that have failed after their timeout
         self._aggregation_s = 0.0  # the duration of the latest complete Aggregating phase
         self._failed_contributors: list[set[int]] = []  # by failed round since the latest saved step
+        self._left_out_steps: dict[Member, int] = {}  # A member that a round did not reach first needs this step.
 
     def tick(self) -> None:
         stage = self._stage
-        if (
-            self._is_record_empty()
-            and is_step_empty(stage.state, self._statuses)
-            and self._has_admissible_work(self._list_replicas())
-        ):
-            self.round, self.is_changed = None, True
+        if self._is_record_empty() and is_step_empty(stage.state, self._statuses) and self._has_admissible_work():
+            self.round, self.is_changed, self._left_out_steps = None, True, {}
             self._failed_contributors.clear()
-            self.partitions.handle_unsaved_round(set())
             self._withdraw_record()
-        if self.partitions.is_stalled and self.partitions.try_other_side(
-            self._list_replicas(), self._has_admissible_work
-        ):
-            self._abandon_round("the first stage changes to the other side of a partition")
         if stage.state.stop_reason and not self._members:  # The members return with the updates that the pause held.
             self.cutoff_time = stage.now + stage.config.membership.heartbeat_timeout_s
         can_start = self.round is None and self._is_cutoff_due() and not self._find_pause_reason()
@@ -137,7 +128,8 @@ class StageSaver:
         self.abandoned.handle_step_saved(record)
         if self.round and self.round.round_id == record.round_id:
             self.round.attribute_failures()
-            self.partitions.handle_step_saved(self.round.unreachable, records)
+            left_out = [member for member, step in self._left_out_steps.items() if step == entry.step]
+            self._left_out_steps = dict.fromkeys(self.round.unreachable.union(left_out), entry.step)
             self.custody.record_aggregators(self.round.assignments[i].owner for i in self.round.statements)
         self.round, self._record, self._failure, self._timeout_count = None, None, "", 0
         self._repetition = Repetition(stage, self._members, record)
@@ -214,8 +206,8 @@ class StageSaver:
         state = self._stage.state
         return self._record is not None and not self._record.has_work and state.step >= 0 and not state.rollback
 
-    def _has_admissible_work(self, replicas: Collection[Member]) -> bool:
-        return any(admission.admitted for admission in self._admission.select_updates(replicas).values())
+    def _has_admissible_work(self) -> bool:
+        return any(item.admitted for item in self._admission.select_updates(self._list_replicas()).values())
 
     def _is_cutoff_due(self) -> bool:
         """The first stage waits for a gradient, since an empty step would only age the microbatches in flight."""
@@ -265,14 +257,16 @@ class StageSaver:
             )
         else:
             failed_groups = self._failed_contributors[MAX_ATTEMPT_COUNT - 1 :]
-            omitted_ids = {
-                node_id for group in failed_groups if is_small_side(len(group), len(replicas)) for node_id in group
-            }
-            replicas = self.partitions.select_replicas(replicas)
+            min_count = max(MIN_HOLDER_COUNT, MIN_CONTRIBUTOR_FRACTION * len(replicas))
+            omitted_ids = {node_id for group in failed_groups if len(group) < min_count for node_id in group}
+            connected = [member for member in replicas if member.step >= self._left_out_steps.get(member, -1)]
+            replicas = connected if count_hosts(connected) >= MIN_HOLDER_COUNT else replicas
             admissions = self._admission.select_updates(item for item in replicas if item.node_id not in omitted_ids)
             admissions, first_round = self._repetition.reduce_admissions(admissions), self._repetition.first_round
             contributors = [self._members[node_id] for node_id, item in admissions.items() if item.admitted]
-            candidates = self.partitions.select_aggregating_side(replicas, contributors, self._timeout_count)
+            # After a timeout, a partition may have cut the aggregators off from the replicas that get microbatches.
+            is_side = max(len(contributors), MIN_HOLDER_COUNT) >= MIN_CONTRIBUTOR_FRACTION * len(replicas)
+            candidates = contributors if is_side and self._timeout_count > (len(contributors) == 1) else replicas
             first_owners = first_round.list_owners() if first_round else []
             assignments = self.custody.assign_tiles(candidates, excluded_ids, first_owners) if contributors else []
             self.round = Round(
@@ -303,7 +297,7 @@ class StageSaver:
             self._failure = current.phase.reason
             self._timeout_count += current.phase.is_timeout
             self._failed_contributors.append(set(current.admitted))
-            self.partitions.handle_unsaved_round(current.unreachable)
+            self._left_out_steps = dict.fromkeys(current.unreachable, current.step)
             return self._abandon_round(self._failure)
         if not isinstance(current.phase, Prepared):
             return None

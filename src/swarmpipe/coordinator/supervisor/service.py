@@ -399,7 +399,7 @@ class SupervisorService:
     def _is_stalled(self, stage_index: int) -> bool:
         """In a partition, the stages may have saved on different sides, so that only the lab reaches both."""
         status, supervisor = self._statuses.get(stage_index), self.supervisors.get(stage_index)
-        is_overdue = supervisor and supervisor.saver.partitions.is_stalled
+        is_overdue = supervisor and supervisor.survey.is_stalled()
         is_starved = is_overdue or (stage_index and is_step_empty(self._state, self._statuses))
         return bool(self._state.imposed_roots or is_starved or (status and status.pause_reason))
 

@@ -71,7 +71,7 @@ class Supervisor:
             stage, members, detached_subjects, offenses, statuses, self.audits, self._wiring, self.saver
         )
         self._recorder = OutcomeRecorder(stage, members, self.audits, self.saver.abandoned.count_unsaved_hops)
-        self._survey = LinkSurvey(stage, members, statuses)
+        self.survey = LinkSurvey(stage, members, statuses)
         self._training_loss = TrainingLoss()
         self._publish_status = publish_status
         self._status_time = self._liveness_time = self._audit_time = 0.0
@@ -98,7 +98,7 @@ class Supervisor:
         elif isinstance(message, messages.StatesHeld):
             member.set_states(message.roots, message.sizes)
         elif isinstance(message, messages.PeersReached):
-            self._survey.handle_report(member, message)
+            self.survey.handle_report(member, message)
         elif isinstance(message, messages.Leave):
             self.roster.remove_member(node_id, "left")
         else:
@@ -113,6 +113,7 @@ class Supervisor:
             self.admission.handle_step_saved(record)
             self.audits.on_step_saved(record)
             self.saver.handle_step_saved(entry, records)
+            self.survey.handle_step_saved(records)
             record_saved_hops(self.members, record)
             self._wiring.handle_step_saved(self._statuses.get(stage.stage_index + 1))
             self.claims.handle_step_saved()
@@ -146,13 +147,13 @@ class Supervisor:
         if stage.now >= self._liveness_time + MIN_STATUS_INTERVAL_S:
             self._liveness_time = stage.now
             self.roster.check_liveness()
-            self.roster.is_changed |= self._survey.advance_survey(self.saver.partitions.needs_survey)
+            self.roster.is_changed |= self.survey.advance_survey()
         # In a large stage the roster always changes, and every coordinator must decode each status.
         interval_s = max(MIN_STATUS_INTERVAL_S, STATUS_INTERVAL_PER_MEMBER_S * len(self.members))
         is_changed = self.roster.is_changed or self.saver.is_changed
         interval_s = interval_s if is_changed else max(STATUS_INTERVAL_S, 2 * interval_s)
         if stage.now >= self._status_time + interval_s:
-            self.roster.isolate_replicas(self._survey.list_isolated_ids())
+            self.roster.isolate_replicas(self.survey.list_isolated_ids())
             self._wiring.invalidate_if_outdated(self.audits.excluded_ids)
             self._status_time, self.roster.is_changed, self.saver.is_changed = stage.now, False, False
             status = self._create_status()
@@ -189,7 +190,7 @@ class Supervisor:
             self._training_loss.compute_median(self.stage.state.step, len(members)),
             traffic=describe_traffic([member for member in members if self.roster.is_working(member)]),
             hop_failures=[*self.claims.lost_claims, *self._wiring.list_failures()],
-            groups=self._survey.groups,
+            groups=self.survey.groups,
             is_settled=self._recorder.is_settled(),
             entry_count=self.stage.state.entry_count,
         )

@@ -351,3 +351,10 @@ def test_drains_end_if_a_stage_needs_their_replicas(stage, draining_count, other
     rebalancer.handle_entry(entry, delay_s)
     cancellation = entries.NodesDraining([], stage.state.step + MAX_DRAIN_STEPS)
     assert rebalancer.propose_entry(delay_s) == (None if draining_count == 5 else cancellation)
+
+
+def test_moved_state_comes_first_from_the_holder_that_aggregates_nothing(stage):
+    stage.apply_entry(entries.NodesDraining([100], stage.state.step + 3))
+    stage.prepare_record()
+    source_lists = [duty.source_ids for duty in stage.supervisor.saver.round.plan.tiles if 100 in duty.source_ids]
+    assert source_lists and all(len(source_ids) == 2 for source_ids in source_lists) and source_lists[0][0] == 100

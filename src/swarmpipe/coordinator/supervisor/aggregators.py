@@ -7,7 +7,7 @@ for a few steps without an update. If many are, the round first waits briefly.
 """
 
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
@@ -157,6 +157,9 @@ class TileCustody:
         choices = [[*first_owners[index : index + 1], *holders] for index, (_, holders) in enumerate(parents)]
         owners, backup_steps = _balance_tiles(stage, choices, candidates), get_backup_steps(stage.layout, len(allowed))
         movable_count, self._assignments = stage.layout.parameter_count / backup_steps, []
+        loads: Counter[Member] = Counter()  # in parameters. A state's source is the holder that uploads the least.
+        for tile, owner in zip(stage.layout.tiles, owners, strict=True):
+            loads[owner] += tile.size
         for tile, record, (root, holders), owner in zip(stage.layout.tiles, previous, parents, owners, strict=True):
             substitutes = [item for item in holders if item in allowed_set]
             if substitutes and owner not in choices[tile.index]:
@@ -168,7 +171,9 @@ class TileCustody:
             # Only the log's holders count, since a partner could claim to hold every state.
             auditors = (item for item in others if item.node_id in (record.backup_holder_id, record.state_holder_id))
             auditor = min(auditors, key=lambda item: item.node_id != record.backup_holder_id, default=None)
-            source_ids = [] if owner in holders else [item.node_id for item in substitutes or others][:MAX_SOURCE_COUNT]
+            sources = [] if owner in holders else sorted(substitutes or others, key=loads.__getitem__)
+            loads.update(dict.fromkeys(sources[:1], tile.size))
+            source_ids = [item.node_id for item in sources[:MAX_SOURCE_COUNT]]
             if tile.index in absent and tile.index not in given_up:
                 root, source_ids = record.state_root, absent[tile.index]  # The fetch fails, which keeps the state.
             self._assignments.append(TileAssignment(owner, root, source_ids, auditor, not substitutes))

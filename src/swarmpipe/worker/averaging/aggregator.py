@@ -128,9 +128,10 @@ class Aggregator:
             return await context.compute.run_beside("averaging", validate_state, reply.chunks)
 
         if duty.parent_root not in self._tile_states.sizes:
-            sources = random.sample(duty.source_ids, len(duty.source_ids))
+            contribution_bits = context.config.optimizer.contribution_bits * context.layout.parameter_count
+            hedge_delay_s = GRACE_S + schedule.contribution_s * (0.5 + 8 * get_state_size(tile) / contribution_bits)
             with contextlib.suppress(UnavailableError):
-                state = await call_first_available(sources, request_state, GRACE_S + schedule.contribution_s / 2)
+                state = await call_first_available(duty.source_ids, request_state, hedge_delay_s)
                 await self._tile_states.store(state, is_durable=False)
 
     async def _aggregate_tile(self, closed: AggregateTile) -> bytes:

@@ -95,6 +95,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [scheduled-saves](scheduled-saves.md): deadlines instead of restarts, partitions among workers, and one plan for all replicas
 - [save-time](save-time.md): where the time from a cutoff to its commit goes
 - [join-time](join-time.md): the sources of a download, returning workers, hashing in threads, and waking from sleep
+- [partition-rules](partition-rules.md): a stall after lost relays, and which rules a partition needs
 - [pilot-saves](pilot-saves.md): why a pilot of 150 machines saved a quarter of the steps
 - [thin-uplinks](thin-uplinks.md): fewer bits from thin uplinks, and more tiles for fast ones
 - [referee-roots](referee-roots.md): hashing 160 GB a step without delaying its commit

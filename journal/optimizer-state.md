@@ -78,7 +78,33 @@ The second and third need a state with one copy, which a replay by the referee l
 | **No update for up to three steps if at most a tenth of the stage is affected, and otherwise that wait** | Chosen. 5% of the workers hold both copies of 0.25% of the states |
 
 At first that wait always lasted its 12 s, and the majority of a partition of 14 s saved nothing in a fault test. It now ends one timeout after the last replica has returned.
-A partition among the workers that outlasts the wait still resets the tiles whose copies are all on the other side, if they are over a tenth.
+
+## States on the other side of a partition
+
+A partition among the workers that outlasted that wait reset the tiles whose copies were all on the other side. Only the round's replicas counted as holders, although the others still had sessions with the supervisor.
+
+| Option | Why not |
+|---|---|
+| Wait for the holders | Promise 5 requires the connected side to save |
+| No update until they return | A side of three among ten lacks most states, for any length of time |
+| The lab keeps every state | 1.2 GB a stage and step for `20b` |
+| The aggregator asks the supervisor as its last hedged source | A slow direct transfer would add a copy to the same uplink, and a dial fails only after the round's deadline |
+| **Every member with a session is a holder. If none may aggregate, the supervisor forwards the state** | Chosen. It reuses the referee's `ProxyFetch`, and a round permits each transfer once |
+
+Simulated, 12 random partitions of 10 to 40 s in a stage of 7 to 11, with steps of 2 s:
+
+| | Resets | Rollbacks | Steps during the partitions |
+|---|---|---|---|
+| Before | 14 | 13 | 70 |
+| After | 0 | 0 | 79 |
+| The other side also loses the lab, for 8 to 12 s: before | 5 | 10 | 33 |
+| The same, after | 1 | 9 | 34 |
+
+The last row is the gain of a second change: tiles whose holders have no session keep their state for three steps if they are at most 40% of the stage, and not a tenth. Pay is relative to the median contributor, so it does not fall.
+Such holders cannot be told from ones that have left, so a longer absence still resets their tiles. A reset costs less than further steps without an update would, judging by [the discards below](#what-a-flag-discards).
+Halves of a swarm of `20b` would send a quarter of the states through the lab once, 7 GB (projected).
+
+The run of 10,008 workers lost one state. Its report has only the total, so the cause is not established. A third of one stage of 18 tiles fell silent for good, which takes both current copies of two tiles on average.
 
 ## Bounds
 
@@ -161,7 +187,7 @@ tile to a replica that reports holding it. An inherited state is clipped to four
 ## The rules of 0.6.0
 
 A tile's momentum and residual are on its aggregator and on its auditor, which computes and syncs them too. The supervisor names the state from which each tile continues.
-A new aggregator fetches it from those two, even if they are suspended. If that fails, the tile gets no update, and goes to one of them in the next step.
+A new aggregator fetches it from the holder that uploads less, or through the supervisor if both are suspended or isolated. If that fails, the tile gets no update, and goes to one of them in the next step.
 If over a tenth of the latest states are only on absent replicas, as after an outage, the round waits until none has returned for `heartbeat_timeout_s`, and at most three times as long.
 
 A state has seven times the bytes of a contribution, so a tile keeps its auditor. In each step, a secret one in `state_backup_steps` of each aggregator's tiles, and at least one, gets a new random auditor instead.
@@ -171,5 +197,5 @@ By default, these transfers add an eighth to a round's bytes: `20b` redraws one 
 |---|---|---|
 | Its aggregator or its auditor leaves | The same state | |
 | Both leave, or the aggregator leaves after a referee has replayed the tile | The newest earlier state that a replica holds | `optimizer_state_rollback_count` |
-| Every copy is absent or withheld | The same state if one returns within three steps, which give the tile no update | |
+| Every copy is absent or withheld | The same state if one returns within three steps, which give the tile no update, and at most 40% of the stage is absent | |
 | Every copy is lost, or unavailable for longer | Zero | `optimizer_state_reset_count` |

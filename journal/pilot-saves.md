@@ -120,6 +120,36 @@ An emulated tile is a quarter of its stage, and one of `20b` a thousandth, so a 
 The next steps are to move replicas only directly after a commit, to count served states in the source's allowance, and to move no tile that alone exceeds a step's budget.
 I did not try serving a redrawn state from the previous auditor. Every uplink has a state to serve in such a step, and those steps, at 240 s, are not the slowest.
 
+## The source of a moved state
+
+Simulated, `scenarios/pilot.toml` with two seeds, steps 2 to 15, before the change below, in emulated seconds:
+
+| | Time | Limit by bytes |
+|---|---|---|
+| The median stage: result; proof; replays | 49; 65; 120 | 41 for the contribution; 94 for the save |
+| The slowest stage in a step without a move or a redraw, usually an end stage | 150 to 170 | 110, for a tile with a quarter of the stage |
+| The slowest stage in the step in which all auditors are redrawn, one in eight | 233 and 250 | About 170, with that tile's state |
+| The slowest stage while replicas move | 190 to 332 | The same |
+| **The mean save** | **202 and 208** | |
+| From a commit to the next cutoff | 62 and 65; the median is 47 | |
+| **The mean step** | **264 and 273** | 256 meets the goal, since 0.4.0 took 205 |
+
+So the median stage is within 1.3 times its bytes, and the largest wait is for the one stage that moves a state. A trace of such a save of 341 s showed why.
+The new aggregator asked a random holder, and after half a contribution's time also the other one, although the state needs over a whole one. Both holders therefore uploaded it.
+One of them had a large tile of its own, whose replay then expired. The referee downloaded that tile's state too, and kept none, so the next step sent it to a new auditor.
+
+The supervisor now orders the holders by their load, which puts a draining aggregator first, and the second is asked only after the state's own bytes could have arrived. The two were measured together.
+Simulated, a stage of 8 in which the aggregator of a tile with 22% drains, the four following saves in each of five seeds:
+
+| | The first save | Mean | Slowest |
+|---|---|---|---|
+| Before | 145, 155, 155, 145, 315 | 175 | 325 |
+| After | 135, 115, 120, 110, 120 | 138 | 210 |
+
+One seed has most of the mean's gain: without it, 145 fell to 134. The whole pilot was not simulated again, since a step of it takes a minute of CPU time.
+What remains is bytes. An emulated tile is too large to move within a save, and each move also gives some tile a new auditor one or two steps later.
+Real processes are slower than the simulator, with a result after 65 s instead of 49, probably because each second of real CPU time counts as 50.
+
 ## The tail of a wide stage
 
 With 10,008 workers, one replay had 26 s for its bytes and the referee about as long, while the other stages were prepared after 19 s (measured). Replays with at most an eighth of a stage now get three median attempts in all. That rule has only a scripted test.

@@ -232,8 +232,7 @@ cannot move it. An aggregator does not count the contributors that it has missed
 | A storage proof | Five hosts are challenged, and another one replaces each that is silent for 1.5 s |
 
 A revised result keeps the set of tiles that has the most copies among those that three hosts hold completely. This drops withheld
-tiles, and in a partition it keeps those of one side. If no step has had work in every stage for
-24 step intervals, the first stage changes to the other side, provided that this side has a quarter of its ready replicas.
+tiles, and in a partition it keeps those of one side. The link survey [chooses the side](partition-rules.md) of a lasting one.
 
 ### The plan and the result
 

@@ -116,11 +116,18 @@ Tighter clip bounds would limit both attacks; tighter sketches would not, since 
 
 None of 84,346 real inputs was opened in the two runs with quantized sums, of which 46,228 belonged to tiles of the vocabulary.
 
+## Withheld sketches
+
+The limit for straggling replays at first ignored their bytes. Colluders that withhold their sketches from one aggregator make it open their inputs, and 5% of a stage of 300 are 15 inputs, which are several times a sum.
+In the simulator, with 15 opened inputs in a stage of 16, the honest aggregator was suspended at once. The limit now grows with the bytes, in which at most 5% of the inputs count.
+The aggregator keeps its tiles and its duty, and those saves take 5.5 and 6.3 s instead of 4.1 (`tests/testbed/test_withheld_sketches.py`, on a clock that runs 12 times faster).
+The price is that an aggregator can claim that many opened inputs, and use their time. Omitting its tiles instead was the faster save, but let colluders choose who aggregates.
+
 ## The rules of 0.6.0
 
 No tile is saved before an **auditor** has checked its sum and replayed its optimizer, whatever `audit_rate` is. Like any check, a replay goes to one replica, and then to a referee.
 An attempt gets the time of its aggregator's remaining upload at half the median uplink, or twice the median attempt if that is longer. It also gets the phase's timeout while over 40% of the replays are open. An overdue one is cancelled, and its late result is ignored.
-If the open replays have at most an eighth of the stage, a replica gets twice the median attempt and the referee once, whatever their bytes. Colluders that withhold sketches can thus cost chosen aggregators their tiles and that duty.
+If the open replays have at most an eighth of the stage, a replica gets twice the median attempt and the referee once, both scaled by its bytes over those of the median replay.
 An auditor or aggregator whose replays pass a fifth of a round after the median one loses that duty after three to six steps, whose saves it can nearly double.
 
 If a tile fails, its aggregator leaves, or the referee's attempt is late, the result is revised without that aggregator's tiles, and those with a new auditor stay open checks.

@@ -164,7 +164,7 @@ Stage 9 lost 145 replicas silently within 50 s, and was back above 400 after fiv
 ### What stands in the way
 
 1. **The partition.** It cut off a quarter of the hosts for 60 s, from 3 s before a cutoff. Most stages were prepared within 25 s, but two rounds failed only after about 145 s, long after it had healed, with "no 3 hosts could exchange most tiles".
-   Why they waited so long is not diagnosed. 39 flags then applied at once, repeated passes took 13 to 16% of the time for 200 s, and the next four steps lasted 30 to 56 s.
+   [Many replicas never got the plan](partition-rules.md#the-stall). 39 flags then applied at once, repeated passes took 13 to 16% of the time for 200 s, and the next four steps lasted 30 to 56 s.
 2. **Lost microbatches.** A round trip of six steps exposes each to every departure and flag in that time, far more than in a real run. But even the twin dropped 110,000 hops, mostly as `lost_downstream` and `gradient_timeout`.
    Its only disturbance was 521 dismissals, probably all moves between stages. That is not diagnosed either.
 3. **A save is 2.7 times its limit without faults.** The median contribution, at 4.0 s, is at the limit. The rest is four waits for the slowest of several: aggregators (2.7 s), replays (2.5 s), stages (2.2 s), and then the commit (0.7 s).

@@ -11,7 +11,7 @@ The slowest of the 24 cases now recovers in 50 s. So do 12 of 12 with a stage th
 
 On real processes, with 11 of a stage's 14 replicas cut off, the other three saved again after a gap of 50 s, and the 11 returned 5 s after the partition had healed. The next cutoff then came 29 s late, for a cause that was not established.
 
-**Failed.** Shorter timers alone left two of the 24 cases without recovery in 400 s, and moves without knowledge of the sides left three of 12. Both rules remain, for faults that a probe does not show.
+**Failed.** Shorter timers alone left two of the 24 cases without recovery in 400 s, and moves without knowledge of the sides left three of 12. [Some of those rules remain](../partition-rules.md), for faults that a probe does not show.
 
 The first version [selected a paused side](replay-1-survey-selects-a-paused-side.md).
 An independent test also found that one worker in each stage that reaches both sides [can merge the groups](replay-4-bridged-partition-slows-steps.md).

@@ -10,11 +10,10 @@ from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.runlog import stored_log
-from swarmpipe.runlog.announcements import EntryAnnounced, RecordAnnounced
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import Entry, KeyIssued, Proposal
 from swarmpipe.runlog.lab_directories import RunDescription
-from swarmpipe.runlog.messages import CountEntries, LogAdvanced
+from swarmpipe.runlog.messages import CountEntries, EntryAnnounced, LogAdvanced, RecordAnnounced
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica, read_saves
 from swarmpipe.runtime.coalescing import CoalescedCall

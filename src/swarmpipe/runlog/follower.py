@@ -10,9 +10,8 @@ from msgspec.structs import replace
 
 from swarmpipe.protocol.contact import COORDINATORS, Contact
 from swarmpipe.runlog.access import follow_access_list
-from swarmpipe.runlog.announcements import EntryAnnounced, RecordAnnounced
 from swarmpipe.runlog.client import ATTEMPT_TIMEOUT_S
-from swarmpipe.runlog.messages import Page, ReadCurrentLog
+from swarmpipe.runlog.messages import EntryAnnounced, Page, ReadCurrentLog, RecordAnnounced
 from swarmpipe.runlog.replica import LogReplica
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import Notifier, TaskSet, complete_despite_cancellation

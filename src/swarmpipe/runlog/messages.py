@@ -50,6 +50,19 @@ class LogAdvanced(Message, frozen=True):
     entry_count: int = 0  # of the entries that the store has
 
 
+class RecordAnnounced(Message, frozen=True):
+    """From a supervisor to all followers of the log: a StageRecord that the next step may name. It may be lost."""
+
+    data: bytes
+
+
+class EntryAnnounced(Message, frozen=True):
+    """From the leader to the supervisor hosts and the referees: the stored entry after position. It may be lost."""
+
+    position: LogPosition
+    data: bytes
+
+
 class ReplicaStatus(Message, frozen=True):
     contact: Contact
     host_id: str

@@ -11,8 +11,7 @@ from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.stage_environment import StageEnvironment
-from swarmpipe.coordinator.supervisor.abandoned_updates import AbandonedUpdates
-from swarmpipe.coordinator.supervisor.admission import AdmissionControl, has_unresolved_update
+from swarmpipe.coordinator.supervisor.admission import AbandonedUpdates, AdmissionControl, has_unresolved_update
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.coordinator.supervisor.repetition import Repetition

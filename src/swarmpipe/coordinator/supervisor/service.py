@@ -36,12 +36,12 @@ from swarmpipe.replication.download import BASE_TIMEOUT_S, get_max_reply_size
 from swarmpipe.replication.joiner_budget import FEW_REPLICA_COUNT
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import AccessEntry
-from swarmpipe.runlog.announcements import RecordAnnounced
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import (
     AnnouncePresence,
     BatchLease,
     LeaseBatches,
+    RecordAnnounced,
     RecordAudits,
     StagePrepared,
     StageStatus,

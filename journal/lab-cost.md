@@ -60,7 +60,7 @@ The first four were not measured again. The fifth fell to 4%. The last two are o
 That is 39 µs for each worker, spread over dozens of Python calls, none above a tenth. It is 3% of a step of 15 s, and 0.2% of one of `20b`. Paying after the workers are told would gain about 0.09 s (estimated), and
 was not worth a ledger that is half applied while supervisors draw audits from it.
 
-**Memory levels off, and disk does not.** That replay held 251 MB at step 10, 364 MB at step 60, when the escrows are full, and 378 MB at step 190. The rest follows the 70 new identities of each step.
+**Memory levels off, and disk does not.** That replay held 251 MB at step 10, 364 MB at step 60, when the escrows are full, 378 MB at step 190, and 396 MB at step 370: 0.1 MB a step. The rest follows the 70 new identities of each step.
 The 2 kB a step of a small run ([supervisor-cost.md](supervisor-cost.md)) remain unexplained. `python -m benchmarks.lab_cost.growth` lists the containers that grow in a simulation. Mine covered only 400 steps, too few to tell a leak from a buffer that fills.
 Every process archives the whole log: 5.9 MB of records and 0.8 MB of the ledger's index a step, or 335 GB in 50,000 steps. Supervisor hosts need neither beyond their latest snapshot, but do not delete them yet.
 
@@ -71,7 +71,23 @@ and all after 15 s, each with one registration. A coordinator spent 2 to 3 s of 
 
 **5,000 workers were not shown to return.** On those cores, where a coordinator had 0.16 of one, they did not even complete their first registration: 1,300 had a session after a minute. Each worker had dialled all five coordinators,
 because it asks the next one after half a second without an answer. Coordinators then read no log for 6 s and refused everyone, and some workers lost the sessions that they had. On the cluster, 99% of 9,500 workers were admitted within 3.8 s at the start.
-Whether those also fail at a higher rate is open. Slower hedging would lessen the load, and lengthen a failover.
+
+Those clients shared the coordinators' cores. `--starve N` now gives each coordinator 1/N of a core of their own. Each row is one run, on four cores that other jobs disturbed, from the start of a lab whose workers already dial it.
+
+| Cores of a coordinator | Workers; hosts | Code | Result |
+|---|---|---|---|
+| 0.1 to 0.2, all sharing four cores | 5,000; 12 | Released | All after about 100 s, and 85 s after a restart |
+| 0.16 | 5,000; 12 | Released | All after 75 s |
+| 0.1 | 2,500; 6 | Released | All after 63 s, and 53 s after a restart |
+| 0.08 | 5,000; 6 | Released | **Collapse:** 3,300 joins in 190 s, the last 40 s at 3 a second |
+| 0.08 | 5,000; 24 | Released | **Collapse:** 210 joins in 150 s |
+| 0.08 | 5,000; 6 | Backoff of up to 32 s after a timeout, instead of 4 | 2,900 joins in 330 s |
+| 0.16 | 5,000; 12 | That backoff | 1,200 joins in 150 s |
+| 0.16 | 5,000; 12 | That backoff, and 0.06 s of input an iteration instead of 0.25 | 3,500 joins in 140 s, and 36 sessions expired |
+
+I guessed that the retries were the load, and then that long iterations starved the log's reads. Neither change helped, so neither is kept. A collapsed coordinator held 3,000 connections, since every waiting worker has one to each of the five.
+It spent 45% of its time in the sweep that acknowledges and pings them, which no budget of the input scheduler covers, and read no log for 6 s. At 0.08 cores it may also lack the time for its own stages' heartbeats (estimated).
+Untried: at most two open registrations for each worker, which lengthens a failover with two frozen coordinators, and a sweep that visits only connections with something due. `test_registration_overload.py` has the first as an expected failure.
 
 ## The supervisor's parts
 

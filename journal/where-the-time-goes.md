@@ -11,6 +11,9 @@ The machines are virtual, their traffic crosses user-space tunnels, and other te
 3. *The same size for five minutes, after the lab's fixes.* Does the lab now keep up, through cheaters and a failover? What would break the long run?
 4. *Three stages of 417 again.* How long is a save once each of the few aggregators is charged only a real one's uploads?
 5. *The long run and its calm twin.* Do churn, cheaters and failures cost under 15% of the steps, and do the promises hold?
+6. *The same two runs with the release.* Four fixes have been shown only with tens of workers: repeated gradients, full drains, the request for a missing plan, and optimizer states across a partition.
+   Does a partition still stall a stage of 417, whose plan travels through a relay tree? Can the supervisors and referees afford a sampled check of each contribution? What share of the steps and of the pay do faults cost now?
+   These depend on the stages' width and on 24 stages' load on the log, so a smaller swarm does not answer them. The twin is repeated, since the fixes change its rate too, but stops at 600 s.
 
 ## The scenario, and what it is not
 
@@ -173,3 +176,19 @@ Stage 9 lost 145 replicas silently within 50 s, and was back above 400 after fiv
 
 The report's `honest_unpaid_fraction` was 0 for this run, which is wrong: after a finish it omitted the hops of the last leases, but counted their pay. It now omits only those of open leases. The 13.6% is from the same counts, 7,034,538 begun and 6,076,927 paid.
 The finish took over 100 s, and completed only when the launchers stopped the workers.
+
+## Why the calm twin lost microbatches
+
+I suspected its 521 moves, because the first timeouts followed them by `max_staleness` steps. But it had only about 200 repairs, and its rate of timeouts was that of the run with 2,650 crashes.
+71 real workers in 10 stages showed the loss before any move. Each lost microbatch ended with a backward pass within 0.3 s of its replica's contribution.
+
+A contribution overtakes a queued gradient on the uplink, and lasts 3.4 s at 40 Mbps. The gradient's timeout of 3 s had allowed only for what was queued before it. The timeout cancelled the frame.
+The sender then offered the gradient to its predecessor's predecessor, which found that the predecessor still held the hop, and discarded it. So every earlier stage lost the microbatch, silently.
+
+| Option | |
+|---|---|
+| A timeout that stops while the frame is in the sender's queue | With an unknown rate, the transport cannot tell its own uplink from a slow peer |
+| Repeat the gradient if the uplink is busy at the timeout | Misses the gradient that was partly sent |
+| **Ask the receiver, and repeat while it holds the hop,** at most six times | It is the rule of activations, and also covers a reset connection. A silent receiver delays a repair by 1.5 s |
+
+With that change alone, those 71 workers went from 2.5% of their hops unpaid to none (one run of 240 s each). The drains were too short as well, which cost far less: [placement.md](placement.md).

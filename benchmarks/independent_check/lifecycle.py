@@ -56,7 +56,7 @@ def upgrade_lab(lab, faults, payouts):
     payouts.make_payout(f"--paid-through {paid_step}")
 
 
-def finish_run(lab, faults, payouts):
+def finish_run(lab, faults, payouts, last_command="ledger unverified lab"):
     (thread := threading.Thread(target=lab.run_command, args=["admin finish lab"])).start()
     faults.sleep_randomly()
     faults.cut_machines(faults.select_names([LAB_MACHINES]))
@@ -66,6 +66,7 @@ def finish_run(lab, faults, payouts):
     payouts.stop_operators()
     with lab.kill_processes(WORKERS + faults.cheater_names):
         time.sleep(5)  # for the checks that the lab can close alone
+        lab.run_command(last_command)
         payouts.make_payout()
         lab.record_event("all_paid", stdout=lab.require_command("ledger export lab --format jsonl"))
         for command in lab.periods:
@@ -104,8 +105,7 @@ def restore_old_backup(lab, faults, payouts):
     payouts.make_payout(f"--last-payout {payouts.get_latest_path()}")
     payouts.start_operators()
     lab.wait_for_steps(15)
-    lab.run_command("admin compensate lab --all --reason restore")  # The lost lab has paid that credit already.
-    finish_run(lab, faults, payouts)
+    finish_run(lab, faults, payouts, "admin compensate lab --all --reason restore")  # The lost lab paid that credit.
 
 
 def run_lifecycle(lab, bucket, options):

@@ -75,7 +75,8 @@ class StorageRules:
         for digest in self.log.record_digests:
             is_durable = self.is_durable(lambda store, digest=digest: digest[:PREFIX_SIZE] in store.records)
             self.require(is_durable, "promise 1: the store lacks a record", digest.hex())
-        for node_id, flag in self.log.flags.items():
+        for node_id in self.log.flagged_ids:  # An overturn releases the evidence.
+            flag = self.log.flags[node_id]
             is_durable = self.is_durable(lambda store, flag=flag: flag[2][:PREFIX_SIZE] in store.evidence)
             self.require(is_durable, "promise 4: the store lacks the evidence of a flag", node_id)
         for stage_index in range(self.log.stage_count):

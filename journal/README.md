@@ -83,6 +83,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [timeouts](timeouts.md): the shared durations, and the local ones that remain
 - [supervisor-hosts](supervisor-hosts.md): stage supervisors outside the coordinators, and what grew faster than a stage
 - [supervisor-cost](supervisor-cost.md): tags beside the signatures of a path, the draw of a peer, and memory over 1,900 steps
+- [control-plane-size](control-plane-size.md): who owns a supervisor's state, and what each mechanism costs in lines
 - [lab-cost](lab-cost.md): one entry for all stages' checks, records ahead of their commit, and what every process spends on a step
 - [coordination](coordination.md): fencing, soft supervisors, and what travels with a microbatch
 - [log](log.md): the ordered log on SQLite and etcd

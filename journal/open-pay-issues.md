@@ -8,7 +8,7 @@ with three of six forgers never sampled, and had excused it because such a forge
 
 | Option | Outcome |
 |---|---|
-| More contributors in each sampled tile | Not built. The rate would still follow the tiles, of which `20b` has thousands, and not the escrow |
+| More contributors in each sampled tile | Not built. The rate would still follow the tiles, of which a stage of `20b` has 960, and not the escrow |
 | Check the contribution of each sampled update | Not built. The admission tells the worker whether its update is sampled, before it contributes |
 | An independent draw for each tile, at the rate over the tile count | Not built. A new key would be checked with probability 0.63 instead of 1 |
 | **One draw for each contribution, at the rate of an update with the same hops, in the tile of a random parameter** | Chosen |

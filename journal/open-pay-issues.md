@@ -79,3 +79,8 @@ A flag costs about `1.5 / replicas` of a step's hops, so the signup's `daily_lim
 ## Size
 
 Writing the assignment, the attestation's check and the referee's task count once removed about 35 lines. I found no larger duplicate between the scheduler, the table, the log and the screens; [audit-costs](audit-costs.md#no-scan-of-the-open-checks) lists what could go only with a tested behaviour.
+
+## A race in the test of late flags
+
+`test_further_verdicts_follow_the_repeated_step` failed after an unrelated change, and passed again after another. Its fixture hid every `DelaySaves`, by which a referee makes a new leader wait for its stored verdicts.
+After the leader's crash, two flags thus raced with the commit. The fixture now hides only the verdicts that the test has not released, and the test passes on the two commits where it was seen to fail.

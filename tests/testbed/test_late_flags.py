@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -37,7 +38,7 @@ def create_case(directory):
 @pytest.fixture
 def released_ids(monkeypatch):
     """The referee reveals only its verdicts on these nodes."""
-    node_ids, commit_flag = set(), ConvictionStore.commit_flag
+    node_ids, commit_flag, send_delays = set(), ConvictionStore.commit_flag, ConvictionStore._send_delays
 
     async def commit_released_flag(self, flag):
         if flag.node_id in node_ids:
@@ -45,8 +46,13 @@ def released_ids(monkeypatch):
         else:
             await asyncio.sleep(0.1)
 
+    def send_released_delays(self):
+        """Without these, the flags would race with the first commit of a new leader."""
+        flags = {node_id: flag for node_id, flag in self.pending_flags.items() if node_id in node_ids}
+        send_delays(SimpleNamespace(pending_flags=flags, _unstored_flags=[], _client=self._client))
+
     monkeypatch.setattr(ConvictionStore, "commit_flag", commit_released_flag)
-    monkeypatch.setattr(ConvictionStore, "_send_delays", lambda self: None)
+    monkeypatch.setattr(ConvictionStore, "_send_delays", send_released_delays)
     return node_ids
 
 

@@ -255,4 +255,4 @@ A **group** is a connected set of one stage's replicas, each of which reaches mo
 
 The other replicas are **isolated**. They are shown as `suspended`, get no work, audits or screens, and count neither as hosts nor as voters on a weights root. Their credit is not affected.
 Only a replica's own report can isolate it, so colluders that feign a partition isolate themselves. The survey repeats in every step interval while any replica is isolated.
-A side that lacks the saved step downloads it from a referee. If a stall lasts for 24 intervals although the survey isolates nobody, the first stage tries the replicas that its rounds left out.
+A side that lacks the saved step downloads it from a referee.

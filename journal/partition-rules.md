@@ -33,3 +33,6 @@ The incomplete ones are three seeds each of a bridged, a one-way, a stage-intern
 The first column alone said that all three could go. Two fault tests said otherwise, so I deleted them twice and restored one each time. The deleted rule acted only after 24 intervals, and the survey starts after 3.
 What is given up: if probes pass where tensors do not, and the first stage's side lacks the hosts for a later stage, only placement repairs that. No test or simulated fault has that form.
 The two kept rules are now a few lines of `saver.py`, and `partitions.py` is gone.
+
+**A round that can still fail.** Without the survey, a side of exactly three can lose one more round, if one of the three still lacks the previous step at the timeout. `test_replicas_that_lag_without_isolation_count_towards_the_majority` counts that as a rejection.
+It happened with that test's seed at one intermediate commit, and in none of 12 seeds afterwards. No change was aimed at it, so other random draws can bring it back.

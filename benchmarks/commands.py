@@ -109,9 +109,11 @@ def measure_run(directory, scratch, selections):
     coordinator, backup, table_path = lab / "coordinator-0", scratch / "backup", scratch / "accounts.csv"
     table_path.write_text("account\n" + "".join(f"{tag}-{index}\n" for index in range(1000)))
 
+    def is_selected(name):
+        return not selections or any(text in name for text in selections)
+
     def measure(*arguments, label="", **options):
-        name = label or " ".join(argument for argument in arguments if isinstance(argument, str))
-        if not selections or any(text in name for text in selections):
+        if is_selected(label or " ".join(argument for argument in arguments if isinstance(argument, str))):
             time_command(*arguments, label=label, **{"output_path": output} | options)
 
     measure("--help")
@@ -121,9 +123,9 @@ def measure_run(directory, scratch, selections):
         cache_path, last_steps = lab / "admin/log-cache.sqlite", ("--from-step", step - 60, "--to-step", step - 20)
         measure("admin", "flags", lab, label="admin flags, without a cache", output_path=cache_path, repeat_count=1)
         measure("status", lab)
-        for path in ("/", "/status.json", "/metrics", "/accounts.json?query=volunteer") * (not selections):
+        for path in ("/", "/status.json", "/metrics", "/accounts.json?query=volunteer") * is_selected("dashboard"):
             time_page(port + 3, path, "dashboard")
-        for path in ("/", "/status.json") * (not selections):
+        for path in ("/", "/status.json") * is_selected("public page"):
             time_page(port + 5, path, "public page")
         measure("admin", "flags", lab)
         measure("admin", "appeals", lab)

@@ -180,7 +180,7 @@ The finish took over 100 s, and completed only when the launchers stopped the wo
 ## Why the calm twin lost microbatches
 
 I suspected its 521 moves, because the first timeouts followed them by `max_staleness` steps. But it had only about 200 repairs, and its rate of timeouts was that of the run with 2,650 crashes.
-71 real workers in 10 stages showed the loss before any move. Each lost microbatch ended with a backward pass within 0.3 s of its replica's contribution.
+71 real workers in 10 stages showed the loss before any move. The three lost microbatches that I traced ended with a backward pass within 0.3 s of its replica's contribution.
 
 A contribution overtakes a queued gradient on the uplink, and lasts 3.4 s at 40 Mbps. The gradient's timeout of 3 s had allowed only for what was queued before it. The timeout cancelled the frame.
 The sender then offered the gradient to its predecessor's predecessor, which found that the predecessor still held the hop, and discarded it. So every earlier stage lost the microbatch, silently.

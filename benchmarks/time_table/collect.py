@@ -76,6 +76,25 @@ def collect_worker(origin_time, start_s, end_s, path):
     return {"stage_index": stage_index, "steps": steps, "first_times": first_times, "usage": usage, "counts": counts}
 
 
+def count_hop_outcomes(end_time, path):
+    """Return how each hop that a worker began has ended there. A completed hop may still be unsaved."""
+    outcomes, open_ids, cause, last_time = Counter(), set(), "crash", 0.0
+    for record in iterate_records(path):
+        event, last_time = record["event"], record["time"]
+        if event == "forward":
+            open_ids.add(record["batch_id"])
+        elif event == "backward":
+            open_ids.discard(record["batch_id"])
+            outcomes["completed"] += 1
+        elif event == "hop_dropped" and record["batch_id"] in open_ids:
+            open_ids.remove(record["batch_id"])
+            outcomes[generalize_reason(record["reason"])] += 1
+        elif event == "left":
+            cause = "departure"
+    outcomes[f"open at the {'end' if last_time > end_time else cause}"] += len(open_ids)
+    return outcomes
+
+
 def collect_lab(directory, origin_time):
     """Return the lab's events of a step, the verdicts on tiles, and the number of all verdicts by kind."""
     events, verdict_counts = [], Counter()
@@ -100,6 +119,9 @@ def collect_machine(directory, start_s, end_s):
     with map_in_parallel(partial(collect_worker, origin_time, start_s, end_s), paths, 16) as results:
         workers = list(results)
     counts = defaultdict(Counter)
+    honest_paths = [path for path in paths if nodes[path.parent.name].cheat is None]
+    with map_in_parallel(partial(count_hop_outcomes, origin_time + end_s), honest_paths, 16) as results:
+        counts["honest_hop_outcomes"] = sum(results, Counter())
     for path, worker in zip(paths, workers, strict=True):
         node = nodes[path.parent.name]
         worker |= {key: getattr(node, key) for key in ("machine_index", "slowdown", "upload_mbps", "is_initial")}

@@ -251,7 +251,7 @@ def print_machines(run):
 def print_reasons(run):
     for event in ("round_restarted", "member_lost", "paused"):
         run.counts[event] = Counter(generalize_reason(record["reason"]) for record in run.events[event])
-    for name in ("round_restarted", "member_lost", "paused", "dropped_hops", "verdicts"):
+    for name in ("round_restarted", "member_lost", "paused", "dropped_hops", "honest_hop_outcomes", "verdicts"):
         print_table([name, "Count"], run.counts[name].most_common(12))
     print("\nElections:", [(record["time"], record["name"]) for record in run.events["leader_elected"]])
 

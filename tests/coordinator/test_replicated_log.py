@@ -128,6 +128,24 @@ def test_commit_whose_reply_is_lost_is_credited_once(lab, monkeypatch, next_inde
     lab.run(run_case)
 
 
+def test_join_concurrent_with_catch_up_applies_each_entry_once(lab, monkeypatch):
+    async def run_case():
+        log, fetch_entries = lab.open_log(1), stored_log.fetch_entries
+
+        async def fetch_during_catch_up(*arguments):
+            encoded_entries = await fetch_entries(*arguments)
+            await log.catch_up()
+            return encoded_entries
+
+        monkeypatch.setattr(stored_log, "fetch_entries", fetch_during_catch_up)
+        await log.join()
+        assert len(await lab.store.list_keys(stored_log.LOG_PREFIX)) == log.replica.entry_count == 2
+        await lab.save_step(1)
+        await lab.assert_agreement(1)
+
+    lab.run(run_case)
+
+
 def test_empty_disk_is_refilled_from_the_store_after_compaction(lab, monkeypatch):
     monkeypatch.setattr(replicated_log, "RETAINED_ENTRY_COUNT", 4)
     monkeypatch.setattr(replica, "SNAPSHOT_ENTRIES", 5)

@@ -65,8 +65,8 @@ class ReplicatedLog:
             await stored_log.write_marker(store, self._description.generation)
         await stored_log.check_generation(store, self._description.generation)
         await self._require_stored(replica.position, str(replica.archive.path))
-        while encoded_entries := await self._fetch_stored_entries(replica.position):
-            await self._apply_entries(replica.position, encoded_entries)
+        while encoded_entries := await self._fetch_stored_entries(position := replica.position):
+            await self._apply_entries(position, encoded_entries)  # catch_up may have advanced the replica meanwhile.
         await self.log.skip_entries(position := replica.position)
         with contextlib.suppress(CompactedError):
             encoded_entries = await self.log.read(position.entry_count, 2, position.digest)

@@ -10,6 +10,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [baseline](baseline.md): the first end-to-end version, tagged `baseline-v1`, and a summary of the figures of 0.2.0
 - [hivemind-baseline](hivemind-baseline.md): tuning hivemind, so that a ratio against it means something
 - [time-to-loss](time-to-loss.md): how the headline is measured, and the results of 0.2.0
+- [release-0.6.0](release-0.6.0.md): the release against 0.5.0, the first version and hivemind, with every run
 - [emulation](emulation.md): giving a small model the costs of the 20B run
 - [roofline](roofline.md): where the CPU time goes, and the goodput of 0.2.0 against its limits
 - [scale](scale.md): from 240 to 4,000 workers

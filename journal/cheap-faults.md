@@ -182,3 +182,24 @@ Those passes now have the priority of others, or a higher one when they expire.
 
 A tile's first state after a start or a flag has no backup for about a step. Waiting for that backup before the commit would add 30 s to such a save with eight replicas of `20b` (arithmetic), to protect
 one step's momentum, and was not built.
+
+## Churn and cheaters in 0.4.0
+
+Two scenarios have 192 workers in 24 stages, with the target's churn on their time scales and 16 cheaters. `scenarios/scale_model_churn.toml` trains `tiny` on slowed
+workers. `scenarios/emulated_20b.toml` gives it the [emulated](../docs/reference/testbed.md#emulation) costs of `20b` on 40 Mbps uplinks, 60 times faster.
+
+The calm twin has no churn and no cheaters. Each run was measured once, on eleven machines with 31 cores, which were short of CPU time. None had a violation or an honest flag.
+
+| | Goal | `scale_model_churn.toml` near 4628edb; its twin | 240 s of `emulated_20b.toml` near 5ddccdb; 150 s of its twin |
+|---|---|---|---|
+| Tokens a second | 92% of the twin | In the first 270 s, 5,411; 7,301: **74%** | After the first 40 s, 2,066; 2,272: **91%** |
+| Honest hops unpaid | Under 3% | **7.0%** | 2.95%; 1.5% |
+| Missing pairs | Under 2% | **4.7%** | **2.1%**; 1.2% |
+| Optimizer states lost | None | **1** | 0; 0 |
+| Save time, p99 over the median | At most 2 | **3.1** | 1.4; 1.9 |
+
+The first twin lost a machine after 270 s. Both pairs predate a fix for the hops that a flag makes stale, which is not measured yet. Three runs of 160 s at 7b484fc, on one machine with 32 cores, left 2.9 to 4.1% of the
+hops unpaid and 1.6 to 2.1% of the pairs missing. Goodput counts the weakest of 24 stages, each of which has only 8 replicas; [the journal](cheap-faults.md#where-the-goodput-goes-under-churn) accounts for the loss.
+
+On 32 idle cores, three runs of `benchmarks/headline.py --scenario scenarios/scale_model_churn.toml --duration-s 150` at c3ae46a had 5,699 to 5,893 tokens/s. They left 2.7 to 3.4% of
+honest hops unpaid and 1.2 to 1.8% of pairs missing, and lost no optimizer state. Only three of the eight groups of cheaters start that early, and no calm twin ran.

@@ -71,3 +71,16 @@ A GPU behind 40 Mbps therefore counts as one fast desktop, and behind 300 Mbps a
 
 The leader balances the stages' summed capacities, and a replica that it moves keeps its capacity until the new stage has confirmed it. A supervisor gives a fast sender up to 32 successors,
 and tells each sender the **share** of its microbatches that each successor should get, so that every receiver's load follows its capacity.
+
+## Two speeds in 0.4.0
+
+`scenarios/emulated_mixed_speeds.toml` emulates 24 stages of 6 without faults, and half of its machines are twice as slow. Each version ran once, on its own machine with 8 cores.
+Capacity is that of a mean stage which only computes hops and recomputes every trace. With all traces kept, it would be a third higher.
+
+| Emulated | 0.3.0 | 3663c7d |
+|---|---|---|
+| Share of the capacity: the whole run; its second half | 49%; 51% | 75%; 95% |
+| Honest hops unpaid | 2.7% | 1.3% |
+| Saved steps; held-out loss of the `tiny` model | 37; 1.95 | 25; 2.23 |
+
+The scenario removes the limit by the critical batch, so longer queues buy goodput with fewer steps. So short a run has a worse loss for that.

@@ -157,3 +157,24 @@ A prover also waited for sketches as if it had one replica's share of the stage,
 
 Before the rule of an eighth, two simulated runs had 2 stages of 40 with the costs of `20b`, uplinks of 10 to 100 Mbps, churn, and six cheaters against rounds among 80 workers.
 Their slowest of 14 saves took 206 and 156 s, against medians of 100 and 106 s. The goal is twice the median. Each of the two had a flag.
+
+## Earlier pilots on real processes
+
+`benchmarks/pilot.py --duration-s 110 pilot:0-31` runs 24 stages of 6 replicas with the costs of `20b`. Each pair of rows alternated on an idle machine with 32 cores (measured).
+
+| Commit | Steps | Tokens/s | Slowest stage's median save, emulated s | Final loss |
+|---|---|---|---|---|
+| 7d48098 (0.4.0) | 26, 28, 26 | 1,626; 1,732; 1,622 | 83 to 86 | 2.30 to 2.33 |
+| b280b69f | **16, 18, 16** | 1,603; 1,730; 1,631 | 210 to 278 | 2.40 to 2.46 |
+| 1903c3bc (0.5.0) | 6, 6, 6 | 1,123 to 1,230 | | 2.69 to 2.71 |
+| 9ce214c4 | 13, 14, 14 | 1,461 to 1,532 | | 2.47 to 2.50 |
+
+The other cases were measured only at 0847cda7, side by side for 130 s, which saturated the machine:
+
+| Case | Steps of 0.4.0 | Steps | Tokens/s of 0.4.0 | Tokens/s |
+|---|---|---|---|---|
+| The demo | 47, 48, 49 | 43, 45, 44 | 124, 159, 181 thousand | 110, 144, 132 thousand |
+| 24 of 3, with 20 to 100 Mbps | 24, 26, 25 | **14, 17, 16** | 562, 659, 722 | 644, 640, 584 |
+| 4 of 20, with 10 to 40 Mbps | 11, 8, 9 | 14, 13, 14 | 3,095; 3,108; 3,968 | 4,978; 4,924; 4,736 |
+
+In the last case, workers with 20 Mbps saved as many hops as those with 40, and those with 10 Mbps half as many.

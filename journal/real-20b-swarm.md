@@ -113,7 +113,7 @@ That alone raised its projection for e61a89e from 374 to 544 tokens/s, and the [
 
 The rate of 799 was too high as well: [step 1 lacked half of its tokens](step-pauses.md#the-first-cutoff) in a00c50b, and probably there, which inflates a rate that starts at step 1.
 
-For [the three later runs](../docs/benchmarks.md#three-stages-on-separate-machines), `plan` projects 402 tokens/s. I changed the model after the first and before the other two. Their tokens over the 480 s up to the third cutoff are 469, 449 and 457 a second, so
+For [the three later runs](#three-stages-of-040), `plan` projects 402 tokens/s. I changed the model after the first and before the other two. Their tokens over the 480 s up to the third cutoff are 469, 449 and 457 a second, so
 it is still 10 to 14% low. The referee replays some of the audits, which `plan` charges to the workers. `doctor` gave between 410 and 1,410 GFLOP/s on these machines, and changed by up to a factor of two on one of them.
 
 ## Three alternations
@@ -133,3 +133,22 @@ An emulated twin of this swarm suspended an honest replica in two of eight seeds
 With both fixes, none of the eight has a suspension. Its `tiny` model fails honest screens up to 28 times, and the disputes make up to a tenth of the hops stale. With much lower rates it fails none, and neither did the real runs.
 
 The referee's machine was still evaluating the previous run during the first three to seven minutes of each run but the first.
+
+## Three stages of 0.4.0
+
+`scenarios/real_20b_steady.toml` trains three stages at the full width on [14 machines](../docs/reference/testbed.md#several-machines), without faults. Each of its 12 workers has 4 cores, 16 GiB and
+40 Mbps. The versions alternated on the same Zen 4 machines for 660 s each. The later commits have fixes that the earlier runs prompted.
+
+| In the order of the runs | 0.3.0 | a00c50b | 0.3.0 | bf1e184 | 0.3.0 | 3663c7d |
+|---|---|---|---|---|---|---|
+| Tokens/s from step 0 to the last save | 246 | 419 | 272 | 392 | 213 | 390 |
+| Tokens/s from step 1 | 310 | 567 | 317 | 404 | 242 | 468 |
+| Held-out loss at step 3 | 8.15 | 8.38 | 8.07 | 7.93 | 8.25 | 8.16 |
+| Thousands of tokens by then | 123 | 225 | 133 | 215 | 111 | 219 |
+| Honest work unpaid | 0 | 1.0% | 0 | 0 | 0 | 0 |
+| Honest nodes suspended before the shutdown | 0 | 0 | 0 | 0 | 1 | 0 |
+
+The mean goodput is 1.64 times that of 0.3.0, and the pairs range from 1.44 to 1.83. **The loss at equal tokens is worse,** because these first steps gain little from their size:
+3663c7d had 8.94 after two steps and 150,000 tokens. The losses of a00c50b and bf1e184 are on 32 sequences, and the others on 4.
+Three steps say nothing about a long run. Every worker is a newcomer, so audits take 22% of the compute. [The journal](real-20b-swarm.md#where-the-cores-time-went) shows where the rest goes,
+and has a run of 0.3.0 for 20 steps with a crash and a cheater.

@@ -43,7 +43,7 @@ most copies among those that three hosts hold. The same rule handles a withholdi
 | The first stage kept its larger side, which lacked three hosts in a later stage. Training stopped in 3 of 30 random cases | After those intervals, it changes to the other side |
 | Three colluders could feign that other side. After any long pause, they then were the round's only replicas, and chose a false weights root (reproduced with 3 of 60 scripted replicas) | The other side must have a quarter of the ready replicas |
 
-Five chosen cases passed long before a random search (`benchmarks/partitions.py`) found the last fault. [Its results](../docs/benchmarks.md#faults) still have one case in 48
+Five chosen cases passed long before a random search (`benchmarks/partitions.py`) found the last fault. [Its results](#partitions-in-040) still have one case in 48
 that saves but never returns to steady training. Stages choose their sides independently, and a choice by the leader for all stages would be more robust.
 
 The honest aggregators of the losing side are suspended from aggregating, which earns no credit. Excusing those that also lack the winning side's
@@ -162,7 +162,7 @@ In the first row, a limited replica had 204 sockets. Subflows now leave 5% of th
 
 ## What faults cost
 
-[The benchmarks](../docs/benchmarks.md#churn-and-cheaters) compare two scenarios with their calm twins.
+[The final figures](cheap-faults.md#churn-and-cheaters-in-040) compare two scenarios with their calm twins.
 In `scale_model_churn.toml`, no round was repeated and 99.9% of the contributions were applied. The goodput follows the capacity of the weakest stage, which was 78%
 of the twin's. With 8 replicas in each of 24 stages, some stage is nearly always short of one or two. The two states that `emulated_20b.toml` lost were
 those of step 1, which are the first to need a backup.
@@ -256,3 +256,26 @@ A **group** is a connected set of one stage's replicas, each of which reaches mo
 The other replicas are **isolated**. They are shown as `suspended`, get no work, audits or screens, and count neither as hosts nor as voters on a weights root. Their credit is not affected.
 Only a replica's own report can isolate it, so colluders that feign a partition isolate themselves. The survey repeats in every step interval while any replica is isolated.
 A side that lacks the saved step downloads it from a referee.
+
+## Partitions in 0.4.0
+
+`python -m benchmarks.partitions --count 24` splits the workers of small simulated swarms for good, with steps of 2 s. Every swarm returned to steady training.
+
+| `--kind` | Swarms | Longest gap between saves: median, maximum | Time until five steady steps: median, maximum |
+|---|---|---|---|
+| `complete`: one side has three hosts in every stage | 24 | 13 s, 18 s | 27 s, 50 s |
+| `small`: the only such side has under a quarter of a stage | 12 | 48 s, 71 s | 95 s, 200 s |
+| `split`: replicas must move | 12 | 15 s, 43 s | 33 s, 68 s |
+
+## The final rounds of 0.4.0
+
+`benchmarks/averaging` averaged the 960 tiles of `20b` on 34 machines. Hop traffic took half of each uplink, and two replicas froze in each round. The bound is the round's
+bytes over the rest of the uplink. Each row is one round.
+
+| Replicas | Bytes and uplink | Packet loss | The last replica's time over the bound | The lab sent |
+|---|---|---|---|---|
+| 167, before 4d90f5a | Real: 270 MB, 40 Mbps | None that TCP had to repair over a long round trip | 1.17 | 0.8 MB |
+| 167, shortly before cb3c450 | A quarter | 0.5% | 1.15 | 0.41 MB |
+| 417, cb3c450 | A seventh | 0.5% | 1.22 | 0.43 MB |
+
+In each row, the replicas that were limited to 200 connections had as much of their contributions applied as the others.

@@ -3,7 +3,7 @@
 ## Problem
 
 `scenarios/long_run.toml` and its deep twin should reach the loss of 0.2.0 in half its time. They missed it by 0.04 and 0.45 nats, with two thirds and half of its goodput.
-Their workers sleep for 17 to 35 times the CPU time of each job, so every job starts with cold caches. [Benchmarks](../docs/benchmarks.md#a-long-run) has the final figures.
+Their workers sleep for 17 to 35 times the CPU time of each job, so every job starts with cold caches. [A later section](#long-runs-of-040) has the final figures.
 
 ## Where the time goes
 
@@ -76,3 +76,29 @@ Tokens and steps there now nearly equal those of 0.3.0. I did not find the cause
 
 A notice used to precede each gradient, so that a replica could recompute its pass in idle time. Most traces are now kept. In a simulation of the calm `emulated_20b.toml`, goodput was
 2,923 tokens/s with notices and 2,888 without, and the round trip 153 and 161 s. Two pairs with mixed speeds had 2 and 9% more goodput without. The mechanism is deleted; release 0.3.0 has its source.
+
+## Long runs of 0.4.0
+
+`scenarios/long_run.toml` trains `tiny` on text with 64 slowed workers in 8 stages and churn; `long_run_deep.toml` has 24 stages of three.
+The goal is the final loss of 0.2.0 in half its time. **In 8 stages, this version reaches it on two of three machines,** and misses by 0.02 nats on the third. **In 24 stages it misses by 0.09 to 0.13.**
+
+| Measured on three machines of 8 cores | 0.2.0, 2,800 s | 0.3.0, 1,400 s | This version, 1,400 s |
+|---|---|---|---|
+| 8 stages: final held-out loss | 2.783, 2.748, 2.744 | 3.086 | 2.678, 2.709, 2.764 |
+| Tokens/s | 11,316; 11,981; 13,331 | 4,825 | 9,588; 9,155; 7,932 |
+| Saved steps | 1,107; 1,137; 1,276 | 850 | 612; 561; 491 |
+| 24 stages: final held-out loss | 2.729, 2.726, 2.703 | 3.104 | 2.862, 2.820, 2.818 |
+| Tokens/s | 3,932; 4,562; 4,616 | 2,309 | 3,416; 3,856; 3,836 |
+| Saved steps | 500; 579; 588 | 500 | 403; 447; 448 |
+
+The command is `swarmpipe local --scenario FILE --output-directory DIR`, with `duration_s` as shown. This version is fb9618f with the embedding and weight decay defaults of 7944f86.
+These are not three alternations: each machine ran 0.2.0 once and then this version, with one seed, and the first machine began with 0.3.0.
+The cores were nearly saturated, and the hypervisor withheld 29% of their time in the run that ended at 2.764. [The journal](small-hops.md) accounts for the CPU time.
+
+Short runs of `small` remain about 0.03 nats behind 0.3.0 at equal time. These alternated on one machine, with 16 cores for each scenario (`benchmarks/headline.py --scenario FILE --seed N`).
+That commit gave short runs the rates of 0.3.0. Single runs with the present rates ended at 1.17 to 1.20 and at 1.34.
+
+| Final held-out loss, seeds 1, 2 and 3 | 0.3.0 | fb9618f |
+|---|---|---|
+| `peer.toml` | 1.115, 1.123, 1.103 | 1.107, 1.160, 1.152 |
+| `upload_bound.toml` | 1.315, 1.317, 1.320 | 1.345, 1.340, 1.360 |

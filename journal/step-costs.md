@@ -102,7 +102,7 @@ random ones are the only ones that a cheater cannot predict, so neither can repl
 
 ## The time without passes, again
 
-The target was the roofline of 2 s a step. It fell from 18-25 s to [10-19 s](../docs/benchmarks.md#a-20b-stage), nearly all because a step now has three loads instead of five. **A load is no faster:** it takes 2.6 to 5.6 s, against
+The target was the roofline of 2 s a step. It fell from 18-25 s to [10-19 s](#whole-steps-of-040), nearly all because a step now has three loads instead of five. **A load is no faster:** it takes 2.6 to 5.6 s, against
 2.6 to 3.6 in 0.3.0, with half as many published updates again to apply. A hop takes 4.3 to 16 s across the same instruction sets, so the emulation does not lengthen loads with `hop_s`.
 
 | Seconds on an idle machine | One thread | Eight threads | Eight, with payloads joined by numpy |
@@ -112,3 +112,21 @@ The target was the roofline of 2 s a step. It fell from 18-25 s to [10-19 s](../
 
 The interpreter lock is the limit. A tile's payloads are copied into one buffer under it; numpy releases it for each copy, but 46,000 handovers cost more than they gain. The next step is one native call for a whole load, which takes lists of buffers and
 uses the kernels' thread pool. A load has 4.4 core-seconds of work, so that would give about 1 s a load, and 3 to 8% more goodput (computed).
+
+## Whole steps of 0.4.0
+
+`python -m benchmarks.real_stage --thread-count 8 --kernels NAME --directory /var/tmp` runs the production trainer of a middle stage through a whole step, with its codecs,
+local updates and averaging, and charges audits and snapshots at the preset's rates. It has no network and never waits for work, and 12 hops await their gradients.
+`benchmarks/real_stage_baseline.py` computes that rate for 0.3.0 from four hops and one step. The versions alternated three times on Zen 4 virtual machines with 8 cores, so compare only within a column.
+
+| Kernels | AVX-512 with bf16 (a00c50b) | AVX-VNNI (6c57b3e) | AVX2 (a00c50b) |
+|---|---|---|---|
+| Tokens/s | 355, 401, 384 | 314, 372, 387 | 173, 153, 182 |
+| Tokens/s of 0.3.0 | 247, 251, 254 | 209, 261, 236 | 112, 115, 131 |
+| Ratio of the means (range of the pairs) | 1.52 (1.44-1.60) | 1.52 (1.43-1.64) | 1.42 (1.33-1.55) |
+| Seconds of a step in which no pass can run (0.3.0) | 4.8-6.3 (8.8-9.7) | 4.8-4.9 (8.2-8.9) | 5.4-8.0 (9.4-14.3) |
+| Peak memory without page cache, GB; during an audit | 10.5; 12.0 | 10.4; 12.3 | 10.1; 11.4 |
+
+The gain includes two local updates a step instead of four. At 3663c7d, one AVX-512 run wrote 89 GB a day within 12.0 GB; 0.3.0 wrote about 270.
+`plan` and `[emulation]` take their costs from another AVX-512 run. Zen 4 lacks AVX-VNNI, so that column has the same 256-bit instructions in their AVX-512 encoding. No Intel or Arm CPU was timed.
+In emulated runs, int8 costs 0.0015 nats against bf16 in `small`, and [6-bit traces](kept-activations.md#the-loss-after-1000-steps) cost 0.000 ± 0.009 after 1,000 steps of `tiny`. No wider model was compared.

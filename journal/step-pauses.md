@@ -20,7 +20,7 @@ The native pool needs a barrier after each of a tile's six kernels, and a tile's
 
 ## What remains
 
-[Whole steps](../docs/benchmarks.md#a-20b-stage) are still paused for two to three times the roofline, which counts only memory traffic. Arithmetic is the tighter bound on this machine: a step's five
+[Whole steps](step-costs.md#whole-steps-of-040) are still paused for two to three times the roofline, which counts only memory traffic. Arithmetic is the tighter bound on this machine: a step's five
 operations take 15 core-seconds on one thread, and 21 when eight threads share the memory bus, which is 2.7 s. Loading beside the passes would hide the rest, but needs a second
 copy of the weights, which is the memory of seven traces.
 

@@ -122,7 +122,7 @@ it. A time to loss is that of the first *evaluated* step at or below it, so ours
   node or violated a promise. In all three rounds, `transformers` computes the report's loss from the export to five
   decimals.
 
-[The manual](../docs/benchmarks.md#against-hivemind-and-020) has the commands.
+[A later section](#results-of-030) has the commands.
 
 ### Where the uplink goes
 
@@ -224,3 +224,19 @@ in half the time at half the goodput, which is also shown only for about 100 ste
 | Honest hops unpaid | 13.3, 16.7, 16.3% | 4.5, 4.0, 3.1% |
 | Missing pairs | 9.2, 12.3, 11.7% | 2.4, 1.7, 1.3% |
 | Optimizer states lost | 61, 70, 56 | 0, 0, 0 |
+
+## Results of 0.3.0
+
+`scenarios/peer.toml` trains `small` in 4 stages of 3 replicas, with one core each, 40 Mbps and a 100 ms round trip.
+These runs alternated on 16 cores, with `python benchmarks/headline.py --seed N [--duration-s 50]`. Each decays its rate over its own duration.
+
+| Seeds 1, 2 and 3 | 0.2.0, 150 s | 838c7d7, 150 s | 838c7d7, 50 s |
+|---|---|---|---|
+| Final held-out loss | 1.064, 1.080, 1.054 | 0.993, 1.078, 1.066 | 1.377, 1.393, 1.421 |
+| Tokens/s | 47,022; 46,858; 45,626 | 45,885; 44,960; 42,867 | 47,339; 43,048; 37,262 |
+
+The two versions are about equal here. [A tuned SWARM pipeline on hivemind](../benchmarks/hivemind/README.md) reached 1.485, 1.530 and 1.652 in 600 s, so this
+version needs a twelfth of that time. A run of 40 s, on shared cores, ended at 1.553. hivemind ran
+[earlier, on another machine](time-to-loss.md#results-of-020), where 0.2.0 had about the same goodput as here. `benchmarks/compare.py` repeats that comparison.
+
+On `scenarios/upload_bound.toml`, two runs of 90 s ended at 1.651 and 1.674, which [misses](operating-point.md#against-020-measured) the 1.523 that 0.2.0 has after 180 s.

@@ -86,4 +86,10 @@ Production code with int8 products: 2 stages of 2 replicas, tiles of 1/16 of the
 | 1,024 | 2.430 | | 2.403 |
 
 At width 5,888, one run had a loss of 8.09 at step 3, against 7.41 and 7.69 for 0.3.0. Its first steps had two warmups, which multiplied, and `warmup_steps` is now 0.
-[Later alternated runs](../docs/benchmarks.md#three-stages-on-separate-machines) gave 7.93 to 8.38, and 0.3.0 gave 8.07 to 8.25. No long run has that width.
+[Later alternated runs](real-20b-swarm.md#three-stages-of-040) gave 7.93 to 8.38, and 0.3.0 gave 8.07 to 8.25. No long run has that width.
+
+## Width and replicas
+
+These are multipliers. An earlier optimizer gave 1.81, 1.59 and 1.55 at widths 64, 128 and 256, in 8 stages and 1,000 steps. Its 1.81 became 1.82 with int8 products, and 2.02 with 167 replicas.
+The wider models have fewer tokens for each parameter, which also lowers a multiplier, and their reference was not tuned again. A reference with smaller steps needs about
+a fifth fewer tokens. The work that a flag discards on other replicas counts against goodput, and not here.

@@ -209,6 +209,12 @@ def test_restore_that_lost_a_payout_needs_its_file(tmp_path, monkeypatch, is_res
     assert lab.pay_budget() == {} and not check_credit_rules(lab)
 
 
+def test_file_of_a_payout_without_rows_is_refused_with_its_remedy(lab):
+    assert lab.pay_budget("100", "--minimum=100") == {}
+    lab.append_entry(create_restore(is_complete=False))
+    assert "or --last-payout none" in get_error(*lab.get_payout_command("100", "--last-payout", lab.payout_path))
+
+
 @pytest.mark.parametrize(("is_complete", "options"), [(True, []), (False, ["--last-payout=none"])])
 def test_restore_keeps_the_logged_payouts(lab, is_complete, options):
     lab.pay_budget()

@@ -95,6 +95,7 @@ def read_payout(state: RunState, path: Path) -> PaidTotals:
     try:
         reader = csv.DictReader(io.StringIO(text), delimiter=delimiter, restval="")
         if not (lines := [line for line in reader if line["checksum"]]):
+            advice += ", or --last-payout none if that command paid no account"
             raise UserError("it has no rows")
         number, currency, checksum = int(lines[0]["payout"]), lines[0]["currency"], lines[0]["checksum"]
         decimal_count, rows = get_decimal_count(currency), {}

@@ -2,7 +2,7 @@
 
 import tempfile
 from collections import Counter
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from swarmpipe.checker.findings import Findings, Promise
@@ -20,7 +20,7 @@ from swarmpipe.store.locations import count_complete_directories
 from swarmpipe.store.majority import MajorityStore
 from swarmpipe.verification.evidence import replay_evidence
 from swarmpipe.verification.evidence_format import EarlierEvidenceError
-from swarmpipe.verification.evidence_keys import VERDICTS_PREFIX
+from swarmpipe.verification.evidence_keys import EVIDENCE_PREFIX, VERDICTS_PREFIX, parse_id
 
 
 def examine_settlement(location: RunLocation) -> Findings:
@@ -74,7 +74,10 @@ def _check_store(location: RunLocation, archive: Archive, state: RunState, findi
                 findings.coverage["stages in the store"] += 1
             except (UserError, UnavailableError) as error:
                 _report_missing(location, findings, Promise.DURABILITY, f"the latest step is not rebuilt: {error}")
-    for flag in state.flags.values():
+    stored_ids: set[bytes] = set()  # A long run has released the evidence of most of its flags.
+    with suppress(UserError, UnavailableError):
+        stored_ids = set(map(parse_id, read_store(location, lambda store: store.list_keys(EVIDENCE_PREFIX))))
+    for flag in (flag for flag in state.flags.values() if flag in contestable_flags or flag.evidence_id in stored_ids):
         with tempfile.TemporaryDirectory(prefix=".check-", dir=parent) as name:
             try:
                 download_evidence(location, archive, flag, path := Path(name, "evidence"))

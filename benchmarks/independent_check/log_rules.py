@@ -61,7 +61,7 @@ class LogRules:
         self.penalties, self.forfeited_ids = set(), set()
         self.state_sources = {b"": frozenset()}  # the contributors and aggregators in each optimizer state
         self.rollback_step, self.min_version, self.is_log_complete = None, 0, True
-        self.lineages, self.discards_work = {}, False
+        self.lineages, self.discards_work, self.restore_count = {}, False, 0
         self.audit_rates, self.holding_steps, self.import_count, self.finish_index = [], 0, 0, math.inf
 
     def check_entries(self, entries):
@@ -100,6 +100,7 @@ class LogRules:
             case "RollbackRequested" | "RollbackCancelled":
                 self.rollback_step = entry.get("step")
             case "RunRestored":
+                self.restore_count += 1
                 self.is_log_complete &= entry["is_complete"]
             case "StepSaved":
                 self.check_step(entry)

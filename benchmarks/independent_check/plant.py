@@ -92,6 +92,10 @@ class PlantedRun:
             store.entries.remove(min(store.entries))
         return "the store lacks an entry"
 
+    def plant_second_entry(self):
+        next(iter(self.observations.stores.values())).entries.add((2, bytes(PREFIX_SIZE)))
+        return "another entry than the log"
+
     def plant_lost_step(self):
         del self.entries[self.entries.index(self.steps[-1]) :]
         return "the log lost a saved step"

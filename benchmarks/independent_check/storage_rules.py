@@ -72,6 +72,11 @@ class StorageRules:
             self.require(is_durable, "promise 1: the store lacks an entry", index)
             if self.has_bucket and decode(entry)["type"] == "RunFinished":
                 break  # lifecycle.py copies its bucket then.
+        digests = [hash_bytes(entry)[:PREFIX_SIZE] for entry in entries]
+        keys = {key for store in self.stores.values() for key in store.entries if key[0] < len(digests)}
+        extra_indices = sorted(index for index, digest in keys if digests[index] != digest)
+        is_fenced = len(extra_indices) <= self.log.restore_count  # A fenced lab may have stored one more entry.
+        self.require(is_fenced, "promise 5: the store has another entry than the log", extra_indices[:9])
         for digest in self.log.record_digests:
             is_durable = self.is_durable(lambda store, digest=digest: digest[:PREFIX_SIZE] in store.records)
             self.require(is_durable, "promise 1: the store lacks a record", digest.hex())

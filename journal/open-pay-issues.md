@@ -84,3 +84,9 @@ Writing the assignment, the attestation's check and the referee's task count onc
 
 `test_further_verdicts_follow_the_repeated_step` failed after an unrelated change, and passed again after another. Its fixture hid every `DelaySaves`, by which a referee makes a new leader wait for its stored verdicts.
 After the leader's crash, two flags thus raced with the commit. The fixture now hides only the verdicts that the test has not released, and the test passes on the two commits where it was seen to fail.
+
+## The remedy after a restore failed
+
+I had called the credit that a restore leaves held a limit, because `admin compensate --all` pays it. The independent check then ran that command on a training lab, and it was refused: the amount had changed since it read the ledger.
+A detached check is overdue for good, so the command also took the node's new escrow whenever a routine check held that, and the node kept earning. Had it succeeded, it would have paid unchecked credit.
+A node with detached credit is now compensated only that, unless a check of its new escrow is overdue too. A ledger test reproduces the refusal; the fix was not run on a real lab by its author.

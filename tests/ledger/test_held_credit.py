@@ -137,3 +137,17 @@ def test_check_whose_result_a_restore_may_have_lost_holds_no_later_credit(lab, o
         lab.compensate()
     lab.save_step()
     assert get_columns(lab, 100) == expected and not check_credit_rules(lab)
+
+
+@pytest.mark.parametrize("is_overdue", [False, True])
+def test_compensation_after_a_lossy_restore_omits_the_escrow_behind_a_routine_check(lab, is_overdue):
+    lab.hold_credit(100)
+    lab.append_entry(create_restore(is_complete=False))
+    lab.save_work()
+    lab.record_checks(opened := open_check(100, 50), entries.CheckProgress(opened.check_id, 100, b"", is_overdue))
+    held_credit = get_columns(lab, 100)["held"]
+    if not is_overdue:  # The node works on while the command runs.
+        lab.before_commit = lambda _: lab.save_work()
+    assert held_credit > 2 and lab.compensate()
+    assert get_columns(lab, 100)["compensation"] == (held_credit if is_overdue else 2)
+    assert not lab.compensate() and not check_credit_rules(lab)

@@ -130,9 +130,9 @@ class Escrow(msgspec.Struct, array_like=True, gc=False):
                 lot.hop_count = lot.hop_credit = 0
         return self._add_lots(lots, "void", "overturned")
 
-    def pay_compensation(self, includes_forfeited: bool) -> list[Transfer]:
+    def pay_compensation(self, includes_forfeited: bool, includes_lots: bool) -> list[Transfer]:
         """Held credit leaves the escrow, so that a later answer releases nothing. Void credit stays void."""
-        lots = self._take_detached_lots() + (self._take_lots() if self.holds else [])
+        lots = self._take_detached_lots() + (self._take_lots() if includes_lots else [])
         transfers = self._create_transfers(lots, "pending", "compensated", "held")
         if credit := self.unverified_credit + self.forfeited_credit * includes_forfeited:
             transfers.append(Transfer(self.node_id, "unearned", "compensated", credit, reason="void"))

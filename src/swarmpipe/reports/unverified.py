@@ -21,7 +21,8 @@ class UnverifiedRow(msgspec.Struct):
 
 def is_unanswered(state: RunState, balance: Balance) -> bool:
     """Return whether the node's held credit waits for more than a routine check in progress."""
-    return balance.has_overdue_check or state.phase == "finished" or not balance.escrow.holds
+    is_routine = bool(balance.escrow.holds) and not (balance.has_overdue_hold or balance.escrow.detached_lots)
+    return state.phase == "finished" or not is_routine
 
 
 def list_compensable_credits(state: RunState) -> dict[int, int]:

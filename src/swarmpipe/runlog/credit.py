@@ -89,6 +89,16 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     def has_overdue_check(self) -> bool:
         return any(check.is_held for check in self.open_checks.values())
 
+    @property
+    def has_overdue_hold(self) -> bool:
+        """Unlike has_overdue_check, this omits the checks that a restore has detached."""
+        return any(check.is_held and key in self.escrow.holds for key, check in self.open_checks.items())
+
+    @property
+    def are_lots_compensable(self) -> bool:
+        """A node with detached credit works on, and a routine check of its new escrow needs no compensation."""
+        return self.has_overdue_hold if self.escrow.detached_lots else bool(self.escrow.holds)
+
     def is_forfeited(self, sequence: int) -> bool:
         return sequence <= self.escrow.forfeited_sequence
 
@@ -100,7 +110,8 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
         self.resolved_sequence = max(self.resolved_sequence, work.resolved_sequence)
 
     def sum_compensable_credit(self, includes_forfeited: bool) -> int:
-        return self.totals.held + self.escrow.unverified_credit + self.escrow.forfeited_credit * includes_forfeited
+        held_credit = self.totals.held if self.are_lots_compensable else self.escrow.detached_credit
+        return held_credit + self.escrow.unverified_credit + self.escrow.forfeited_credit * includes_forfeited
 
     def add_refusal(self, reason: str, hop_count: int) -> None:
         self.refused_hops[reason] = self.refused_hops.get(reason, 0) + hop_count
@@ -149,7 +160,8 @@ class Ledger(msgspec.Struct):
             case entries.CreditCompensated():
                 for node_id in entry.node_ids:
                     balance = self._open_balance(node_id)
-                    self._apply_transfers(step, balance, balance.escrow.pay_compensation(entry.includes_forfeited))
+                    transfers = balance.escrow.pay_compensation(entry.includes_forfeited, balance.are_lots_compensable)
+                    self._apply_transfers(step, balance, transfers)
             case entries.PayoutLogged():
                 self.payouts.add_part(entry.payout, entry.part_index, entry.is_last, entry_index)
             case entries.PayoutWritten():

@@ -153,7 +153,7 @@ class PlantedRun:
 
     def plant_paid_cheater(self):
         self.set_state(self.flagged_id, "final")
-        return "behind a check that never passed"
+        return "has final credit"
 
     def plant_passed_forgery(self):
         self.observations.forgeries[self.node_id]["sequence", int(self.row["sequence"])].append(("update", self.step))

@@ -56,7 +56,7 @@ def upgrade_lab(lab, faults, payouts):
     payouts.make_payout(f"--paid-through {paid_step}")
 
 
-def finish_run(lab, faults, payouts, last_command="ledger unverified lab"):
+def finish_run(lab, faults, payouts):
     (thread := threading.Thread(target=lab.run_command, args=["admin finish lab"])).start()
     faults.sleep_randomly()
     faults.cut_machines(faults.select_names([LAB_MACHINES]))
@@ -66,7 +66,6 @@ def finish_run(lab, faults, payouts, last_command="ledger unverified lab"):
     payouts.stop_operators()
     with lab.kill_processes(WORKERS + faults.cheater_names):
         time.sleep(5)  # for the checks that the lab can close alone
-        lab.run_command(last_command)
         payouts.make_payout()
         lab.record_event("all_paid", stdout=lab.require_command("ledger export lab --format jsonl"))
         for command in lab.periods:
@@ -105,7 +104,8 @@ def restore_old_backup(lab, faults, payouts):
     payouts.make_payout(f"--last-payout {payouts.get_latest_path()}")
     payouts.start_operators()
     lab.wait_for_steps(15)
-    finish_run(lab, faults, payouts, "admin compensate lab --all --reason restore")  # The lost lab paid that credit.
+    print(lab.run_command("admin compensate lab --all --reason restore"))  # The lost lab has paid that credit.
+    finish_run(lab, faults, payouts)
 
 
 def run_lifecycle(lab, bucket, options):

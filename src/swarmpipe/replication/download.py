@@ -64,6 +64,7 @@ class Source:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     duration_s: float = MIN_DURATION_S  # of its latest request
     byte_count: int = REQUEST_BYTES
+    has_delivered: bool = False
 
     def estimate_duration_s(self, byte_count: int) -> float:
         return self.duration_s * max(1.0, byte_count / max(REQUEST_BYTES, self.byte_count))
@@ -98,7 +99,7 @@ class Download:
         self._is_weights = is_weights
         # Bulk traffic gets only a share of each source's uplink, so even a small blob is spread over many.
         self._request_bytes = min(REQUEST_BYTES, sum(chunk_sizes) // max(1, len(sources))) if is_bulk else REQUEST_BYTES
-        self._request_times: dict[int, list[float]] = {}  # missing chunk -> the start of each open request for it
+        self._requests: dict[int, list[tuple[float, Source]]] = {}  # the open ones by missing chunk, with their starts
         self.digests = b""
         self._open_bytes = 0
 
@@ -136,7 +137,7 @@ class Download:
         Sources beyond MAX_SOURCE_COUNT are added only while the downlink leaves each twice MIN_SOURCE_RATE.
         """
         order = sorted(indices, key=lambda index: (-max(REQUEST_BYTES, self._chunk_sizes[index]), index))
-        self._request_times = {index: [] for index in order}
+        self._requests = {index: [] for index in order}
         remaining, stored_indices = iter(self._sources), set[int]()
 
         async def wait_for_rate(rate: float) -> None:
@@ -151,7 +152,7 @@ class Download:
                 await wait_for_rate(2 * MIN_SOURCE_RATE * slot_index)
             for source in remaining:
                 with contextlib.suppress(UnavailableError, ProtocolError):
-                    while self._request_times:
+                    while self._requests:
                         for index, chunk in await self._request_range(source):
                             await store(index, chunk)
                             stored_indices.add(index)
@@ -166,8 +167,8 @@ class Download:
         finally:
             for task in tasks:
                 task.cancel()
-        if self._request_times:
-            raise UnavailableError(f"no source has {len(self._request_times)} chunks of blob {self._root.hex()[:16]}")
+        if self._requests:
+            raise UnavailableError(f"no source has {len(self._requests)} chunks of blob {self._root.hex()[:16]}")
 
     def _call_source(self, source: Source, request: FetchChunks, timeout_s: float) -> Awaitable[Chunks]:
         if source.request_chunks:
@@ -179,9 +180,9 @@ class Download:
         async with source.lock:
             start_time = time.monotonic()
             if self._open_bytes < MAX_OPEN_REQUEST_BYTES and (indices := self._select_range(source, start_time)):
-                request_lists = [self._request_times[index] for index in indices]
-                for request_times in request_lists:
-                    request_times.append(start_time)
+                request_lists = [self._requests[index] for index in indices]
+                for requests in request_lists:
+                    requests.append((start_time, source))
                 byte_count = sum(self._chunk_sizes[index] for index in indices)
                 request = FetchChunks(self._root, indices[0], indices[-1] + 1, False, self._is_bulk, self._is_weights)
                 self._open_bytes += byte_count
@@ -191,11 +192,12 @@ class Download:
                     chunks = await asyncio.to_thread(self._verify_chunks, source, indices, reply.chunks)
                 finally:
                     self._open_bytes -= byte_count
-                    for request_times in request_lists:
-                        request_times.remove(start_time)
+                    for requests in request_lists:
+                        requests.remove((start_time, source))
                 source.duration_s, source.byte_count = max(MIN_DURATION_S, time.monotonic() - start_time), byte_count
+                source.has_delivered = True
                 pairs = zip(indices, chunks, strict=True)
-                return [(index, chunk) for index, chunk in pairs if self._request_times.pop(index, None) is not None]
+                return [(index, chunk) for index, chunk in pairs if self._requests.pop(index, None) is not None]
         await asyncio.sleep(POLL_INTERVAL_S)
         return []
 
@@ -208,15 +210,20 @@ class Download:
         return chunks
 
     def _select_range(self, source: Source, now: float) -> list[int]:
-        """Return consecutive chunks of about REQUEST_BYTES. Each further request for a chunk waits twice as long."""
+        """Return consecutive chunks of about REQUEST_BYTES. Each further request for a chunk waits twice as long.
+
+        A source that has delivered ignores the duplicates sent to sources that have not, which may all be unreachable.
+        """
 
         def is_due(index: int) -> bool:
-            if not (times := self._request_times.get(index)):
-                return times is not None
-            return now > times[-1] + (1 << len(times)) * source.estimate_duration_s(self._chunk_sizes[index])
+            if not (requests := self._requests.get(index)):
+                return requests is not None
+            if source.has_delivered:
+                requests = [requests[0], *(request for request in requests[1:] if request[1].has_delivered)]
+            return now > requests[-1][0] + (1 << len(requests)) * source.estimate_duration_s(self._chunk_sizes[index])
 
-        due_indices = filter(is_due, self._request_times)
-        if (index := min(due_indices, key=lambda index: len(self._request_times[index]), default=None)) is None:
+        due_indices = filter(is_due, self._requests)
+        if (index := min(due_indices, key=lambda index: len(self._requests[index]), default=None)) is None:
             return []
         indices, byte_count = [index], self._chunk_sizes[index]
         while (

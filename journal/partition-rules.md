@@ -35,4 +35,4 @@ What is given up: if probes pass where tensors do not, and the first stage's sid
 The two kept rules are now a few lines of `saver.py`, and `partitions.py` is gone.
 
 **A round that can still fail.** Without the survey, a side of exactly three can lose one more round, if one of the three still lacks the previous step at the timeout. `test_replicas_that_lag_without_isolation_count_towards_the_majority` counts that as a rejection.
-It happened with that test's seed at one intermediate commit, and in none of 12 seeds afterwards. No change was aimed at it, so other random draws can bring it back.
+It happened with that test's seed at one intermediate commit, where [silent sources had delayed the replica's download](bugs/download-silent-sources-postpone-a-chunk.md), which is fixed.

@@ -135,6 +135,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [log-migration](log-migration.md): opening the logs of earlier releases in place, up to 0.5.0
 - [offline-upgrade](offline-upgrade.md): converting a stopped run once, with its credit as transfers
 - [log-growth](log-growth.md): a lab whose run is five months old
+- [command-times](command-times.md): the operator's commands on such a run, without a replay of its log
 - [held-credit](held-credit.md): transfers, and why cheating still loses money when silence only holds credit
 - [payouts](payouts.md): paying each credit once, through interruptions, restores and upgrades
 - [credit-loss](credit-loss.md): honest credit under crashes and failures of the lab

@@ -11,7 +11,7 @@ since the previous command, and replayed it. So its time followed the time since
 |---|---|---|---|---|
 | `small` | 6 | 128 | 134 | 128 |
 | `short` | 4,008 | 128 | 4,392 | 128 |
-| `long` | 4,008 | 65,024, of 200 s | 199,080, in 49,771 accounts | 65,024 |
+| `long` | 4,008 | 65,024, of 200 s | 199,080, in 49,770 accounts | 65,024 |
 
 `long` is scaled down, because its full records would take over 40 GB. Only three nodes work in each earlier step, its store has only the retained steps, the model is `tiny`, and no record has tiles.
 So whatever reads the whole log is measured on `short` and projected by the step. Real records are about four times as large. No worker is connected.

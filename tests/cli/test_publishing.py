@@ -7,7 +7,9 @@ import torch
 from huggingface_hub import ModelCard
 from transformers import AutoModelForCausalLM
 
+from swarmpipe.operations.model_card import render_model_card
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.progress import StepPoint
 from tests.cli.commands import run_command
 from tests.cli.stored_lab import StoredLab
 from tests.data.mock_hub import serve_hub
@@ -62,3 +64,9 @@ def test_export_keeps_an_existing_model_card(lab):
     (directory / "README.md").write_text("edited")
     run_command("export", lab.lab, "--output-directory", directory)
     assert (directory / "README.md").read_text() == "edited"
+
+
+def test_card_interpolates_the_token_count_of_a_step_that_a_long_run_has_thinned(lab):
+    lab.state.progress.steps = [StepPoint(step, 0.0, 1_234_567.0 * step, 0, 0.0) for step in (0, 4)]
+    assert "| about 1,230,000 |" in render_model_card(lab.state, 1, "title")
+    assert "| 4,938,268 |" in render_model_card(lab.state, 4, "title")

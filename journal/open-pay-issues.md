@@ -90,3 +90,8 @@ After the leader's crash, two flags thus raced with the commit. The fixture now 
 I had called the credit that a restore leaves held a limit, because `admin compensate --all` pays it. The independent check then ran that command on a training lab, and it was refused: the amount had changed since it read the ledger.
 A detached check is overdue for good, so the command also took the node's new escrow whenever a routine check held that, and the node kept earning. Had it succeeded, it would have paid unchecked credit.
 A node with detached credit is now compensated only that, unless a check of its new escrow is overdue too. A ledger test reproduces the refusal; the fix was not run on a real lab by its author.
+
+## Not done
+
+`LoggedCheck.can_start` reads all checks of its subject, so a review is quadratic in one node's open checks. In simulator seed 5035, a cheater that resubmits updates and withholds its evidence made that half of the CPU time, also before these changes.
+Computing the subject's running attempts once in `start_attempts` would make it linear.

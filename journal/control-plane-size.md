@@ -3,7 +3,7 @@
 **Problem.** All parts of a stage's supervisor got one `StageContext`, through which each could read and write eight pieces of mutable state.
 A constructor did not show what a part depended on. Also, `coordinator`, `referee`, `runlog`, `ledger`, `replication`, `audit` and `store` had 18,677 lines, and the goal was below 15,000.
 
-**Result.** The context is gone, which cost 263 lines. The goal is missed: there are 18,796 lines at 5e3ff846, with the other changes of this release.
+**Result.** The context is gone, which cost 263 lines. The goal is missed: there are 18,815 lines at 757ec63c, with the other changes of this release.
 
 ## Replacing the context
 
@@ -70,7 +70,7 @@ I expected several hundred dead lines.
 
 ## What the remaining lines are
 
-12,835 are code, 2,953 are blank, 1,740 are imports, and 1,268 are docstrings and comments. Each module counts for one mechanism, so the calls from other modules are not included.
+12,847 are code, 2,956 are blank, 1,740 are imports, and 1,272 are docstrings and comments. Each module counts for one mechanism, so the calls from other modules are not included.
 The costs are by argument or from the linked entries; I measured no deletion.
 
 | Mechanism | Lines | Cost of deleting it |
@@ -79,10 +79,10 @@ The costs are by argument or from the linked entries; I measured no deletion.
 | The log: entries, state, reducers and copies | 2,709 | No run |
 | Checks, verdicts and flags | 2,456 | Promise 4 |
 | Rounds and the commit rule | 1,596 | Promise 1 |
-| Holding and downloading weights | 1,301 | Promise 1; no worker could join late |
+| Holding and downloading weights | 1,308 | Promise 1; no worker could join late |
 | Leases, wiring, grants and admission | 1,227 | Promises 2 and 3 |
 | The store's interface, gateway, retention and S3 client | 1,189 | Promise 1 |
-| Ledger, accounts and payouts | 1,001 | No pay |
+| Ledger, accounts and payouts | 1,013 | No pay |
 | Tile replays | 363 | One aggregator could write any update, and states would have no second copy |
 | The store on the coordinators' disks | 617 | Every lab, the demo included, would need an S3 service; [store](store.md) |
 | Held-out loss and divergence | 566 | No loss curve, and no pause when a run diverges |
@@ -96,5 +96,5 @@ The costs are by argument or from the linked entries; I measured no deletion.
 | Matched edges | 167 | A node could send one result and commit to another |
 | Path scores | 159 | Only the sample would find a forger that passes screens; [pathway-scoring](pathway-scoring.md) |
 
-The last eleven rows have 3,911 lines, and 15,000 needs 3,797 fewer. The goal therefore costs nearly all of them, several of which keep a promise.
+The last eleven rows have 3,911 lines, and 15,000 needs 3,816 fewer. The goal therefore costs nearly all of them, several of which keep a promise.
 I would first measure the removal of path scores, and then consider requiring S3. Together they are 776 lines.

@@ -1,6 +1,6 @@
 # A GPU with the bits of a CPU
 
-**Nothing here has run on a GPU.** Every request for one failed. Bits are emulated, memory and work are counted from the product's own launches, and GPU times are projected.
+The kernels were written without a GPU, and later [ran on one](#the-first-real-gpu) unchanged. In the other sections, bits are emulated, memory and work are counted from the product's own launches, and GPU times are projected.
 
 ## Problem
 
@@ -73,6 +73,32 @@ Volunteers' cards have a tenth of its rate or less, so no kernel uses its own in
 | `20b` | 828 | 16 to 30 |
 | `20b-moe`, a loop over the experts | 7,234 | 239 to 262 |
 | `20b-moe`, one launch for all experts' forward or backward products | 1,954 | 68 to 100 |
+
+## The first real GPU
+
+Measured in one run of `python -m benchmarks.gpu` at 5663f90f, on an NVIDIA H200 with 16 CPU cores.
+
+- All 147 tests of the kernels passed at the first attempt. The emulator and the translated PTX had left no error that these tests find.
+- Three hops of a `20b` middle stage and their local update have the CPU's eight roots. The card used 5.2 GB.
+- A swarm with six GPU workers saved 30 steps. CPUs passed 64 audits of GPUs, and GPUs 78 of CPUs. No honest node was flagged, and a cheater on each kind was, after 15 and 18 s.
+
+| Part of a hop | Measured, ms | Roofline from the card's measured peaks, ms | Ratio |
+|---|---|---|---|
+| int8 products | 20.3 | 10.9 | 1.9 |
+| Products of attention | 10.7 | 6.8 | 1.6 |
+| Softmax | 3.2 | 1.1 | 3.0 |
+| Sums of the norms | 4.5 | 0.9 | 4.8 |
+| Other kernels | 5.7 | 3.1 | 1.8 |
+| Between kernels | 2.3 | | |
+| **Arithmetic** (median of seven) | **46.7** | **22.7** | **2.06** |
+| The same layers in bf16 PyTorch | 19.9 | | |
+| With the transfers to and from the host | 82.5 | | |
+| With the codecs and hashes | 309 | | |
+| The same on the 16 cores | 3,034 | | |
+
+The goal of twice the roofline is missed by 3%, as guessed above. The sums of the norms and the softmax are furthest from their limit; both keep the CPU's order of additions in serial chains.
+**But the arithmetic is only 15% of a hop on this card.** The host's part is the next limit here, and it would be about half of a hop on an RTX 3060 (projected). An uplink of 100 Mbps is slower than either.
+No consumer card has run the kernels, and neither have the experts at the size of `20b-moe`.
 
 ## Overlap
 

@@ -408,14 +408,17 @@ class Worker:
             deadline = time.monotonic() + timeout_s
             timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
 
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(deadline - time.monotonic()) as timeout:
-                replica = None
-                while replica is not self.replica:  # New settings or a move replace it, and its audits stay open.
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(deadline - time.monotonic()) as timeout:
                     await self._drain_replica(replica := self.replica, restart_timeout)
-        if self._is_draining:
-            with contextlib.suppress(UnavailableError):
-                self.final_credit = await self.get_credit()
+            if self._is_draining:
+                with contextlib.suppress(UnavailableError):
+                    self.final_credit = await self.get_credit()
+            # New settings or a move replace the replica, and a check can open during the request for the credit.
+            is_busy = replica is not self.replica or self._evidence.may_be_checked
+            if not (self._is_draining and is_busy) or time.monotonic() >= deadline:
+                break
         if self.session.supervisor:
             with contextlib.suppress(UnavailableError):
                 await self.session.call(Leave(), type(None), timeout_s=1.0)

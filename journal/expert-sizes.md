@@ -64,11 +64,13 @@ The ratio interpolates the dense model's two lengths in the logarithm of its tok
 | 64 | 0.34M | 15 | 2.280; 2.149 | 2.371: **2.8** (2 of 21) | | |
 | 128 | 1.1M | 9 | 1.800; 1.635 | 1.791: **1.76** (4 of 37) | 1.659: 1.09 (4 of 21) | 1.627: 0.97 (3 of 12) |
 | 256 | 3.9M | 4 | 1.517; 1.412 | 1.450: **1.24** (4 of 35) | 1.421: 1.05 (4 of 20) | |
+| 256, another seed and twice the tokens a step | 3.9M | 8 | 1.393; 1.295 | 1.346: **1.36** (4 of 35) | | |
 
-**The penalty of half the width falls with the size.** But the larger models also have fewer tokens a parameter, which favours a model with less active capacity, and this series cannot separate the two.
+**The penalty of half the width falls with the size.** At 8 or 9 tokens a parameter, it is 1.76 at width 128 and 1.36 at width 256.
+**It also rises with the length:** by 10% for twice the tokens, if that is not the seed. At that rate it would be about 1.5 at 20 tokens a parameter, so the series still does not establish the 1.42 that halves the time.
 Twenty tokens a parameter at width 256 would take 5.5 core-hours for the dense run alone.
 
-| Projected days to the loss of 0.5.0's 233 | With the last row's ratios | With less favourable ones |
+| Projected days to the loss of 0.5.0's 233 | With the third row's ratios | With less favourable ones |
 |---|---|---|
 | Width 3,072, the preset | 105 at 1.24 | 116 at 1.42; **139 at the published 1.8** |
 | Width 4,096, 4 of 30 experts | 106 at 1.1, since it has 70% of the width | 120 at 1.3 |

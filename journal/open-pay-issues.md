@@ -95,3 +95,11 @@ A node with detached credit is now compensated only that, unless a check of its 
 
 `LoggedCheck.can_start` reads all checks of its subject, so a review is quadratic in one node's open checks. In simulator seed 5035, a cheater that resubmits updates and withholds its evidence made that half of the CPU time, also before these changes.
 Computing the subject's running attempts once in `start_attempts` would make it linear.
+Nothing bounds a node's open checks of tiles and contributions either; `test_open_checks_of_tiles_are_bounded_or_pause_their_subject` is the expected failure.
+
+## A forged tile that was withdrawn from a standing auditor
+
+An omission checked every tile with a new auditor, but at most one of each standing auditor, since a forger knows those and cannot save a forgery through an honest one.
+In a simulated test, a forger returned from a suspension, wrongly believed that its partner still audited a tile, and forged it. It stalled the honest auditor and offered decoys, so the tile was omitted, and the forger kept its pay.
+A wrong guess was thus free. The limit of 32 checks now covers all unfinished tiles of the aggregator, those with a new auditor first. One with more than 32 can still be lucky, and an honest omitted aggregator serves more checks.
+The simulated test no longer reaches that case, because the change shifts its draws. A scripted test has it: none of three such tiles was checked before, and all are now.

@@ -259,6 +259,18 @@ def test_every_redrawn_tile_of_an_omitted_aggregator_is_checked(stage):
     )
 
 
+def test_tiles_that_an_omitted_aggregator_withheld_from_standing_auditors_are_checked():
+    stage = ScriptedStage()
+    stage.state.config = stage.state.config.replace_values(emulated_size_ratio=1e4, state_backup_steps=4)
+    stage.save_steps(3)
+    stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: "withheld"
+    stage.prepare_record()
+    current, checks = stage.supervisor.saver.round, stage.supervisor.audits._log.checks.values()
+    standing = {i for i, item in enumerate(current.assignments) if item.owner.node_id == SUBJECT_ID and item.auditor}
+    checked = {check.task.statement.read(AggregateStatement).tile_index for check in checks}
+    assert len(standing) > 1 and checked >= standing
+
+
 def test_pass_of_an_expired_attempt_is_ignored(stage):
     assignments = intercept_assignments(stage)
     assert stage.prepare_record(timeout_s=0.7) is None

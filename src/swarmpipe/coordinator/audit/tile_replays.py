@@ -343,13 +343,13 @@ class TileReplays:
             for replay in replays:
                 replay.cancel_peer()
                 self.table.remove_check(replay)
-            # A forger knows the other auditors, so it withholds from the new one. It can add true tiles as decoys.
-            replays.sort(key=lambda replay: replay.has_fixed_peer)
-            for position, replay in enumerate(replays):
-                is_checked = position == 0 or replay.state in PAUSING_STATES
-                count = int(is_checked) if replay.has_fixed_peer else MAX_OMISSION_CHECK_COUNT
+            # A forger mostly withholds from a new auditor, since it knows the others. It can add true tiles as decoys.
+            remaining_count = MAX_OMISSION_CHECK_COUNT
+            for replay in sorted(replays, key=lambda replay: replay.has_fixed_peer):
                 statements = list(replay.statements.values())
-                for signed in self.stage.random.sample(statements, min(count, len(statements))):
+                count = min(max(remaining_count, int(replay.state in PAUSING_STATES)), len(statements))
+                remaining_count -= count
+                for signed in self.stage.random.sample(statements, count):
                     self.open_tile_check(signed, replay.state)
             if all(replay.state != "disputed" for replay in replays):
                 self.unserved_ids.add(aggregator_id)

@@ -343,6 +343,20 @@ def test_local_weights_that_keep_a_refused_update(run, cause, promise):
     assert_clean(run)
 
 
+def test_drop_of_an_update_outlasts_a_reload_of_the_weights(run):
+    node_id = run.holder_ids[1][1]
+    run.emit(node_id, "updates_dropped", sequences=[99])
+    run.emit(node_id, "synced", step=run.step)
+    run.emit(node_id, "update_lodged", sequence=99, version=1, dependencies="")
+    for _ in range(3):
+        run.advance_step()
+    run.lease_batches(1)
+    run.compute_batch(1, [run.path[0], node_id])
+    assert_clean(run)
+    run.find_events(node_id, "updates_dropped")[0]["sequences"] = [98]
+    assert_violation(run, Promise.STALENESS, "version=1")
+
+
 def test_joiner_that_loads_an_earlier_step(run):
     run.emit(run.path[0], "started")
     run.emit(run.path[0], "registered", coordinator_id=2)  # which has not applied step 1

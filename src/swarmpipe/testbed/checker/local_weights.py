@@ -35,8 +35,10 @@ class LocalWeightRules:
         held: dict[int, Event] = {}
         dropped_sequences: set[int] = set()  # a drop can be recorded before its update
         for event in events:
-            if event.event in ("started", "synced"):
+            if event.event == "started":
                 held, dropped_sequences = {}, set()
+            elif event.event == "synced":  # An update that waited for the disk can be submitted after its drop.
+                held = {}
             elif event.event == "update_lodged":
                 held[event.sequence] = event
             elif event.event == "updates_dropped":

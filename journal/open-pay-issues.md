@@ -56,7 +56,7 @@ In a scripted test the subject is now paused after one timeout, and before it wa
 | A drain during a pause; slow evidence | [Earlier](bugs/leads-10-drain-during-a-pause.md) [attempts](audit-costs.md#evasions) | Open |
 | Colluders delay one worker | [Three earlier attempts](bugs/K28-delays-take-a-victims-credit.md). The victim now keeps 89% with seed 1 and 81% with seed 2 (simulated) | Open, with both seeds |
 | Workers drop every microbatch | [Earlier attempts](bugs/K42-black-holes.md). 4.9% of the honest hops are now unpaid, at 86% of the goodput (simulated, one seed) | Open |
-| A forger every 1.7 s; steps at `max_staleness = 1` | | Missed speed goals. The seed of the second now meets its bound, so its expected failure is deleted |
+| A forger every 1.7 s; steps at `max_staleness = 1` | | The first is a missed speed goal. The second [stays open](bugs/damage-8-screens-delay-every-cutoff.md) with another seed |
 | Colluders shift a sum within its bound | [tile-sketches](tile-sketches.md) | A limit |
 
 `make known-bugs` had failed unnoticed, because its two long tests exceeded the default timeout of 600 s.

@@ -49,7 +49,7 @@ def test_queueing_at_max_staleness_1_leaves_a_useful_rate(pool, seed):
     assert not isinstance(outcome := pool.apply(try_simulation, [sample_settings(seed)]), str), outcome
 
 
-@pytest.mark.parametrize("seed", [29, 34, 9300535])
+@pytest.mark.parametrize("seed", [34, 9300535])
 def test_step_takes_at_most_three_round_trips_without_queueing(pool, seed):
     settings = sample_settings(seed)
     settings.constants["swarmpipe.testbed.simulation.boundary", "MAX_QUEUEING_FACTOR"] = 1

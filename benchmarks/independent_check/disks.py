@@ -9,16 +9,27 @@ import shutil
 import struct
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 IMAGE_BYTES = 4 << 30  # sparse
 MOUNT_OPTIONS = "loop,noauto_da_alloc,commit=600"  # Only fsync makes a write durable.
 SHUTDOWN_IOCTL, WITHOUT_LOG_FLUSH = 0x8004587D, struct.pack("I", 2)
+UNMOUNT_TIMEOUT_S = 10
 EVENTS_NAME = "events.jsonl"  # It is the checker's record, so it survives every fault.
 
 
 def run_program(*arguments):
     subprocess.run(arguments, check=True)
+
+
+def unmount_disk(directory):
+    """The files of a killed process can stay open briefly after it was reaped."""
+    deadline = time.monotonic() + UNMOUNT_TIMEOUT_S
+    while subprocess.call(["umount", directory]):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{directory} is still in use after {UNMOUNT_TIMEOUT_S=}")
+        time.sleep(0.2)
 
 
 def get_image_path(directory):
@@ -55,7 +66,7 @@ def detach_disk(directory):
     """Leave an ordinary directory with the same contents, except the installed builds."""
     copy_path = Path(tempfile.mkdtemp(dir="disks"), "copy")
     shutil.copytree(directory, copy_path, symlinks=True, ignore=shutil.ignore_patterns("program"))
-    run_program("umount", directory)
+    unmount_disk(directory)
     get_image_path(directory).unlink()
     copy_path.replace(directory)
 
@@ -66,7 +77,7 @@ def cut_power(directory):
     descriptor = os.open(directory, os.O_RDONLY)
     fcntl.ioctl(descriptor, SHUTDOWN_IOCTL, WITHOUT_LOG_FLUSH)
     os.close(descriptor)
-    run_program("umount", directory)
+    unmount_disk(directory)
     run_program("mount", "-o", MOUNT_OPTIONS, get_image_path(directory), directory)
     if events:
         path.write_bytes(events)

@@ -71,6 +71,11 @@ class Faults:
             self.lab.record_event("power_lost", names=names)
             self.sleep_randomly()
 
+    def record_cache_loss(self, name):
+        self.lab.record_event("wiped", name=name)
+        if name in WORKERS:
+            self.lab.checkpoint_loss_times[name] = time.time()
+
     def inject_kills(self):
         with self.lab.kill_processes(self.select_names()):
             self.sleep_randomly()
@@ -96,7 +101,7 @@ class Faults:
         with self.lab.kill_processes(names):
             for name in names:
                 copy_caches(Path("images", name), get_directory(name))
-                self.lab.record_event("wiped", name=name)
+                self.record_cache_loss(name)
         shutil.rmtree("images")
 
     def inject_empty_caches(self):
@@ -104,7 +109,7 @@ class Faults:
         with self.lab.kill_processes(names):
             for name in names:
                 copy_caches(Path("empty"), get_directory(name))
-                self.lab.record_event("wiped", name=name)
+                self.record_cache_loss(name)
 
     def inject_old_disks(self):
         """Whole directories return. The workers lack evidence, and their owners later forfeit those checks."""
@@ -121,8 +126,7 @@ class Faults:
         time.sleep(15)
         with self.lab.kill_processes(names[1:]):
             for name in names[1:]:
-                self.lab.record_event("forfeit_allowed", name=name)
-                self.lab.forfeiting_names.add(name)
+                self.lab.allow_forfeit(name)
 
     def inject_empty_disks(self):
         """The workers return as new nodes, and the operator compensates what their earlier nodes hold."""

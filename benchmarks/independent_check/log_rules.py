@@ -62,6 +62,7 @@ class LogRules:
         self.state_sources = {b"": frozenset()}  # the contributors and aggregators in each optimizer state
         self.rollback_step, self.min_version, self.is_log_complete = None, 0, True
         self.lineages, self.discards_work, self.restore_count = {}, False, 0
+        self.last_imported_step = -1
         self.audit_rates, self.holding_steps, self.import_count, self.finish_index = [], 0, 0, math.inf
 
     def check_entries(self, entries):
@@ -77,7 +78,7 @@ class LogRules:
             case "CreditImported":
                 self.add_imported_credit(entry)
             case "ImportFinished":
-                self.import_count = self.entry_index + 1
+                self.import_count, self.last_imported_step = self.entry_index + 1, self.step
             case "RunFinished":
                 self.finish_index = self.entry_index
             case "SettingsChanged":

@@ -100,7 +100,8 @@ class StorageRules:
         for (step, stage_index), stage in self.log.stages.items():
             key = step, stage_index, stage.update_root[:PREFIX_SIZE]
             save_time = observations.save_times.get(step, math.inf) + observations.tolerance_s
-            if all(key in store.files for store in self.stores.values()):  # Otherwise it is being released.
+            is_retained = all(key in store.files for store in self.stores.values())
+            if is_retained and step > self.log.last_imported_step:  # The previous release had no store.
                 copy_count = sum(
                     store.files[key] < save_time or observations.wipe_times.get(name, 0) > save_time - FAULT_DELAY_S
                     for name, store in self.stores.items()

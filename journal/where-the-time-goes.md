@@ -192,3 +192,70 @@ The sender then offered the gradient to its predecessor's predecessor, which fou
 | **Ask the receiver, and repeat while it holds the hop,** at most six times | It is the rule of activations, and also covers a reset connection. A silent receiver delays a repair by 1.5 s |
 
 With that change alone, those 71 workers went from 2.5% of their hops unpaid to none (one run of 240 s each). The drains were too short as well, which cost far less: [placement.md](placement.md).
+
+## The third table: the release, in a run that paused itself
+
+Both scenarios ran unchanged at 147d81e0, side by side, on 86 machines of 8 cores each. Median run-queue waits were 0.014 and 0.008. **This pair answers only part of question 6, for three reasons.**
+
+1. **The run with faults paused itself at 657 s,** because its held-out loss rose from 2.62 to 3.38 in five steps. I noticed only at 1,110 s, and ran `admin resume`. So it saved 73 steps, and stage 9's loss and the store's failure fell into the pause.
+   The loss of this scenario oscillates without cheaters: that run had peaked at 3.49 in step 15, and the twin at 3.45 and 3.36. The pause probably followed such a peak, but a part of the cheaters in it is not excluded.
+2. **Neither checker judged either run.** Starting the machines took a sixth of the budget, and the five coordinators' bundles needed minutes. The budget ended three minutes into the independent check, and the record was too large to keep.
+   Nothing is known of violations, honest flags or credit. The last checked run of this size is the one above.
+3. **The twin was stopped at 520 s,** for the same budget. Its rates come from 13 steps.
+
+Next time: poll for a pause from the start, stop the scenario's oscillation (its rate is high for `max_staleness = 14`; not tested), and reserve ten minutes of one machine for the checkers.
+
+| From 300 s | Twin | With faults | Before: twin; with faults | Limit |
+|---|---|---|---|---|
+| A step: median | 16.3 s | 18.1 s | 17.1; 19.3 s | 16 s |
+| A save: median; longest | 11.0; 12.5 s | 13.5; 129 s, and 148 s for the pause's last step, which awaits the open microbatches | 12.0; 16.2 s | 4.5 s |
+| The longest save in the partition | | 32 s | 154 s | |
+| Microbatches saved a second, from 300 to 510 s | 164 | 156 | 148 in the twin | About 240 |
+
+| Seconds after the first cutoff: 50%, 90%, last; medians over the steps | Twin | With faults | Why the last were last |
+|---|---|---|---|
+| Hops: the last update is submitted | -1.7, -0.9, 0.1 | -1.8, -0.8, 0.3 | Their stage's cutoff was later |
+| The plan arrives | 0.3, 0.5, 2.4 | 2.8, 3.5, 4.6 | A fault: 52% of the rounds were repeated for a flag |
+| Contribution | 4.1, 4.5, 10.4 | 4.2, 4.9, 8.3 | Thin uplinks and the busiest machines, each 2.5 times as often as others in the twin |
+| Aggregation | 5.0, 5.8, 8.0 | 5.1, 6.1, 9.1 | A slower machine: three times as often on the busiest tenth |
+| The result is announced | 6.1, 7.1, 7.9 | 6.5, 8.3, 11.1 | Waiting for the stage's slowest aggregator |
+| Publication: the result is stored | 6.5, 7.5, 10.8 | 6.7, 8.7, 12.0 | The same |
+| Verification, and the lab's copy | 8.8, 9.8, 10.5 | 8.5, 10.1, 12.4 | Waiting for the slowest replay |
+| Commit, at each lab process | 11.2, 11.4, 11.5 | 13.6, 14.0, 14.4 | |
+| Apply | 11.6, 11.8, 26.7 | 13.9, 14.6, 41 | With faults: arrivals, four times as often as others |
+
+| | Twin | With faults |
+|---|---|---|
+| Round trip: 50%; 99% | 117; 178 s | 117; 560 s, across the pause |
+| Computing: passes; updates; audits; repeated passes | 58%; 6%; 6.7%; 0 | From 1,900 s: 57%; 7%; 3.7%; 1.8% |
+| Waiting: for a microbatch; for the own uplink | 19%; 10% | From 1,900 s: 20% for a microbatch |
+| Sending, concurrently: hops; rounds; replies. Disk | 6%; 20%; 7%. 0.6% | Not separated from the pause |
+| Mean cores: a coordinator; a referee; the last stage's host | 0.18 to 0.31; 0.21 to 0.30; 0.38 | 0.27 to 0.41; 0.27 to 0.35; 0.38, with the pause |
+
+| Seconds | What happened | Of the twin's steps | Of its goodput |
+|---|---|---|---|
+| 300 to 657 | Churn, the leader's crash, 165 cheaters | 87% | 91% |
+| 1,385 to 1,700 | The partition, and the flags that had waited through the pause | 79% | 59% |
+| 1,700 to 2,011 | Churn, and all cheaters | 90% | 86% |
+| 300 to 2,011 | With the pause | 55% | 53% |
+
+| How the honest hops ended, over each whole run | Twin | With faults |
+|---|---|---|
+| Begun | 1,903,269 | 5,205,168 |
+| Lost in a later stage, or timed out | 0.04% | 3.0%; it was about 4.7% |
+| Dropped for a flag, a refused claim or a probe, there or in a later stage | 0.45% | 2.7% |
+| Open when the worker crashed; when it left | | 0.9%; 0.03% |
+| Open at the end | 11% | 2.3% |
+
+Of the hops that ended, the twin dropped 0.55%, and the run with faults dropped or lost 6.8%. These omit completed hops that no step saved, which were 1.7% before, so **the goal of 3% is still missed.**
+The twin could show only the timeouts of its first 280 s.
+
+### What stands in the way now
+
+1. **A round can still wait for its whole timeout.** The partition's stall is gone: its one failed round ended after 12 s. But in the first step after the pause, without a partition, stage 5's round failed after 120 s with "no 3 hosts could exchange most tiles".
+   Its repetition took 8 s. One of its aggregators registered three times meanwhile, and the stage had 450 s of arrivals. It is not diagnosed.
+2. **A round trip of seven steps multiplies each fault.** A flag voids its node's open microbatches in all stages: 392 flags, times about 20 microbatches, times 24 stages are 3.6% of the hops (estimated). With one step, as in `20b`, fewer are exposed.
+3. **3% are still lost in later stages.** 70 real workers with churn but no cheaters had no such loss in 270 s, and 1.2% unpaid. The cheaters that drop microbatches are the likely rest; the record does not separate them.
+4. **A partition costs goodput for 300 s,** although it no longer costs steps: the cut-off quarter's sessions and microbatches are lost, and passes are repeated.
+5. **A save is 2.4 times its limit without faults,** for the same four waits as before.
+6. **Checks of contributions are affordable, and lengthen the log.** 82,000 passed, and 26 keys were flagged for a contribution or its sketch. A calm step now adds 8 MiB to each process's disk, instead of 6.

@@ -178,3 +178,15 @@ The other cases were measured only at 0847cda7, side by side for 130 s, which sa
 | 4 of 20, with 10 to 40 Mbps | 11, 8, 9 | 14, 13, 14 | 3,095; 3,108; 3,968 | 4,978; 4,924; 4,736 |
 
 In the last case, workers with 20 Mbps saved as many hops as those with 40, and those with 10 Mbps half as many.
+
+## The release on real processes
+
+305bb93d alternated with 0.4.0 on 32 idle cores, and saved 19, 20 and 20 steps against 26, 27 and 28. That is 71 to 74%, against 62 to 64% at b280b69f on another machine, and the goal of 80%.
+
+| Emulated seconds from the cutoff, medians of each run | Result | Proof | Replays | Stored |
+|---|---|---|---|---|
+| 0.4.0, the slowest stage | 67, 66, 67 | 82, 81, 83 | | |
+| 305bb93d, the median stage | 57, 56, 57 | 75, 73, 75 | 129, 128, 131 | 132, 132, 135 |
+| 305bb93d, the slowest stage | 80, 73, 76 | 122, 110, 104 | 175, 166, 165 | 181, 181, 167 |
+
+The replays of tiles, which 0.4.0 did not have, take 53 to 61 s after the proof. They are the largest part of the difference.

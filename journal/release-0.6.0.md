@@ -19,7 +19,15 @@ No run reported a violation, a crash or an honest flag; the first version has no
 
 **The goal is missed.** The targets are 1.937 with faults and 1.869 without. The median run needs 84% of 120 s with faults, and the runs of 60 s end 0.26 to 0.34 nats above their targets.
 Four swarms of one version ran side by side, and the versions alternated. The host withheld 307, 88 and 217 core-seconds from the runs of 0.5.0, and 188, 182 and 208 from the release's, of about 4,200 each.
-That host also gave the release a fifth less goodput than the next section's did.
+The release had a fifth less goodput here than 7498c431 has in the next section. To tell a regression from the host, the two alternated on a third machine, with two faulted and two calm swarms of 60 s a run:
+
+| Seed | 7498c431: thousand tokens/s with faults; calm | Core-seconds withheld | 305bb93d | Core-seconds withheld |
+|---|---|---|---|---|
+| 101 | 19.3, 20.5; 21.4, 20.3 | 255 | 20.2, 19.7; 21.5, 21.1 | 322 |
+| 102 | 22.4, 21.4; 25.0, 24.3 | 151 | 19.2, 20.5; 22.0, 20.0 | 330 |
+| 103 | 23.8, 25.6; 27.3, 24.3 | 159 | 24.8, 24.3; 27.8, 26.5 | 106 |
+
+The earlier commit is as slow on such a host, and goodput follows the withheld time. A regression of a few percent would not show in this noise.
 
 | Kind | Commit | Duration, s | Seed | Tokens/s | Steps | Longest gap, s | Honest hops unpaid, % | Cheaters flagged | Final loss | Seconds to the target |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -110,7 +118,7 @@ hivemind keeps most of its goodput on this CPU, and we keep half. Our 21,000 to 
 
 1. **The first 40% of a short run gains almost nothing.** From 17 s to 45 s, the release's loss stays between 2.55 and 3.05 and often rises, while the first version's falls from 2.65 to 2.35. The release overtakes it only
    in the last third, as its rate decays. The default peak rate is probably too high for 60 steps: its rule treats every run as at least 100. That is a guess, and I tuned nothing on this text. 0.5.0 has the same rule and the same plateau.
-2. **Steps, not tokens, are what the release gained.** It saves 15 to 23% more steps than 0.5.0 at about the same goodput. Where a save is short anyway, as in the long run, 3 to 7% remain, and no gain in loss.
+2. **Steps, not tokens, are what the release gained.** It saves 14 to 23% more steps than 0.5.0 at about the same goodput. Where a save is short anyway, as in the long run, 3 to 7% remain, and no gain in loss.
 3. **Goodput is not the lever at this size.** The first version has more of it and a worse final loss. In the long run, the first seed had 15% fewer tokens than the others and ended only 0.006 to 0.016 nats higher.
 4. Faults and cheaters cost the release 8 to 14% of its goodput, so removing their whole cost would not reach half the time either.
 

@@ -122,7 +122,7 @@ it. A time to loss is that of the first *evaluated* step at or below it, so ours
   node or violated a promise. In all three rounds, `transformers` computes the report's loss from the export to five
   decimals.
 
-[A later section](#results-of-030) has the commands.
+[A later section](#030-against-020-and-hivemind) has the commands.
 
 ### Where the uplink goes
 
@@ -225,7 +225,9 @@ in half the time at half the goodput, which is also shown only for about 100 ste
 | Missing pairs | 9.2, 12.3, 11.7% | 2.4, 1.7, 1.3% |
 | Optimizer states lost | 61, 70, 56 | 0, 0, 0 |
 
-## Results of 0.3.0
+## 0.3.0 against 0.2.0 and hivemind
+
+![Held-out loss against time and tokens](../docs/images/peer-loss.svg)
 
 `scenarios/peer.toml` trains `small` in 4 stages of 3 replicas, with one core each, 40 Mbps and a 100 ms round trip.
 These runs alternated on 16 cores, with `python benchmarks/headline.py --seed N [--duration-s 50]`. Each decays its rate over its own duration.

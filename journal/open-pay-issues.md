@@ -103,3 +103,5 @@ An omission checked every tile with a new auditor, but at most one of each stand
 In a simulated test, a forger returned from a suspension, wrongly believed that its partner still audited a tile, and forged it. It stalled the honest auditor and offered decoys, so the tile was omitted, and the forger kept its pay.
 A wrong guess was thus free. The limit of 32 checks now covers all unfinished tiles of the aggregator, those with a new auditor first. One with more than 32 can still be lucky, and an honest omitted aggregator serves more checks.
 The simulated test no longer reaches that case, because the change shifts its draws. A scripted test has it: none of three such tiles was checked before, and all are now.
+
+An omitted aggregator's 32 checks are spent in the order of its replays, the redrawn ones first. With more than 32 unfinished tiles, as in a narrow stage of `20b`, a later replay gets at most one. That was found by reading, and not tested.

@@ -45,7 +45,8 @@ def test_known_issues_name_exactly_the_expected_failures():
     for path in REPOSITORY.glob("tests/known_bugs/test_*.py"):
         members = vars(importlib.import_module(f"tests.known_bugs.{path.stem}"))
         expected_names |= {name for name in members if name.startswith("test_") and has_expected_failure(members[name])}
-    rows = re.findall(r"^\| .*", read_prose(REPOSITORY / "docs/known-issues.md"), re.MULTILINE)[1:]
+    section = read_prose(REPOSITORY / "README.md").partition("\n## Known issues\n")[2]
+    rows = re.findall(r"^\| .*", section, re.MULTILINE)[1:]
     row_names = [re.findall(r"`(test_\w+)`", row) for row in rows]
     assert all(row_names), "a row names no test"
     assert {name for names in row_names for name in names} == expected_names

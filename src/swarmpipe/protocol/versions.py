@@ -7,8 +7,8 @@ understand stays unused until the run key min_wire_version has reached the versi
 
 from swarmpipe.runtime.errors import UserError
 
-WIRE_VERSION = 6
-MIN_WIRE_VERSION = 6  # the oldest that this release still speaks
+WIRE_VERSION = 7
+MIN_WIRE_VERSION = 7  # the oldest that this release still speaks
 UPGRADE_ADVICE = "upgrade swarmpipe"  # Only an error that a later release resolves contains it.
 
 

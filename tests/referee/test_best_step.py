@@ -3,6 +3,8 @@
 import math
 import re
 
+import pytest
+
 from swarmpipe.replication.retention import list_return_steps
 from swarmpipe.runlog.divergence import find_best_loss, find_divergence
 from swarmpipe.runlog.entries import HeldoutMeasured
@@ -37,3 +39,20 @@ def test_divergence_names_a_retained_recent_step_that_no_later_one_beats(tmp_pat
     for state in iterate_overfitting_states(tmp_path):
         step = int(re.search(r"at step (\d+) to", find_divergence(state, state.evaluated_step + 1, math.inf))[1])
         assert step in list_return_steps(state) and state.evaluated_step - 512 < step <= find_best_loss(state).step
+
+
+@pytest.mark.parametrize("baseline_step", [BEST_STEP + 1, BEST_STEP + 700])
+def test_best_steps_of_the_run_and_of_the_new_baseline_are_both_retained(tmp_path, baseline_step):
+    """A rollback and an accepted divergence each move state.baseline_step."""
+    for state in iterate_overfitting_states(tmp_path):
+        if state.evaluated_step >= baseline_step:
+            state.baseline_step = baseline_step
+            assert {BEST_STEP, baseline_step} <= list_return_steps(state)
+
+
+def test_released_best_step_does_not_displace_the_best_retained_one(tmp_path):
+    state = next(state for state in iterate_overfitting_states(tmp_path) if state.evaluated_step == BEST_STEP + 50)
+    state.baseline_step = BEST_STEP + 40
+    for stage in state.stages:
+        stage.segments = [(0, 0), (BEST_STEP + 20, BEST_STEP + 50)]
+    assert BEST_STEP + 20 in list_return_steps(state)

@@ -26,11 +26,16 @@ def list_milestones(step: int, snapshot_steps: int) -> set[int]:
 
 
 def list_return_steps(state: RunState) -> set[int]:
-    """Return at most 11 steps: the milestones, the best step, two best recent ones and the target of a rollback."""
+    """Return at most 12 steps: the milestones, the target of a rollback, and those with the best held-out loss.
+
+    These are the best of the run, the best since state.baseline_step, and two best recent ones.
+    """
     steps = list_milestones(state.step, state.config.membership.snapshot_steps)
     steps.update(point.step for point in list_best_recent_losses(state))
-    if lowest := find_lowest_loss(state.progress.list_comparable_losses(), state.baseline_step):
-        steps.add(lowest.step)
+    losses = [point for point in state.progress.list_comparable_losses() if is_model_retained(state, point.step)]
+    for min_step in (0, state.baseline_step):
+        if lowest := find_lowest_loss(losses, min_step):
+            steps.add(lowest.step)
     return steps | {state.rollback.step} if state.rollback else steps
 
 
@@ -63,10 +68,16 @@ def is_step_retained(state: RunState, stage_index: int, step: int) -> bool:
     return not segments or step >= segments[-1][0] or any(first <= step <= last for first, last in segments)
 
 
+def is_model_retained(state: RunState, step: int) -> bool:
+    """Return False if the log has released any stage of step."""
+    return all(is_step_retained(state, stage_index, step) for stage_index in range(len(state.stages)))
+
+
 def list_needed_steps(state: RunState, last_step: int, flags: Iterable[Flag]) -> list[set[int]]:
     """Return those of each stage, up to last_step. The subject of a held check supplies the steps that it needs."""
     recent_steps = range(last_step - state.config.retained_step_count, last_step + 1)
-    steps = [{*recent_steps, *list_return_steps(state)} for _ in state.stages]
+    return_steps = list_return_steps(state)
+    steps = [{*recent_steps, *return_steps} for _ in state.stages]
     for check in state.ledger.iterate_open_checks():
         if not check.is_held:
             steps[check.stage_index].update(get_checked_steps(state.config, check.opened.step))

@@ -65,8 +65,10 @@ class Progress(msgspec.Struct):
             self.block_minima = {i: LossPoint(point.step, point.loss + shift) for i, point in self.block_minima.items()}
 
     def add_loss(self, point: LossPoint, baseline_step: int) -> None:
-        best = find_lowest_loss(comparable := self.list_comparable_losses(), baseline_step)
-        append_point(self.losses, point, RECENT_LOSS_COUNT, self.losses[comparable.index(best)] if best else None)
+        comparable = self.list_comparable_losses()
+        best_points = filter(None, (find_lowest_loss(comparable, min_step) for min_step in (0, baseline_step)))
+        kept_points = [self.losses[comparable.index(best)] for best in best_points]
+        append_point(self.losses, point, RECENT_LOSS_COUNT, kept_points)
         index, self.loss_count = self.loss_count // RECENT_LOSS_COUNT, self.loss_count + 1
         self.block_minima.pop(index - 2, None)
         if lowest := find_lowest_loss([self.block_minima.get(index, point), point], baseline_step):
@@ -79,12 +81,12 @@ def find_lowest_loss(points: Iterable[LossPoint], min_step: int) -> LossPoint | 
 
 
 def append_point(
-    points: list[Point], point: Point, recent_count: int = RECENT_POINT_COUNT, kept_point: Point | None = None
+    points: list[Point], point: Point, recent_count: int = RECENT_POINT_COUNT, kept_points: Iterable[Point] = ()
 ) -> None:
-    """A full list keeps its first point, kept_point, its recent_count latest ones, and evenly spaced others."""
+    """A full list keeps its first point, kept_points, its recent_count latest ones, and evenly spaced others."""
     points.append(point)
     if len(points) > MAX_POINT_COUNT:
         step_gap = 1 + point.step // (MAX_POINT_COUNT // 2)
         buckets: dict[int, Point] = {item.step // step_gap: item for item in reversed(points[:-recent_count])}
-        kept_points = {kept_point, *buckets.values()}
-        points[:-recent_count] = [item for item in points[:-recent_count] if item in kept_points]
+        selected_points = {*kept_points, *buckets.values()}
+        points[:-recent_count] = [item for item in points[:-recent_count] if item in selected_points]

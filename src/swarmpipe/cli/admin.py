@@ -190,7 +190,7 @@ def run_flags(arguments: argparse.Namespace) -> None:
     state = require_state(get_run_location(arguments).open_archive())
     rows = [
         (node_id, escape_text(state.nodes[node_id].account), flag.evidence_id.hex()[:16], escape_text(flag.reason))
-        for node_id, flag in state.flags.items()
+        for node_id, flag in (*state.flags.items(), *state.convictions.items())
     ]
     print(format_table([("node", "account", "evidence", "reason"), *rows], "><<<"))
 
@@ -201,7 +201,7 @@ def run_evidence(arguments: argparse.Namespace) -> None:
 
     location, node_id = get_run_location(arguments), arguments.node_id
     state = require_state(archive := location.open_archive())
-    if (flag := state.flags.get(node_id) or state.convictions.get(node_id)) is None:
+    if (flag := state.get_verdict(node_id)) is None:
         raise UserError(f"node {node_id} is not flagged; `swarmpipe admin flags` lists the nodes that are")
     path = arguments.output or Path(f"evidence-{node_id}.bin")
     download_evidence(location, archive, flag, path)

@@ -295,7 +295,7 @@ def run_compensate(arguments: argparse.Namespace) -> None:
             credits[False] = list_compensable_credits(state)
         for node_id in () if arguments.all else select_node_ids(state, arguments.account, arguments.node):
             includes_forfeited = node_id == arguments.node or node_id in state.appeals
-            if credit := state.ledger.read_balance(node_id).sum_compensable_credit(includes_forfeited):
+            if credit := state.sum_compensable_credit(node_id, includes_forfeited):
                 credits.setdefault(includes_forfeited, {})[node_id] = credit
         if not any(credits.values()):
             raise UserError(

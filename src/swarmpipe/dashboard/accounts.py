@@ -87,11 +87,8 @@ def create_flag_row(state: RunState, node_id: int) -> FlagRow:
 def create_appeal_row(state: RunState, node_id: int) -> AppealRow | None:
     if (appeal := state.appeals.get(node_id)) is None:
         return None
-    actions, balance = (
-        _list_review_actions(node_id) if node_id in state.flags else [],
-        state.ledger.get_balance(node_id),
-    )
-    if (credit := balance.sum_compensable_credit(includes_forfeited=True)) > 0:
+    actions = _list_review_actions(node_id) if state.is_convicted(node_id) else []
+    if (credit := state.sum_compensable_credit(node_id, includes_forfeited=True)) > 0:
         actions.append(
             f"To pay {credit:,} held or void credits: `swarmpipe admin compensate RUN --node {node_id} --reason TEXT`"
         )
@@ -133,7 +130,7 @@ def _describe_node(state: RunState, node_id: int, conditions: Mapping[int, str])
     return NodeDetails(
         node_id=node_id,
         stage_index=state.nodes[node_id].stage_index,
-        condition="flagged" if is_flagged else conditions.get(node_id, "offline"),
+        condition="flagged" if state.is_convicted(node_id) else conditions.get(node_id, "offline"),
         credit=_get_credit(state, node_id),
         reasons=list_balance_reasons(state, node_id),
         appeal=None if is_flagged else create_appeal_row(state, node_id),

@@ -58,7 +58,7 @@ class VolunteerService:
                 raise UnavailableError(f"coordinator {coordinator.index} is not the leader")
             if (previous := state.appeals.get(node_id)) and not previous.answer:
                 return None
-            flag_reason = state.flags[node_id].reason if node_id in state.flags else ""
+            flag_reason = flag.reason if (flag := state.get_verdict(node_id)) else ""
             return AppealFiled(Appeal(node_id, message, coordinator.get_unix_time(), state.step, flag_reason)), []
 
         # The requester may disconnect, which must not cancel the append between the log and the state.

@@ -74,6 +74,8 @@ def describe_node(state: RunState, node_id: int) -> list[str]:
 def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
     balance, credit = state.ledger.get_balance(node_id), state.ledger.get_credit(node_id)
     lines = [] if node_id in state.flags else list(filter(None, [state.get_rejection(node_id)]))
+    if node_id in state.convictions:
+        return [*lines, f"the flag takes effect with step {state.next_step}, and voids all pending credit"]
     if amount := balance.escrow.detached_credit:
         lines.append(
             f"{amount:,} credits are held by checks from before an upgrade or a restore, which may have no answer; "

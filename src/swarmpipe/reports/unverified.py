@@ -1,5 +1,7 @@
 """The credit that only the operator's decision can pay."""
 
+import itertools
+
 import msgspec
 
 from swarmpipe.runlog.credit import Balance
@@ -27,14 +29,15 @@ def is_unanswered(state: RunState, balance: Balance) -> bool:
 
 def list_compensable_credits(state: RunState) -> dict[int, int]:
     """Return by node id what `admin compensate --all` pays."""
-    balances = (item for item in map(state.ledger.read_balance, state.ledger.balances) if is_unanswered(state, item))
-    credits = ((item.escrow.node_id, item.sum_compensable_credit(includes_forfeited=False)) for item in balances)
+    node_ids = (key for key in state.ledger.balances if is_unanswered(state, state.ledger.read_balance(key)))
+    credits = ((node_id, state.sum_compensable_credit(node_id, includes_forfeited=False)) for node_id in node_ids)
     return {node_id: credit for node_id, credit in credits if credit}
 
 
 def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
+    """A convicted node is omitted until its flag has voided the escrow."""
     rows = []
-    for node_id in state.ledger.balances:
+    for node_id in itertools.filterfalse(state.convictions.__contains__, state.ledger.balances):
         balance = state.ledger.read_balance(node_id)
         totals, credit = balance.totals, balance.sum_compensable_credit(includes_forfeited=True)
         if totals.unverified or credit > totals.held * (not is_unanswered(state, balance)):

@@ -286,7 +286,7 @@ class RunState(msgspec.Struct):
 
     def get_rejection(self, node_id: int) -> str:
         """Return why this admitted node may not work, or ""."""
-        if flag := self.flags.get(node_id) or self.convictions.get(node_id):
+        if flag := self.get_verdict(node_id):
             suspension = self.get_account_rejection(self.nodes[node_id].account)
             return (
                 f"node {node_id} is flagged: {flag.reason} (evidence {flag.evidence_id.hex()[:16]}); "
@@ -319,7 +319,7 @@ class RunState(msgspec.Struct):
         for node_id in self.accounts.get_account(account).node_ids:
             balance = self.ledger.read_balance(node_id)
             is_recent = max(balance.last_work_step, self.admission_steps.read_value(node_id)) >= min_step
-            if node_id not in self.flags and (balance.open_checks or (is_recent and not self.is_retired(node_id))):
+            if not self.is_convicted(node_id) and (balance.open_checks or (is_recent and not self.is_retired(node_id))):
                 node_ids.append(node_id)
         return node_ids
 
@@ -349,6 +349,16 @@ class RunState(msgspec.Struct):
     def is_convicted(self, node_id: int) -> bool:
         """Return whether the node is flagged, or will be with the next step."""
         return node_id in self.flags or node_id in self.convictions
+
+    def get_verdict(self, node_id: int) -> Flag | None:
+        """Return the node's flag, or the conviction that the next step makes its flag."""
+        return self.flags.get(node_id) or self.convictions.get(node_id)
+
+    def sum_compensable_credit(self, node_id: int, includes_forfeited: bool) -> int:
+        """A convicted node has none until its flag has voided the escrow."""
+        if node_id in self.convictions:
+            return 0
+        return self.ledger.read_balance(node_id).sum_compensable_credit(includes_forfeited)
 
     def get_holder_account(self, node_id: int) -> str:
         """Return the account that two holders may not share, or "" if the operator vouches for the node's host."""

@@ -17,6 +17,8 @@ MAX_RATE_DECREASE = 10.0
 def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_confirmed: bool) -> str:
     """Return why entry may not follow state, or ""."""
     match entry:
+        case entries.FlagOverturned() if entry.node_id in state.convictions:
+            return f"the flag of node {entry.node_id} takes effect with step {state.next_step}; overturn it after that"
         case entries.FlagOverturned():
             return "" if entry.node_id in state.flags else f"node {entry.node_id} is not flagged"
         case entries.CreditCompensated():
@@ -71,8 +73,9 @@ def _find_compensation_rejection(state: RunState, entry: entries.CreditCompensat
     """The command reads the balances earlier, so another command or an answer may have consumed their credit."""
     if not all(map(state.nodes.__contains__, entry.node_ids)):
         return "the entry names an unknown node"
-    balances = map(state.ledger.read_balance, entry.node_ids)
-    credit = sum(balance.sum_compensable_credit(entry.includes_forfeited) for balance in balances)
+    if convicted_ids := state.convictions.keys() & entry.node_ids:
+        return f"a referee has convicted node {min(convicted_ids)}, so nothing is recorded; repeat this command"
+    credit = sum(state.sum_compensable_credit(node_id, entry.includes_forfeited) for node_id in entry.node_ids)
     if credit == entry.credit:
         return ""
     return (

@@ -30,7 +30,9 @@ def reduce_checks(state: RunState, entry: entries.Entry, records: Sequence[Stage
         case entries.RoundsRepeated():
             state.is_step_repeated = True
         case entries.NodesConvicted():
-            state.convictions.update({flag.node_id: flag for flag in entry.flags})
+            for flag in entry.flags:
+                state.convictions[flag.node_id] = flag
+                _update_suspension(state, flag.node_id, is_convicted=True)
         case entries.FlagOverturned():
             _set_flag(state, entry.node_id, None)
             _answer_appeal(state, entry.node_id, OVERTURN_ANSWER)
@@ -57,16 +59,23 @@ def _apply_flags(state: RunState, flags: Sequence[Flag], unix_time: float, is_la
 
 
 def _set_flag(state: RunState, node_id: int, flag: Flag | None) -> None:
-    """Add or remove a flag. It suspends the account's other nodes too, except the trusted ones."""
-    node = state.nodes[node_id]
-    account = state.accounts.open_account(node.account)
+    """Add or remove a flag."""
     if flag:
-        state.flags[node_id] = flag
-        account.flag_steps[node_id] = state.recent_flag_steps[node_id] = state.step
+        state.flags[node_id], state.recent_flag_steps[node_id] = flag, state.step
     else:
-        del state.flags[node_id], account.flag_steps[node_id]
+        del state.flags[node_id]
         state.recent_flag_steps.pop(node_id, None)
-    state.penalties.suspend_account(node.account, state.get_suspension_end(node.account))
+    _update_suspension(state, node_id, is_convicted=flag is not None)
+
+
+def _update_suspension(state: RunState, node_id: int, is_convicted: bool) -> None:
+    """A verdict suspends the account's other nodes too, except the trusted ones."""
+    account = state.accounts.open_account(name := state.nodes[node_id].account)
+    if is_convicted:
+        account.flag_steps[node_id] = state.step
+    else:
+        del account.flag_steps[node_id]
+    state.penalties.suspend_account(name, state.get_suspension_end(name))
 
 
 def _answer_appeal(state: RunState, node_id: int, answer: str) -> None:

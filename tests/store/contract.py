@@ -26,6 +26,9 @@ async def check_contract(store, can_delete=True):
         await asyncio.gather(*(store.put(key, data) for key, data in objects.items()))
     assert {key: await store.get(key) for key in objects} == objects
     assert await store.list_keys("") == sorted(objects)
+    assert [await store.get_byte_count(key) for key in (*objects, "a/never")] == [*map(len, objects.values()), None]
+    for limit in range(1, len(objects) + 2):
+        assert await store.list_keys("", limit=limit) == sorted(objects)[:limit]
     for start_after in ("", "a/b", "a/b-c", "a/b/", "a/b/c", "a/c", "a/z", "b"):
         expected = sorted(key for key in objects if key.startswith("a/") and key > start_after)
         assert await store.list_keys("a/", start_after) == expected, start_after
@@ -45,6 +48,7 @@ async def check_paged_listing(store):
     del keys[995:1005]
     assert await store.list_keys("many/") == keys
     assert await store.list_keys("many/", keys[49]) == keys[50:]
+    assert await store.list_keys("many/", keys[49], 1500) == keys[50:1550]
 
 
 def set_environment(environment):

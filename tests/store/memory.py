@@ -12,8 +12,11 @@ class MemoryStore:
     async def get(self, key: str) -> bytes | None:
         return self.objects.get(key)
 
-    async def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
-        return sorted(key for key in self.objects if key.startswith(prefix) and key > start_after)
+    async def get_byte_count(self, key: str) -> int | None:
+        return len(self.objects[key]) if key in self.objects else None
+
+    async def list_keys(self, prefix: str, start_after: str = "", limit: int | None = None) -> list[str]:
+        return sorted(key for key in self.objects if key.startswith(prefix) and key > start_after)[:limit]
 
     async def delete(self, key: str) -> None:
         self.objects.pop(key, None)

@@ -5,6 +5,7 @@ import contextlib
 import os
 import secrets
 import time
+import zlib
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
@@ -12,14 +13,14 @@ from pathlib import Path
 from swarmpipe.coordinator.leader.release import is_released
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.runs import RunLocation
+from swarmpipe.operations.store_check import TrackedStore, verify_store
 from swarmpipe.operations.store_copy import (
     ORIGIN_FILE_NAME,
     Manifest,
+    ManifestKey,
     copy_log,
     copy_objects,
-    describe_damage,
-    fetch_manifest,
-    find_missing_step,
+    list_manifests,
     put_manifest,
 )
 from swarmpipe.operations.unlogged_dates import get_date_file_name, read_common_dates
@@ -32,9 +33,10 @@ from swarmpipe.runlog.entries import BackupFinished, BackupStarted, ObjectsRelea
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.messages import CountEntries
 from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, PIN_STEPS, RunState
-from swarmpipe.runlog.stored_log import LOG_PREFIX, EntryKey, fetch_entries, read_generation, write_marker
+from swarmpipe.runlog.stored_log import fetch_entries, list_last_entry_keys, read_generation, write_marker
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
+from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.files import LOCK_FILE_NAME, lock_directory, write_durably
 from swarmpipe.store.base import Store
@@ -42,10 +44,14 @@ from swarmpipe.store.blobs import get_file_name
 from swarmpipe.store.directory import STORE_DIRECTORY_NAME
 from swarmpipe.store.locations import open_store
 from swarmpipe.transport.certificates import AUTHORITY_FILE, Credentials
+from swarmpipe.verification.evidence_keys import ACCUSATIONS_PREFIX, EVIDENCE_PREFIX, VERDICTS_PREFIX
 
 Report = Callable[[str], None]
 
 MAX_RETRY_DELAY_S = 600.0  # of a scheduled backup that has failed
+# Each backup reads the log, the latest step and one shard of the other objects. journal/backup-verification.md.
+SHARD_COUNT = 16
+MAX_UNSHARDED_OBJECT_COUNT = 1024
 
 
 def back_up_run(
@@ -130,35 +136,57 @@ async def _copy_store(
 ) -> None:
     async with AsyncExitStack() as stack:
         source = await stack.enter_async_context(location.open_store())
-        target = await stack.enter_async_context(open_store(destination, writable=True))
-        start = await _find_backup_end(target, destination, archive)
+        target = TrackedStore(await stack.enter_async_context(open_store(destination, writable=True)))
+        previous = await _find_previous_backup(target, destination, archive)
         if backup_id:
             client = await stack.enter_async_context(location.require_live().connect())
             await stack.enter_async_context(_keep_pin(client, backup_id, state.step_interval_s * PIN_STEPS / 4))
         damaged_keys = await copy_objects(source, target, report)
-        if reason := await find_missing_step([target], archive, state):
-            raise UserError(f"the backup is incomplete: {describe_damage(damaged_keys) if damaged_keys else reason}")
-        if damaged_keys:
-            report(f"Warning: {describe_damage(damaged_keys)}. The backup has the latest step without them.")
+        verification = await verify_store(
+            target,
+            archive,
+            state,
+            [source],
+            report,
+            entry_count=previous.entry_count,
+            damaged_keys=damaged_keys,
+            select_keys=lambda keys: _select_shard(keys, previous.backup_count),
+        )
         await _check_not_released(source, archive.read_position())
-        await copy_log(archive, target, state.backups.generation, start.entry_count)
+        await _find_previous_backup(target, destination, archive)  # A bucket has no lock.
+        if verification.fault:
+            raise UserError(f"the backup is incomplete, and replaces no earlier one: {verification.fault}")
+        for loss in verification.losses:
+            report(f"Warning: neither the run's store nor the backup has {loss}.")
+        await copy_log(archive, target, state.backups.generation, previous.entry_count)
         await write_marker(target, state.backups.generation)
         for name, data in files.items() if "://" not in destination else ():
             write_durably(Path(destination, name), [data])
-        await put_manifest(target, Manifest(archive.read_position(), files))
-        await _delete_released(source, target, archive, state, start.entry_count)
+        await put_manifest(target, Manifest(archive.read_position(), files), previous.backup_count + 1)
+        await _find_previous_backup(target, destination, archive)
+        await _delete_released(source, target, archive, state, previous.entry_count, verification.latest_keys)
 
 
-async def _find_backup_end(target: Store, destination: str, archive: Archive) -> LogPosition:
-    """Return the end of the previous backup in target. Raises UserError unless archive continues all its entries."""
-    if (manifest := await fetch_manifest(target)) is None:
+def _select_shard(keys: list[str], backup_count: int) -> list[str]:
+    """SHARD_COUNT consecutive backups select every key."""
+    if len(keys) <= MAX_UNSHARDED_OBJECT_COUNT:
+        return keys
+    return [key for key in keys if zlib.crc32(key.encode()) % SHARD_COUNT == backup_count % SHARD_COUNT]
+
+
+async def _find_previous_backup(target: Store, destination: str, archive: Archive) -> ManifestKey:
+    """Raises UserError unless archive continues all entries of target. It reads no object, since any may be damaged."""
+    if not (manifests := await list_manifests(target)):
         if await read_generation(target) is not None:
             raise UserError(f"{destination} holds a store that `admin backup` has not written; choose another")
-        await put_manifest(target, manifest := Manifest(LogPosition(), {}))
-    keys = await target.list_keys(LOG_PREFIX)
-    if keys and archive.read_position((last := EntryKey.parse(keys[-1])).entry_index + 1).digest.hex() != last.digest:
+        await put_manifest(target, Manifest(LogPosition(), {}))
+        manifests = await list_manifests(target)
+    keys = await list_last_entry_keys(target, manifests[-1].entry_count)
+    if manifests[-1].entry_count > archive.count_entries() or any(
+        archive.read_position(key.entry_index + 1).digest.hex() != key.digest for key in keys
+    ):
         raise UserError(f"{destination} holds a backup of another run, or of later or other steps; choose another")
-    return manifest.position
+    return manifests[-1]
 
 
 async def _check_not_released(source: Store, position: LogPosition) -> None:
@@ -169,7 +197,9 @@ async def _check_not_released(source: Store, position: LogPosition) -> None:
             position = position.add_entry(entry)
 
 
-async def _delete_released(source: Store, target: Store, archive: Archive, state: RunState, start: int) -> None:
+async def _delete_released(
+    source: Store, target: Store, archive: Archive, state: RunState, start: int, needed_keys: set[str]
+) -> None:
     """Apply the log's decisions since entry start. What source has lost without one stays in target."""
     entries = map(decode_entry, archive.read_entries(start, state.entry_count)) if start else ()
     names = {name for entry in entries if isinstance(entry, ObjectsReleased) for name in entry.names}
@@ -181,9 +211,9 @@ async def _delete_released(source: Store, target: Store, archive: Archive, state
         segments = state.stages[file.stage_index].segments if file else []
         return bool(file and segments and is_released(file, segments))
 
-    keys = set(filter(is_key_released, await target.list_keys("")))
-    for key in sorted(keys.difference(await source.list_keys("")) if keys else ()):
-        await target.delete(key)
+    for prefix in (STEPS_PREFIX, EVIDENCE_PREFIX, VERDICTS_PREFIX, ACCUSATIONS_PREFIX):
+        if keys := set(filter(is_key_released, await target.list_keys(prefix))) - needed_keys:
+            await map_concurrently(target.delete, sorted(keys.difference(await source.list_keys(prefix))))
 
 
 @contextlib.asynccontextmanager

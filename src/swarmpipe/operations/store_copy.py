@@ -1,6 +1,10 @@
 """Copies one store to another, and defines the manifest that marks the end of a complete backup."""
 
-from collections.abc import Callable, Sequence
+import asyncio
+import re
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -11,18 +15,22 @@ from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.replication.stored_steps import MissingStepError, list_step_keys
 from swarmpipe.runlog.replica import READ_LIMIT
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runlog.stored_log import GENERATION_PREFIX, LOG_PREFIX, put_entry, read_generation
+from swarmpipe.runlog.stored_log import GENERATION_PREFIX, LOG_PREFIX, put_entry
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage.archive import Archive
-from swarmpipe.store.base import Store
-from swarmpipe.store.blobs import get_file_name, is_first_part
+from swarmpipe.store.base import DamagedObjectError, LostObjectError, Store, require_object
+
+T = TypeVar("T")
 
 MANIFEST_PREFIX = "backups/"
 SUCCESSOR_PREFIX = "successors/"
 ORIGIN_FILE_NAME = "origin"  # the directory that a backup was read through
-_UNCOPIED_PREFIXES = (LOG_PREFIX, GENERATION_PREFIX, MANIFEST_PREFIX, SUCCESSOR_PREFIX)
+UNCOPIED_PREFIXES = (LOG_PREFIX, GENERATION_PREFIX, MANIFEST_PREFIX, SUCCESSOR_PREFIX)
 PROGRESS_OBJECT_COUNT = 2000
+RETRY_TIMEOUT_S = 30.0  # after the first failure of a request
+RETRY_DELAY_S = 2.0
+_MANIFEST_KEY_PATTERN = re.compile(rf"{MANIFEST_PREFIX}(\d{{10}})-(?:n(\d{{10}})-)?[0-9a-f]{{16}}")
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -32,50 +40,74 @@ class Manifest(msgspec.Struct, frozen=True):
     files: dict[str, bytes]  # by name: those beside the store in a backup's directory. None is secret.
 
 
-async def put_manifest(store: Store, manifest: Manifest) -> None:
-    """Replace the earlier manifests."""
-    data, earlier_keys = encode(manifest), set(await store.list_keys(MANIFEST_PREFIX))
-    await store.put(key := f"{MANIFEST_PREFIX}{manifest.position.entry_count:010}-{hash_bytes(data)[:8].hex()}", data)
-    await map_concurrently(store.delete, sorted(earlier_keys - {key}))
+class ManifestKey(NamedTuple):
+    """The highest is that of the latest backup."""
+
+    entry_count: int
+    backup_count: int  # that have finished in this store. Release 0.6.0 did not count them.
+    key: str
+
+
+async def list_manifests(store: Store) -> list[ManifestKey]:
+    matches = filter(None, map(_MANIFEST_KEY_PATTERN.fullmatch, await store.list_keys(MANIFEST_PREFIX)))
+    return sorted(ManifestKey(int(match[1]), int(match[2] or 0), match[0]) for match in matches)
+
+
+async def put_manifest(store: Store, manifest: Manifest, backup_count: int = 0) -> None:
+    """Replace the earlier manifests. A later one, of a concurrent backup, stays the latest."""
+    data, entry_count = encode(manifest), manifest.position.entry_count
+    key = f"{MANIFEST_PREFIX}{entry_count:010}-n{backup_count:010}-{hash_bytes(data)[:8].hex()}"
+    await retry_request(store.put, key, data)
+    earlier_keys = [item.key for item in await list_manifests(store) if item < (entry_count, backup_count, key)]
+    await map_concurrently(store.delete, earlier_keys)
 
 
 async def fetch_manifest(store: Store) -> Manifest | None:
     """Return the manifest of the latest complete backup in store."""
-    keys = await store.list_keys(MANIFEST_PREFIX)
-    return decode(data, Manifest) if keys and (data := await store.get(keys[-1])) else None
+    manifests = await list_manifests(store)
+    return decode(await require_object(store, manifests[-1].key), Manifest) if manifests else None
+
+
+async def retry_request(request: Callable[..., Awaitable[T]], *arguments: object) -> T:
+    """Repeat a request while its store is unavailable, for RETRY_TIMEOUT_S. A LostObjectError is final."""
+    deadline = None
+    while True:
+        try:
+            return await request(*arguments)
+        except UnavailableError as error:
+            deadline = deadline or time.monotonic() + RETRY_TIMEOUT_S
+            if isinstance(error, LostObjectError) or time.monotonic() >= deadline:
+                raise
+        await asyncio.sleep(RETRY_DELAY_S)
+
+
+async def map_with_progress(
+    function: Callable[[str], Awaitable[None]], keys: Sequence[str], verb: str, report: Callable[[str], None]
+) -> None:
+    for start in range(0, len(keys), PROGRESS_OBJECT_COUNT):
+        count = start + len(await map_concurrently(function, keys[start : start + PROGRESS_OBJECT_COUNT]))
+        if len(keys) > PROGRESS_OBJECT_COUNT:
+            report(f"{verb} {count:,} of {len(keys):,} objects.")
 
 
 async def copy_objects(source: Store, target: Store, report: Callable[[str], None]) -> list[str]:
-    """Copy what target lacks, except the log. Return the keys of which source has no intact copy."""
+    """Copy what target does not list, except the log. Return the keys of which source has no intact copy.
+
+    Raises UnavailableError for any other failure. Only verify_store shows whether target has what the log needs.
+    """
     present_keys, damaged_keys = set(await target.list_keys("")), list[str]()
     keys = [
-        key for key in await source.list_keys("") if key not in present_keys and not key.startswith(_UNCOPIED_PREFIXES)
+        key for key in await source.list_keys("") if key not in present_keys and not key.startswith(UNCOPIED_PREFIXES)
     ]
-    incomplete_names: set[str] = set()
 
     async def copy_object(key: str) -> None:
-        if is_first_part(key) and get_file_name(key) in incomplete_names:
-            return
         try:
-            data = await source.get(key)
-        except UnavailableError:
-            await read_generation(source)  # It raises if the whole store is unavailable.
-            try:
-                data = await source.get(key)
-            except UnavailableError:
-                data = None
-                damaged_keys.append(key)
-        if data is None:  # Unless it is damaged, an entry before this copy has released it.
-            incomplete_names.add(get_file_name(key))
-        else:
-            await target.put(key, data)
+            if (data := await retry_request(source.get, key)) is not None:  # Otherwise it was released meanwhile.
+                await retry_request(target.put, key, data)
+        except DamagedObjectError:
+            damaged_keys.append(key)
 
-    copied_count = 0
-    for group in ([key for key in keys if not is_first_part(key)], list(filter(is_first_part, keys))):
-        for start in range(0, len(group), PROGRESS_OBJECT_COUNT):
-            copied_count += len(await map_concurrently(copy_object, group[start : start + PROGRESS_OBJECT_COUNT]))
-            if len(keys) > PROGRESS_OBJECT_COUNT:
-                report(f"Copied {copied_count:,} of {len(keys):,} objects.")
+    await map_with_progress(copy_object, keys, "Copied", report)
     return sorted(damaged_keys)
 
 
@@ -87,7 +119,7 @@ async def copy_log(archive: Archive, target: Store, generation: int, start: int)
         for entry in entries:
             items.append((position, entry))
             position = position.add_entry(entry)
-        await map_concurrently(lambda item: put_entry(target, generation, *item), items)
+        await map_concurrently(lambda item: retry_request(put_entry, target, generation, *item), items)
 
 
 async def find_missing_step(stores: Sequence[Store], archive: Archive, state: RunState) -> str:

@@ -2,19 +2,22 @@
 
 import contextlib
 import itertools
-from collections.abc import Sequence
+import re
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import map_concurrently
-from swarmpipe.store.base import Store
+from swarmpipe.store.base import AbsentObjectError, Store, require_object
 
 GENERATION_PREFIX = "generations/"
 LOG_PREFIX = "log/"
 RECORD_PREFIX = "records/"
 DIRECTORY_ENTRY_COUNT = 1000  # One listing finds them, and no directory gets millions of files.
+_ENTRY_KEY_PATTERN = re.compile(rf"{LOG_PREFIX}\d{{7}}/\d{{10}}-\d+-[0-9a-f]{{8}}-[0-9a-f]{{64}}")
+_MARKER_KEY_PATTERN = re.compile(rf"{GENERATION_PREFIX}\d{{15}}")
 
 
 class FencedError(UnavailableError):
@@ -34,6 +37,11 @@ class EntryKey(NamedTuple):
 
     def format(self) -> str:
         return f"{_get_entry_prefix(self.entry_index)}-{self.generation}-{self.parent}-{self.digest}"
+
+
+def parse_entry_keys(keys: Iterable[str]) -> list[EntryKey]:
+    """Skip the keys that another program has written."""
+    return list(map(EntryKey.parse, filter(_ENTRY_KEY_PATTERN.fullmatch, keys)))
 
 
 def _get_directory(entry_index: int) -> str:
@@ -63,7 +71,7 @@ async def write_marker(store: Store, generation: int) -> None:
 
 async def read_generation(store: Store) -> int | None:
     """Return the highest generation that has a marker."""
-    keys = await store.list_keys(GENERATION_PREFIX)
+    keys = list(filter(_MARKER_KEY_PATTERN.fullmatch, await store.list_keys(GENERATION_PREFIX)))
     return int(keys[-1].removeprefix(GENERATION_PREFIX)) if keys else None
 
 
@@ -90,7 +98,7 @@ async def put_records(store: Store, records: Sequence[bytes]) -> None:
 
 async def fetch_records(store: Store, digests: Sequence[bytes]) -> list[bytes]:
     """Return the encoded records that a stored entry names."""
-    return await map_concurrently(lambda digest: _require_object(store, get_record_key(digest)), digests)
+    return await map_concurrently(lambda digest: require_object(store, get_record_key(digest)), digests)
 
 
 async def put_entry(store: Store, generation: int, position: LogPosition, entry: bytes) -> LogPosition:
@@ -105,11 +113,28 @@ async def fetch_entries(store: Store, position: LogPosition, limit: int = DIRECT
     The last entry of the log may be on too few machines, so whoever builds on it first puts it again.
     """
     keys = (await _list_entry_keys(store, position.entry_count))[:limit]
-    entries = await map_concurrently(lambda key: _require_object(store, key.format()), keys)
+    entries = await map_concurrently(lambda key: require_object(store, key.format()), keys)
     for key, entry in zip(keys, entries, strict=True):
         if (position := position.add_entry(entry)).digest.hex() != key.digest:
             raise DivergedLogError(f"entry {key.entry_index} of the store continues another history")
     return entries
+
+
+async def find_entry_keys(store: Store, generation: int, position: LogPosition, entries: Sequence[bytes]) -> list[str]:
+    """Return the keys that a read would use for entries of one directory. One that store lacks gets generation."""
+    stored_keys = sorted(parse_entry_keys(await store.list_keys(_get_directory(position.entry_count))))
+    generations, keys = {key.digest: key.generation for key in stored_keys}, []
+    for entry in entries:
+        key, position = create_entry_key(generation, position, entry), position.add_entry(entry)
+        keys.append(key._replace(generation=generations.get(key.digest, generation)).format())
+    return keys
+
+
+async def list_last_entry_keys(store: Store, min_entry_count: int) -> list[EntryKey]:
+    """Return the keys of the highest entry. It lists the whole log only if store has lost entry min_entry_count - 1."""
+    keys = parse_entry_keys(await store.list_keys(LOG_PREFIX, _get_entry_prefix(max(0, min_entry_count - 1))))
+    keys = keys or parse_entry_keys(await store.list_keys(LOG_PREFIX))
+    return [key for key in keys if key.entry_index == keys[-1].entry_index]
 
 
 async def append_entries(store: Store, generation: int, position: LogPosition, entries: Sequence[bytes]) -> None:
@@ -120,7 +145,7 @@ async def append_entries(store: Store, generation: int, position: LogPosition, e
         last_keys = await _list_candidates(store, position.entry_count - 1)
         last_key = next(key for key in last_keys if key.digest == position.digest.hex())
         await store.put(
-            last_key._replace(generation=generation).format(), await _require_object(store, last_key.format())
+            last_key._replace(generation=generation).format(), await require_object(store, last_key.format())
         )
     for entry in entries:
         await check_generation(store, generation)
@@ -135,23 +160,17 @@ async def contains_position(store: Store, position: LogPosition) -> bool:
     return any(key.digest == position.digest.hex() for key in _select_latest_keys(keys))
 
 
-async def _require_object(store: Store, key: str) -> bytes:
-    if (data := await store.get(key)) is None:
-        raise UnavailableError(f"the store lacks {key}")
-    return data
-
-
 async def _list_entry_keys(store: Store, start: int) -> list[EntryKey]:
     """Return the keys of consecutive entries from start, up to the end of its directory."""
-    keys = await store.list_keys(_get_directory(start), _get_entry_prefix(start))
-    keys = keys or await store.list_keys(LOG_PREFIX, _get_entry_prefix(start))
+    keys = parse_entry_keys(await store.list_keys(_get_directory(start), _get_entry_prefix(start)))
+    keys = keys or parse_entry_keys(await store.list_keys(LOG_PREFIX, _get_entry_prefix(start)))
     selected: list[EntryKey] = []
-    for entry_index, group in itertools.groupby(map(EntryKey.parse, keys), lambda key: key.entry_index):
+    for entry_index, group in itertools.groupby(keys, lambda key: key.entry_index):
         if entry_index != start + len(selected):
             break
         selected.append(await _select_entry_key(store, list(group)))
     if keys and not selected:
-        raise UnavailableError(f"the store lacks entry {start} of the log, but has later ones")
+        raise AbsentObjectError(f"the store lacks entry {start} of the log, but has later ones")
     return selected
 
 
@@ -173,5 +192,5 @@ def _select_latest_keys(keys: list[EntryKey]) -> list[EntryKey]:
 
 
 async def _list_candidates(store: Store, entry_index: int) -> list[EntryKey]:
-    keys = map(EntryKey.parse, await store.list_keys(_get_directory(entry_index), _get_entry_prefix(entry_index)))
+    keys = parse_entry_keys(await store.list_keys(_get_directory(entry_index), _get_entry_prefix(entry_index)))
     return [key for key in keys if key.entry_index == entry_index]

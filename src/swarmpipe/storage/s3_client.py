@@ -16,9 +16,14 @@ BATCH_JOB_FACTOR = 4  # of the request's timeout and the retries, since no calle
 
 
 def create_s3_client(
-    subject: str, bucket: str, prefix: str = "", environment: Mapping[str, str] = os.environ, is_batch_job: bool = False
+    subject: str,
+    bucket: str,
+    prefix: str = "",
+    environment: Mapping[str, str] = os.environ,
+    is_batch_job: bool = False,
+    transfer_timeout_s: float = 0.0,
 ) -> Any:
-    """subject names the bucket in an error."""
+    """subject names the bucket in an error. transfer_timeout_s extends the timeout of each request."""
     from obstore import store  # Workers do not install it.
 
     if missing_names := [name for name in CREDENTIAL_VARIABLES if not environment.get(name)]:
@@ -39,7 +44,7 @@ def create_s3_client(
         client_options={
             "allow_http": urlsplit(config["endpoint"] or "").scheme == "http",
             "connect_timeout": timedelta(seconds=CONNECT_TIMEOUT_S),
-            "timeout": timedelta(seconds=factor * REQUEST_TIMEOUT_S),
+            "timeout": timedelta(seconds=factor * REQUEST_TIMEOUT_S + transfer_timeout_s),
         },
         retry_config={"max_retries": 3 * factor, "retry_timeout": timedelta(seconds=factor * CONNECT_TIMEOUT_S)},
     )

@@ -2,18 +2,20 @@
 
 import asyncio
 import contextlib
+import sys
 from collections.abc import Sequence
-from typing import TypeVar
+from typing import Any
 
 import msgspec
 
 from swarmpipe.protocol.contact import Contact, Role
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
-from swarmpipe.store.base import Store, is_valid_key
+from swarmpipe.store.base import DamagedObjectError, Store, is_valid_key
 from swarmpipe.store.members import select_priority
 from swarmpipe.store.messages import (
     MAX_TRANSFER_COUNT,
     SMALL_OBJECT_BYTES,
+    GetByteCount,
     GetObject,
     ListKeys,
     ObjectCopy,
@@ -23,8 +25,6 @@ from swarmpipe.store.messages import (
 from swarmpipe.store.releases import RELEASES_PREFIX
 from swarmpipe.transport.endpoint import Connection, Endpoint
 from swarmpipe.transport.hedging import call_first_available
-
-T = TypeVar("T")
 
 GATEWAY_KEY_COUNT = 100_000
 LISTING_TIMEOUT_S = 300.0
@@ -46,17 +46,21 @@ def serve_gateway(store: Store, endpoint: Endpoint) -> None:
         if connection.peer.role == "portal" and not is_public:
             raise ProtocolError(f"the portal may read only {RELEASES_PREFIX}, not {key=}")
 
-    async def handle_get(connection: Connection, request: GetObject) -> ObjectCopy:
+    async def handle_get(connection: Connection, request: GetObject) -> ObjectCopy | str:
         check_access(connection, request.key)
-        if (data := await store.get(validate_key(request.key))) is None:
-            return ObjectCopy(0)
+        try:
+            if (data := await store.get(validate_key(request.key))) is None:
+                return ObjectCopy(0)
+        except DamagedObjectError as error:  # The transport reports every exception as a plain UnavailableError.
+            return str(error)
         return ObjectCopy(1, len(data), data if len(data) <= request.max_bytes else None)
 
     async def handle_list(connection: Connection, request: ListKeys) -> list[str]:
         check_access(connection, request.prefix)
-        return (await store.list_keys(request.prefix, request.start_after))[:GATEWAY_KEY_COUNT]
+        return await store.list_keys(request.prefix, request.start_after, min(request.limit, GATEWAY_KEY_COUNT))
 
     endpoint.register(GetObject, handle_get, READER_ROLES, lambda request: select_priority(request.max_bytes))
+    endpoint.register(GetByteCount, lambda _, request: store.get_byte_count(validate_key(request.key)), LAB_ROLES)
     endpoint.register(ListKeys, handle_list, READER_ROLES)
     endpoint.register(PutObject, lambda _, request: store.put(validate_key(request.key), request.data), LAB_ROLES)
 
@@ -71,17 +75,23 @@ class GatewayStore:
         await self._call(PutObject(key, data), type(None), len(data))
 
     async def get(self, key: str) -> bytes | None:
-        copy = await self._call(GetObject(key), ObjectCopy)
-        if copy.data is None and copy.byte_count:
-            copy = await self._call(GetObject(key, copy.byte_count), ObjectCopy, copy.byte_count)
+        copy: ObjectCopy | str = await self._call(GetObject(key), ObjectCopy | str)
+        if isinstance(copy, ObjectCopy) and copy.data is None and copy.byte_count:
+            copy = await self._call(GetObject(key, copy.byte_count), ObjectCopy | str, copy.byte_count)
+        if isinstance(copy, str):
+            raise DamagedObjectError(copy)
         return copy.data
 
-    async def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
+    async def get_byte_count(self, key: str) -> int | None:
+        byte_count: int | None = await self._call(GetByteCount(key), int | None)
+        return byte_count
+
+    async def list_keys(self, prefix: str, start_after: str = "", limit: int = sys.maxsize) -> list[str]:
         keys: list[str] = []
         while True:
-            request = ListKeys(prefix, keys[-1] if keys else start_after)
+            request = ListKeys(prefix, keys[-1] if keys else start_after, limit - len(keys))
             keys += (page := await self._call(request, list[str], timeout_s=LISTING_TIMEOUT_S))
-            if len(page) < GATEWAY_KEY_COUNT:
+            if len(page) < GATEWAY_KEY_COUNT or len(keys) == limit:
                 return keys
 
     async def delete(self, key: str) -> None:
@@ -90,10 +100,10 @@ class GatewayStore:
     async def close(self) -> None:
         """The endpoint belongs to the caller."""
 
-    async def _call(self, request: msgspec.Struct, reply_type: type[T], byte_count: int = 0, timeout_s: float = 0) -> T:
+    async def _call(self, request: msgspec.Struct, reply_type: Any, byte_count: int = 0, timeout_s: float = 0) -> Any:
         priority = select_priority(byte_count if isinstance(request, PutObject) else 0)
 
-        async def call_gateway(contact: Contact) -> T:
+        async def call_gateway(contact: Contact) -> Any:
             call_timeout_s = timeout_s or 3 * compute_timeout_s(byte_count)  # the gateway makes requests of its own
             reply = await self._endpoint.call(contact, request, reply_type, call_timeout_s, priority)
             self._contacts.sort(key=lambda other: other != contact)

@@ -1,12 +1,13 @@
 """A Store on several members. Any two quorums share a member, so a read finds every acknowledged change."""
 
 import asyncio
+import sys
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.store.base import check_key
+from swarmpipe.store.base import DamagedObjectError, check_key
 from swarmpipe.store.members import Member
 from swarmpipe.store.messages import PAGE_KEY_COUNT, GetVersions, ListObjects, ReadObject, WriteObject, is_present
 
@@ -36,7 +37,7 @@ class MajorityStore:
         for copy in copies.values():
             if copy.data is not None:
                 return copy.data
-        errors = []
+        errors, versions = [], []
         for member in sorted(self._members, key=lambda member: member not in copies):
             try:
                 copy = copies.get(member) or await member.read_object(ReadObject(key))
@@ -48,15 +49,25 @@ class MajorityStore:
             if copy.data is not None:
                 return copy.data
             errors.append(f"{member.name}: {'damaged' if is_present(copy.version) else 'absent'}")
-        raise UnavailableError(f"the store has no intact copy of {key} within reach ({'; '.join(errors)})")
+            versions.append(copy.version)
+        if len(versions) < len(self._members):
+            raise UnavailableError(f"the store has no intact copy of {key} within reach ({'; '.join(errors)})")
+        if not is_present(max(versions)):  # It was deleted meanwhile.
+            return None
+        raise DamagedObjectError(f"the store has no intact copy of {key} ({'; '.join(errors)})")
 
-    async def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
+    async def get_byte_count(self, key: str) -> int | None:
+        check_key(key)
+        copies = (await self._call_quorum(lambda member: member.read_object(ReadObject(key, 0)))).values()
+        return max(copy.byte_count for copy in copies) if is_present(max(copy.version for copy in copies)) else None
+
+    async def list_keys(self, prefix: str, start_after: str = "", limit: int = sys.maxsize) -> list[str]:
         keys: list[str] = []
         while True:
             page, end = await self._list_page(ListObjects(prefix, start_after))
             keys += page
-            if end is None:
-                return keys
+            if end is None or len(keys) >= limit:
+                return keys[:limit]
             start_after = end
 
     async def close(self) -> None:

@@ -1,5 +1,6 @@
 """Messages to a store node, and from the lab's other processes to a coordinator's gateway."""
 
+import sys
 from typing import NamedTuple
 
 from swarmpipe.protocol.peer_messages import Message
@@ -88,14 +89,21 @@ class PutObject(Message, frozen=True):
 
 
 class GetObject(Message, frozen=True):
-    """To a gateway. Reply: ObjectCopy."""
+    """To a gateway. Reply: ObjectCopy, or the message of a DamagedObjectError."""
 
     key: str
     max_bytes: int = SMALL_OBJECT_BYTES
 
 
+class GetByteCount(Message, frozen=True):
+    """To a gateway. Reply: the result of Store.get_byte_count."""
+
+    key: str
+
+
 class ListKeys(Message, frozen=True):
-    """To a gateway. Reply: the first GATEWAY_KEY_COUNT keys."""
+    """To a gateway. Reply: the first limit keys, and at most GATEWAY_KEY_COUNT."""
 
     prefix: str
     start_after: str
+    limit: int = sys.maxsize

@@ -1,14 +1,29 @@
 """A Store in an S3-compatible service."""
 
+import asyncio
 import contextlib
 import os
 import re
-from collections.abc import Iterator, Mapping
+import sys
+from collections.abc import AsyncIterator, Callable, Mapping
+from typing import Any
 
+from swarmpipe.protocol.blobs import DIGEST_SIZE
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.storage import s3_client
 from swarmpipe.storage.s3_client import CREDENTIAL_VARIABLES, create_s3_client, describe_s3_error
-from swarmpipe.store.base import check_key, compute_checksum, extract_data, is_valid_key
+from swarmpipe.store.base import (
+    MAX_OBJECT_BYTES,
+    DamagedObjectError,
+    check_key,
+    compute_checksum,
+    extract_data,
+    is_valid_key,
+)
+from swarmpipe.store.messages import MIN_BYTES_PER_S, PAGE_KEY_COUNT, SMALL_OBJECT_BYTES
 
+# SeaweedFS lists the keys under "a/" before "a-b". No two files with such names have this many parts.
+REORDERED_KEY_COUNT = 10_000
 _URL_PATTERN = re.compile(r"s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/(.*?))?/?")
 
 
@@ -27,47 +42,72 @@ class S3Store:
 
     def __init__(self, url: str, environment: Mapping[str, str] = os.environ) -> None:
         self._url, self._environment = url, dict(environment)
-        self._client = create_s3_client(f"the store {url}", *parse_url(url), environment)
+        self._client = create_s3_client(
+            f"the store {url}", *parse_url(url), environment, transfer_timeout_s=MAX_OBJECT_BYTES / MIN_BYTES_PER_S
+        )
 
     async def put(self, key: str, data: bytes) -> None:
         check_key(key)
-        with self._translate_errors(f"put {key}"):
+        async with self._run_request(f"put {key}", len(data)):  # obstore does not report the progress of an upload.
             await self._client.put_async(key, data + compute_checksum(key, data), use_multipart=False)
 
     async def get(self, key: str) -> bytes | None:
-        check_key(key)
-        with self._translate_errors(f"get {key}"):
-            try:
-                stored = bytes(await (await self._client.get_async(key)).bytes_async())
-            except FileNotFoundError as error:
-                if "NoSuchKey" in str(error):  # A missing bucket, or a proxy's 404, proves nothing.
-                    return None
-                raise
-        if (data := extract_data(key, stored)) is None:
-            raise UnavailableError(f"{key} in the store {self._url} is damaged")
+        async with self._run_request(f"get {key}") as restart_timeout:
+            if (response := await self._open_object(key)) is None:
+                return None
+            chunks = []
+            async for chunk in response.stream(min_chunk_size=4 * SMALL_OBJECT_BYTES):
+                chunks.append(chunk)
+                restart_timeout()
+        if (data := extract_data(key, b"".join(chunks))) is None:
+            raise DamagedObjectError(f"{key} in the store {self._url} is damaged")
         return data
 
-    async def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
-        with self._translate_errors(f"list {prefix}"):
-            # SeaweedFS puts the keys under "a/" before "a-b", so the offset ends before any such name could differ.
-            offset = re.split("[-.]", start_after)[0].rstrip("/")[:-1] + "!" if start_after else None
-            objects = await self._client.list(prefix or None, offset=offset).collect_async()
-        return sorted(key for item in objects if (key := item["path"]) > start_after and is_valid_key(key))
+    async def get_byte_count(self, key: str) -> int | None:
+        async with self._run_request(f"get {key}"):
+            response = await self._open_object(key)  # The 404 of a HEAD request has no error code.
+        return None if response is None else max(0, int(response.meta["size"]) - DIGEST_SIZE)
+
+    async def list_keys(self, prefix: str, start_after: str = "", limit: int = sys.maxsize) -> list[str]:
+        # The offset ends before any name could differ that SeaweedFS lists out of order.
+        offset = re.split("[-.]", start_after)[0].rstrip("/")[:-1] + "!" if start_after else None
+        keys: list[str] = []
+        async with self._run_request(f"list {prefix}") as restart_timeout:
+            async for page in self._client.list(prefix or None, offset=offset, chunk_size=PAGE_KEY_COUNT):
+                keys += (key for item in page if (key := item["path"]) > start_after and is_valid_key(key))
+                if len(keys) >= limit + REORDERED_KEY_COUNT:
+                    break
+                restart_timeout()
+        return sorted(keys)[:limit]
 
     async def delete(self, key: str) -> None:
         check_key(key)
-        with self._translate_errors(f"delete {key}"):
+        async with self._run_request(f"delete {key}"):
             await self._client.delete_async(key)
 
     async def close(self) -> None:
         """obstore closes its connections when it is collected."""
 
-    @contextlib.contextmanager
-    def _translate_errors(self, operation: str) -> Iterator[None]:
+    async def _open_object(self, key: str) -> Any:
+        """Return the response before its body has been read, or None."""
+        check_key(key)
+        try:
+            return await self._client.get_async(key)
+        except FileNotFoundError as error:
+            if "NoSuchKey" in str(error):  # A missing bucket, or a proxy's 404, proves nothing.
+                return None
+            raise
+
+    @contextlib.asynccontextmanager
+    async def _run_request(self, operation: str, byte_count: int = 0) -> AsyncIterator[Callable[[], None]]:
+        """Turn each failure into UnavailableError. Yield a function that restarts the timeout after some progress."""
         from obstore.exceptions import BaseError
 
+        timeout_s = s3_client.REQUEST_TIMEOUT_S + byte_count // MIN_BYTES_PER_S
         try:
-            yield
+            async with asyncio.timeout(timeout_s) as timeout:
+                yield lambda: timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
         except (BaseError, OSError) as error:
-            text = describe_s3_error(error, self._environment)
+            is_timeout = isinstance(error, TimeoutError)
+            text = f"timed out after {timeout_s:g} s" if is_timeout else describe_s3_error(error, self._environment)
             raise UnavailableError(f"the store {self._url} failed to {operation}: {text}") from None

@@ -1,0 +1,181 @@
+"""Decides whether a store can rebuild its log and its retained steps, after repairing it from other copies."""
+
+import itertools
+import sys
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+
+from swarmpipe.model.layout import create_layout
+from swarmpipe.operations.store_copy import UNCOPIED_PREFIXES, map_with_progress, retry_request
+from swarmpipe.replication.retention import is_step_retained
+from swarmpipe.replication.stored_steps import (
+    STEPS_PREFIX,
+    MissingStepError,
+    get_stage_prefix,
+    list_step_keys,
+    list_stored_steps,
+)
+from swarmpipe.runlog.decoding import decode_entry
+from swarmpipe.runlog.entries import StepSaved
+from swarmpipe.runlog.replica import read_stored_object
+from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.stored_log import DIRECTORY_ENTRY_COUNT, RECORD_PREFIX, find_entry_keys, get_record_key
+from swarmpipe.storage.archive import Archive
+from swarmpipe.store.base import LostObjectError, Store, require_object
+from swarmpipe.store.blobs import get_file_name, is_first_part, select_whole_files
+
+
+class TrackedStore:
+    """Remembers which objects of a store are intact, so that none is read twice. Its listings omit the lost ones."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self.intact_keys: set[str] = set()
+        self.lost_keys: set[str] = set()
+
+    async def put(self, key: str, data: bytes) -> None:
+        await self._store.put(key, data)
+        self.intact_keys.add(key)
+        self.lost_keys.discard(key)
+
+    async def get(self, key: str) -> bytes | None:
+        if (data := await self._store.get(key)) is not None:
+            self.intact_keys.add(key)
+        return data
+
+    async def get_byte_count(self, key: str) -> int | None:
+        return await self._store.get_byte_count(key)
+
+    async def list_keys(self, prefix: str, start_after: str = "", limit: int = sys.maxsize) -> list[str]:
+        keys = await self._store.list_keys(prefix, start_after, min(sys.maxsize, limit + len(self.lost_keys)))
+        return [key for key in keys if key not in self.lost_keys][:limit]
+
+    async def delete(self, key: str) -> None:
+        self.intact_keys.discard(key)
+        await self._store.delete(key)
+
+    async def close(self) -> None:
+        """The store belongs to the caller."""
+
+
+@dataclass
+class Verification:
+    fault: str = ""  # why the store cannot rebuild its log or its latest step
+    losses: list[str] = field(default_factory=list)  # every other retained step, file or object that it lacks
+    latest_keys: set[str] = field(default_factory=set)  # that rebuild the latest step
+
+
+async def verify_store(
+    store: TrackedStore,
+    archive: Archive,
+    state: RunState,
+    sources: Sequence[Store],
+    report: Callable[[str], None],
+    *,
+    entry_count: int,
+    damaged_keys: Iterable[str] = (),
+    select_keys: Callable[[list[str]], list[str]] = list,
+) -> Verification:
+    """Read store, and replace each lost object from sources or archive. Raises UnavailableError if it cannot tell.
+
+    It reads the first entry_count entries, every stage record of archive, the latest step, and select_keys of the other
+    objects. damaged_keys is the result of copy_objects, which must have run for each of sources.
+    """
+    verifier = _Verifier(store, archive, sources, report)
+    log_keys, saved_steps = await _list_log_keys(store, archive, state, entry_count)
+    if lost_keys := await verifier.repair_objects(log_keys):
+        return Verification(f"its log needs {len(lost_keys)} lost objects: {verifier.errors[lost_keys[0]]}")
+    other_keys = [key for key in await store.list_keys("") if not key.startswith((*UNCOPIED_PREFIXES, RECORD_PREFIX))]
+    await verifier.repair_objects([*damaged_keys, *select_keys(other_keys)])
+    result = Verification()
+    for stage_index in range(len(state.stages)) if saved_steps else ():
+        try:
+            result.latest_keys.update(await verifier.repair_step(state, stage_index))
+        except MissingStepError as error:
+            prefix = get_stage_prefix(stage_index)
+            causes = [cause for key, cause in sorted(verifier.errors.items()) if key.startswith(prefix)]
+            return Verification("; ".join([str(error), *causes[-1:]]))
+        retained_steps = {step for step in saved_steps if is_step_retained(state, stage_index, step)}
+        if steps := retained_steps - await list_stored_steps(store, archive, stage_index, state.step):
+            result.losses.append(f"stage {stage_index} of the retained steps {_format_ranges(steps)}")
+    file_keys = [key for key in other_keys if not key.startswith(STEPS_PREFIX) and key not in store.lost_keys]
+    names = set(map(get_file_name, filter(is_first_part, file_keys))).difference(
+        await select_whole_files(store, file_keys)
+    )
+    result.losses += [f"a part of the file {name}" for name in sorted(names)]
+    result.losses += [f"the object {key}" for key in sorted(store.lost_keys)]
+    return result
+
+
+class _Verifier:
+    def __init__(
+        self, store: TrackedStore, archive: Archive, sources: Sequence[Store], report: Callable[[str], None]
+    ) -> None:
+        self._store, self._archive, self._sources, self._report = store, archive, sources, report
+        self.errors: dict[str, str] = {}  # by the key of each object of which no copy is intact
+
+    async def repair_objects(self, keys: Sequence[str]) -> list[str]:
+        """Return those of keys that stay lost."""
+        unread_keys = [key for key in dict.fromkeys(keys) if key not in self._store.intact_keys]
+        await map_with_progress(self._repair_object, unread_keys, "Verified", self._report)
+        return [key for key in unread_keys if key in self.errors]
+
+    async def repair_step(self, state: RunState, stage_index: int) -> list[str]:
+        """Return the keys that rebuild the latest step. An earlier snapshot replaces a lost one."""
+        layout = create_layout(state.config, stage_index)
+        while await self.repair_objects(keys := await list_step_keys(self._store, self._archive, layout, state.step)):
+            pass
+        return keys
+
+    async def _repair_object(self, key: str) -> None:
+        try:
+            await retry_request(require_object, self._store, key)
+            return
+        except LostObjectError as error:
+            cause = str(error)
+        try:
+            data = await self._fetch_copy(key)
+        except LostObjectError as error:
+            data, cause = None, str(error)
+        if data is None:
+            self.errors[key] = cause
+            self._store.lost_keys.add(key)
+        else:
+            await retry_request(self._store.put, key, data)
+            self._report(f"Repaired {key} from another copy.")
+
+    async def _fetch_copy(self, key: str) -> bytes | None:
+        """Raises LostObjectError if some source has a damaged copy, and none an intact one."""
+        damage = None
+        for source in self._sources:
+            try:
+                if (data := await retry_request(source.get, key)) is not None:
+                    return data
+            except LostObjectError as error:
+                damage = error
+        data = await self._archive.run_in_thread(read_stored_object, self._archive, key)
+        if data is None and damage:
+            raise damage
+        return data
+
+
+async def _list_log_keys(
+    store: Store, archive: Archive, state: RunState, entry_count: int
+) -> tuple[list[str], list[int]]:
+    """Return the keys of the first entry_count entries and of all stage records, and the saved steps."""
+    keys, steps = list[str](), list[int]()
+    for start in range(0, state.entry_count, DIRECTORY_ENTRY_COUNT):
+        entries = archive.read_entries(start, min(DIRECTORY_ENTRY_COUNT, state.entry_count - start))
+        if stored_entries := entries[: max(0, entry_count - start)]:
+            keys += await find_entry_keys(store, state.backups.generation, archive.read_position(start), stored_entries)
+        for entry in map(decode_entry, entries):
+            if isinstance(entry, StepSaved):
+                keys += map(get_record_key, entry.record_digests)
+                steps.append(entry.step)
+    return keys, steps
+
+
+def _format_ranges(steps: Iterable[int]) -> str:
+    groups = itertools.groupby(enumerate(sorted(steps)), lambda item: item[1] - item[0])
+    ranges = ([step for _, step in group] for _, group in groups)
+    return ", ".join(f"{items[0]} to {items[-1]}" if items[1:] else str(items[0]) for items in ranges)

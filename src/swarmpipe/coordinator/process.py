@@ -40,7 +40,7 @@ from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runlog.follower import read_log_page
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.messages import AnnouncePresence, CountEntries, Page, ReadCurrentLog, StageStatus
-from swarmpipe.runlog.replica import LogReplica
+from swarmpipe.runlog.replica import LogReplica, read_stored_object
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -176,7 +176,7 @@ class Coordinator:
         self.replica = await LogReplica.open(archive, self.store, self._set_log_error)
         self.log = ReplicatedLog(log, self.store, self.replica, self.endpoint, self.lab.description)
         follow_access_list(self.replica, self.endpoint)  # before the handlers that a retired key must not reach
-        serve_gateway(self.store, self.endpoint)
+        serve_gateway(self.store, self.endpoint, lambda key: archive.run_in_thread(read_stored_object, archive, key))
         early_errors = tasks.spawn_service(self.endpoint.watch_handlers())
         await self._join_log(dataset)
         early_errors.cancel()

@@ -5,17 +5,19 @@ import shutil
 import sys
 import tempfile
 import weakref
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
 from swarmpipe.data.locations import LocationKeyring
 from swarmpipe.operations.client import LiveRun
 from swarmpipe.operations.live_archive import open_live_archive
+from swarmpipe.operations.store_copy import Manifest, fetch_manifest, list_manifests
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
@@ -33,10 +35,12 @@ from swarmpipe.runlog.replica import update_archive
 from swarmpipe.runlog.stored_log import fetch_entries, read_generation
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
-from swarmpipe.store.base import Store
+from swarmpipe.store.base import AbsentObjectError, Store
 from swarmpipe.store.locations import list_store_directories, open_store
 from swarmpipe.store.s3 import parse_url
 from swarmpipe.transport.certificates import Credentials
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -54,13 +58,25 @@ class RunLocation:
 
     def load_description(self) -> RunDescription:
         directories = [self.live.admin.path] if self.live else self.node_directories
-        if not (paths := [path for item in directories if (path := item / DESCRIPTION_FILE_NAME).exists()]):
-            raise UserError(f"{self.name} has no {DESCRIPTION_FILE_NAME}")
-        path = paths[0]
+        if paths := [path for item in directories if (path := item / DESCRIPTION_FILE_NAME).exists()]:
+            name, data = str(paths[0]), paths[0].read_bytes()
+        elif (manifest := self.load_manifest()) and DESCRIPTION_FILE_NAME in manifest.files:
+            name, data = f"{DESCRIPTION_FILE_NAME} in {self.name}", manifest.files[DESCRIPTION_FILE_NAME]
+        else:
+            raise UserError(f"{self.name} has no {DESCRIPTION_FILE_NAME}; give a directory of its lab, or a backup")
         try:
-            return decode_json(path.read_bytes(), RunDescription)
+            return decode_json(data, RunDescription)
         except msgspec.DecodeError as error:
-            raise UserError(f"{path} is damaged: {error}") from error
+            raise UserError(f"{name} is damaged: {error}") from error
+
+    def load_manifest(self) -> Manifest | None:
+        """Return None unless this is a backup."""
+
+        async def fetch_stored_manifest() -> Manifest | None:
+            async with open_store(self.store_location) as store:
+                return await fetch_manifest(store)
+
+        return _run_in_thread(fetch_stored_manifest()) if self.store_location and not self.live else None
 
     def load_keyring(self) -> LocationKeyring:
         """The credentials that `admin update` gave need the directory of a coordinator or a referee."""
@@ -105,8 +121,7 @@ class RunLocation:
         archive = self._open_longest_archive() if self.archive_paths else None
         if archive and not self.store_location:
             return archive
-        with ThreadPoolExecutor(1) as executor:  # The caller may run an event loop.
-            return executor.submit(asyncio.run, self._complete_archive(archive)).result()
+        return _run_in_thread(self._complete_archive(archive))
 
     async def _complete_archive(self, archive: Archive | None) -> Archive:
         async with open_store(self.store_location) as store:
@@ -117,9 +132,14 @@ class RunLocation:
                 with closing(archive):
                     archive.copy_file(path)
             weakref.finalize(copy := Archive(path), shutil.rmtree, directory, ignore_errors=True)
-            await update_archive(copy, store)
+            manifests = await list_manifests(store)  # Later entries are those of an interrupted backup.
+            await update_archive(copy, store, stop_count := manifests[-1].entry_count if manifests else None)
+        if stop_count == 0:
+            raise UserError(f"the first backup to {self.name} has not finished; repeat `swarmpipe admin backup`")
         if not copy.count_entries():
             raise UserError(f"{self.name} holds no log")
+        if stop_count and copy.count_entries() < stop_count:
+            raise AbsentObjectError(f"the backup in {self.name} lacks entry {copy.count_entries()} of its log")
         return copy
 
     def _open_longest_archive(self) -> Archive:
@@ -167,6 +187,12 @@ def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocati
     elif not has_log:
         raise UserError(f"{run} holds no run; expected the output directory of `swarmpipe local` or `swarmpipe init`")
     return RunLocation(run, live, archive_paths, lab_nodes + sorted(path.glob("workers/*/")), store_location)
+
+
+def _run_in_thread(coroutine: Coroutine[None, None, T]) -> T:
+    """The caller may run an event loop."""
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(asyncio.run, coroutine).result()
 
 
 def _find_store_url(directories: list[Path]) -> str:

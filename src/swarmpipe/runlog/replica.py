@@ -20,7 +20,7 @@ from swarmpipe.runlog.ledger_index import Frame, LedgerIndex, create_frame
 from swarmpipe.runlog.reducers.entry import apply_entry, begin_entry, complete_entry, release_credit
 from swarmpipe.runlog.snapshot import SnapshotCodec
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runlog.stored_log import LOG_PREFIX, RECORD_PREFIX, EntryKey, fetch_entries, fetch_records
+from swarmpipe.runlog.stored_log import fetch_entries, fetch_records, parse_entry_keys, parse_record_key
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive, DamagedArchiveError, TableRow
 from swarmpipe.store.base import Store
@@ -244,10 +244,9 @@ async def repair_archive(store: Store, archive: Archive) -> None:
 
 def read_stored_object(archive: Archive, key: str) -> bytes | None:
     """Return the archive's copy of the entry or stage record that the store keeps under key."""
-    if key.startswith(RECORD_PREFIX):
-        return archive.get_blob(bytes.fromhex(key.rpartition("/")[2]))
-    if key.startswith(LOG_PREFIX):
-        entry_key = EntryKey.parse(key)
+    if digest := parse_record_key(key):
+        return archive.get_blob(digest)
+    for entry_key in parse_entry_keys([key]):
         if archive.read_position(entry_key.entry_index + 1).digest.hex() == entry_key.digest:
             return archive.read_entries(entry_key.entry_index, 1)[0]
     return None

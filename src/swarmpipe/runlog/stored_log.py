@@ -17,6 +17,7 @@ LOG_PREFIX = "log/"
 RECORD_PREFIX = "records/"
 DIRECTORY_ENTRY_COUNT = 1000  # One listing finds them, and no directory gets millions of files.
 _ENTRY_KEY_PATTERN = re.compile(rf"{LOG_PREFIX}\d{{7}}/\d{{10}}-\d+-[0-9a-f]{{8}}-[0-9a-f]{{64}}")
+_RECORD_KEY_PATTERN = re.compile(rf"{RECORD_PREFIX}[0-9a-f]{{2}}/([0-9a-f]{{64}})")
 _MARKER_KEY_PATTERN = re.compile(rf"{GENERATION_PREFIX}\d{{15}}")
 
 
@@ -58,6 +59,11 @@ def create_entry_key(generation: int, position: LogPosition, entry: bytes) -> En
 
 def get_record_key(digest: bytes) -> str:
     return f"{RECORD_PREFIX}{digest[:1].hex()}/{digest.hex()}"
+
+
+def parse_record_key(key: str) -> bytes | None:
+    """Return the digest, or None for the key of another object."""
+    return bytes.fromhex(match[1]) if (match := _RECORD_KEY_PATTERN.fullmatch(key)) else None
 
 
 def get_marker_key(generation: int) -> str:

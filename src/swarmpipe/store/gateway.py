@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import sys
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -35,7 +35,25 @@ LAB_ROLES: tuple[Role, ...] = ("coordinator", "referee", "admin")
 READER_ROLES: tuple[Role, ...] = (*LAB_ROLES, "portal")
 
 
-def serve_gateway(store: Store, endpoint: Endpoint) -> None:
+def serve_gateway(
+    store: Store, endpoint: Endpoint, read_local_copy: Callable[[str], Awaitable[bytes | None]] | None = None
+) -> None:
+    """read_local_copy returns this process's copy of an object. It replaces one that a reader finds lost."""
+
+    async def get_or_repair(key: str) -> bytes | None:
+        data, damage = None, None
+        try:
+            if (data := await store.get(key)) is not None:
+                return data
+        except DamagedObjectError as error:
+            damage = error
+        if read_local_copy and key != PROBE_KEY and (data := await read_local_copy(key)) is not None:
+            with contextlib.suppress(UnavailableError):  # The next read repeats it.
+                await store.put(key, data)
+        elif damage:
+            raise damage
+        return data
+
     def validate_key(key: str) -> str:
         if not is_valid_key(key):
             raise ProtocolError(f"{key=} is invalid")
@@ -49,7 +67,7 @@ def serve_gateway(store: Store, endpoint: Endpoint) -> None:
     async def handle_get(connection: Connection, request: GetObject) -> ObjectCopy | str:
         check_access(connection, request.key)
         try:
-            if (data := await store.get(validate_key(request.key))) is None:
+            if (data := await get_or_repair(validate_key(request.key))) is None:
                 return ObjectCopy(0)
         except DamagedObjectError as error:  # The transport reports every exception as a plain UnavailableError.
             return str(error)

@@ -1,5 +1,6 @@
 """`admin backup` of a stopped lab, and what the log makes of a running one."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -83,7 +84,7 @@ def test_interrupted_backup_leaves_the_previous_one(lab, monkeypatch, name):
 def test_release_during_the_copy_fails_the_backup(lab, monkeypatch):
     async def copy_objects(*arguments):
         lab.append_entry(entries.ObjectsReleased([[(1, 1)]] * 2, []))
-        await backup.asyncio.to_thread(lab.write_stores)
+        await asyncio.to_thread(lab.write_stores)
         return await original(*arguments)
 
     lab.write_stores()

@@ -1,17 +1,15 @@
-"""A consistent copy of a run's store in a directory or a bucket. Repeating it copies only what is new."""
+"""A consistent copy of a run's store in a directory or a bucket. Repeating it copies what is new or damaged."""
 
-import asyncio
 import contextlib
 import os
-import secrets
 import time
 import zlib
-from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, closing
-from pathlib import Path
+from collections.abc import Callable
+from contextlib import AsyncExitStack, ExitStack, closing
+from pathlib import Path, PurePosixPath
 
 from swarmpipe.coordinator.leader.release import is_released
-from swarmpipe.operations.client import AdminClient
+from swarmpipe.operations.backup_pin import BackupPin
 from swarmpipe.operations.runs import RunLocation
 from swarmpipe.operations.store_check import TrackedStore, verify_store
 from swarmpipe.operations.store_copy import (
@@ -29,11 +27,10 @@ from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.replication.stored_steps import STEPS_PREFIX, StepFile
 from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.decoding import decode_entry
-from swarmpipe.runlog.entries import BackupFinished, BackupStarted, ObjectsReleased
+from swarmpipe.runlog.entries import ObjectsReleased
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
-from swarmpipe.runlog.messages import CountEntries
-from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, PIN_STEPS, RunState
-from swarmpipe.runlog.stored_log import fetch_entries, list_last_entry_keys, read_generation, write_marker
+from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, RunState
+from swarmpipe.runlog.stored_log import fetch_entries, list_last_entry_keys, write_marker
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.runtime.tasks import map_concurrently
@@ -42,7 +39,8 @@ from swarmpipe.storage.files import LOCK_FILE_NAME, lock_directory, write_durabl
 from swarmpipe.store.base import Store
 from swarmpipe.store.blobs import get_file_name
 from swarmpipe.store.directory import STORE_DIRECTORY_NAME
-from swarmpipe.store.locations import open_store
+from swarmpipe.store.locations import list_store_directories, open_store
+from swarmpipe.store.s3 import parse_url
 from swarmpipe.transport.certificates import AUTHORITY_FILE, Credentials
 from swarmpipe.verification.evidence_keys import ACCUSATIONS_PREFIX, EVIDENCE_PREFIX, VERDICTS_PREFIX
 
@@ -58,18 +56,15 @@ def back_up_run(
     location: RunLocation, destination: str, report: Report, max_age_s: float = DEFAULT_MAX_BACKUP_AGE_S
 ) -> int:
     """Return the latest step of the backup, which holds no key. If it fails, the previous one stays restorable."""
-    backup_id, files = secrets.token_bytes(16), _read_files(location)
-    if destination.rstrip("/") == location.load_description().store.rstrip("/"):
-        raise UserError(f"{destination} is the run's own store; a backup needs another bucket or prefix")
-    with _lock_destination(destination):
-        is_pinned = _commit_entry(location, BackupStarted(backup_id))
-        with closing(location.open_archive()) as archive:
-            state = require_state(archive)
-            run_event_loop(
-                _copy_store(location, destination, archive, state, files, backup_id if is_pinned else None, report)
-            )
-    if is_pinned and state.last_saved:
-        _commit_entry(location, BackupFinished(backup_id, state.step, state.last_saved.unix_time, max_age_s))
+    _check_outside_store(location, destination)
+    files, pin = _read_files(location), BackupPin(location.live)
+    with _lock_destination(destination), ExitStack() as stack:
+        state = require_state(archive := stack.enter_context(closing(location.open_archive())))
+        run_event_loop(_check_destination(destination, archive))
+        if stack.enter_context(pin.hold(state.step_interval_s)):  # The pin covers only what the log retains after it.
+            state = require_state(archive := stack.enter_context(closing(location.open_archive())))
+        run_event_loop(_copy_store(location, destination, archive, state, files, report))
+        pin.record_success(state, max_age_s)
     return state.step
 
 
@@ -89,16 +84,21 @@ def run_schedule(location: RunLocation, destination: str, interval_s: float, rep
         time.sleep(max(0.0, start_time + delay_s - time.monotonic()))
 
 
-def _commit_entry(location: RunLocation, entry: BackupStarted | BackupFinished) -> bool:
-    """Return False for a lab that cannot log, which releases no objects either."""
-    if location.live is None:
-        return False
-    try:
-        location.live.execute(lambda client: client.query(CountEntries(needs_quorum=True), int))  # fails at once
-        location.live.execute(lambda client: client.commit_entry(entry))
-    except UnavailableError:
-        return False
-    return True
+def _check_outside_store(location: RunLocation, destination: str) -> None:
+    """Each of two nested stores would list the other's objects as damaged ones of its own."""
+    if "://" in destination:
+        urls = filter(None, (location.load_description().store, location.name if "://" in location.name else ""))
+        target, stores = PurePosixPath(*parse_url(destination)), [PurePosixPath(*parse_url(url)) for url in urls]
+    else:
+        target = PurePosixPath(Path(destination).resolve())
+        stores = [PurePosixPath(path.resolve()) for path in list_store_directories(Path(location.name))]
+    if any(target.is_relative_to(store) or ("://" in destination and store.is_relative_to(target)) for store in stores):
+        raise UserError(f"{destination} overlaps the run's own store; choose another destination")
+
+
+async def _check_destination(destination: str, archive: Archive) -> None:
+    async with open_store(destination, writable=True) as target:
+        await _find_previous_backup(target, destination, archive)
 
 
 def _lock_destination(destination: str) -> contextlib.AbstractContextManager[object]:
@@ -115,6 +115,8 @@ def _lock_destination(destination: str) -> contextlib.AbstractContextManager[obj
 
 
 def _read_files(location: RunLocation) -> dict[str, bytes]:
+    if manifest := location.load_manifest():
+        return manifest.files
     is_address = location.live and not Path(location.name).is_dir()
     origin = location.require_live().admin.path if is_address else Path(location.name)
     files = {DESCRIPTION_FILE_NAME: encode_json(location.load_description().remove_credentials())}
@@ -131,16 +133,12 @@ async def _copy_store(
     archive: Archive,
     state: RunState,
     files: dict[str, bytes],
-    backup_id: bytes | None,
     report: Report,
 ) -> None:
     async with AsyncExitStack() as stack:
         source = await stack.enter_async_context(location.open_store())
         target = TrackedStore(await stack.enter_async_context(open_store(destination, writable=True)))
         previous = await _find_previous_backup(target, destination, archive)
-        if backup_id:
-            client = await stack.enter_async_context(location.require_live().connect())
-            await stack.enter_async_context(_keep_pin(client, backup_id, state.step_interval_s * PIN_STEPS / 4))
         damaged_keys = await copy_objects(source, target, report)
         verification = await verify_store(
             target,
@@ -152,7 +150,8 @@ async def _copy_store(
             damaged_keys=damaged_keys,
             select_keys=lambda keys: _select_shard(keys, previous.backup_count),
         )
-        await _check_not_released(source, archive.read_position())
+        if not await list_manifests(source):  # The entries after a backup's manifest are incomplete.
+            await _check_not_released(source, archive.read_position())
         await _find_previous_backup(target, destination, archive)  # A bucket has no lock.
         if verification.fault:
             raise UserError(f"the backup is incomplete, and replaces no earlier one: {verification.fault}")
@@ -177,8 +176,8 @@ def _select_shard(keys: list[str], backup_count: int) -> list[str]:
 async def _find_previous_backup(target: Store, destination: str, archive: Archive) -> ManifestKey:
     """Raises UserError unless archive continues all entries of target. It reads no object, since any may be damaged."""
     if not (manifests := await list_manifests(target)):
-        if await read_generation(target) is not None:
-            raise UserError(f"{destination} holds a store that `admin backup` has not written; choose another")
+        if await target.list_keys("", limit=1):
+            raise UserError(f"{destination} holds objects, but no manifest of a backup; choose another")
         await put_manifest(target, Manifest(LogPosition(), {}))
         manifests = await list_manifests(target)
     keys = await list_last_entry_keys(target, manifests[-1].entry_count)
@@ -214,18 +213,3 @@ async def _delete_released(
     for prefix in (STEPS_PREFIX, EVIDENCE_PREFIX, VERDICTS_PREFIX, ACCUSATIONS_PREFIX):
         if keys := set(filter(is_key_released, await target.list_keys(prefix))) - needed_keys:
             await map_concurrently(target.delete, sorted(keys.difference(await source.list_keys(prefix))))
-
-
-@contextlib.asynccontextmanager
-async def _keep_pin(client: AdminClient, backup_id: bytes, interval_s: float) -> AsyncIterator[None]:
-    async def renew_pin() -> None:
-        while True:
-            await asyncio.sleep(interval_s)
-            with contextlib.suppress(UnavailableError, UserError):
-                await client.commit_entry(BackupStarted(backup_id))
-
-    task = asyncio.create_task(renew_pin())
-    try:
-        yield
-    finally:
-        task.cancel()

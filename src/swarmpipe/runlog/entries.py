@@ -501,7 +501,13 @@ class StepsSkipped(BaseEntry, frozen=True):
 
 
 class BackupStarted(BaseEntry, frozen=True):
-    """No object is released until the backup finishes. A long backup repeats this entry."""
+    """No object is released until the backup ends. A long backup repeats this entry."""
+
+    backup_id: bytes
+
+
+class BackupAborted(BaseEntry, frozen=True):
+    """The backup has failed, or the leader has seen no BackupStarted of it for PIN_TIMEOUT_S."""
 
     backup_id: bytes
 
@@ -566,6 +572,7 @@ OperatorEntry = (
     | KeyIssued
     | KeysRetired
     | BackupStarted
+    | BackupAborted
     | BackupFinished
     | RefereeRemoved
     | RollbackRequested

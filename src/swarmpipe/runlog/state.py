@@ -34,6 +34,7 @@ from swarmpipe.runlog.tables import Table
 INACTIVITY_S = 24 * 3600  # A node without work in the steps of this duration does not count against a limit.
 MAX_COUNTED_INTERVALS = 3  # a longer gap between saves is a pause
 PIN_STEPS = 64  # A running backup renews its pin, so only that of a killed one expires.
+PIN_TIMEOUT_S = 120.0  # The leader ends a pin that has not been renewed for this long.
 DEFAULT_MAX_BACKUP_AGE_S = 48 * 3600.0  # allows a daily backup to fail once
 
 

@@ -56,7 +56,9 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             return "" if 0 <= entry.step <= state.step else f"step {entry.step} is not saved"
         case entries.LabSettingsChanged():
             return ""
-        case entries.InviteCreated() | entries.PayoutWritten() | entries.BackupStarted() | entries.BackupFinished():
+        case entries.InviteCreated() | entries.PayoutWritten():
+            return ""
+        case entries.BackupStarted() | entries.BackupAborted() | entries.BackupFinished():
             return ""
     if state.has_training_ended:
         return f"training ended at step {state.step}; start a new run from an export of it with initial_weights"

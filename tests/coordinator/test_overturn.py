@@ -2,11 +2,17 @@
 
 import pytest
 
+from swarmpipe.protocol.audit_messages import ACCUSATION_STEPS
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
+from tests.ledger.paying_lab import PayingLab
+from tests.ledger.run_log import check_credit_rules, open_check
 from tests.verification.audit_harness import SUBJECT_ID, Harness
+from tests.verification.test_checks import open_update_check, start_tile_replay
+from tests.verification.test_dispute_failover import lose_accusation
+from tests.verification.test_obligations import POSTPONERS
 from tests.verification.test_routine_checks import RARE_SAMPLES, end_training
 
 
@@ -109,3 +115,95 @@ def test_unmatched_receipt_is_checked_only_if_it_follows_the_flag(precedes_flag)
         overturn_new_flag(harness)
     harness.save_step(harness.stage.config.pipeline.max_staleness + 1)
     assert harness.count_tasks() == (0 if precedes_flag else 1)
+
+
+@pytest.mark.parametrize("is_logged", [False, True])
+@pytest.mark.parametrize("follows_flag", [False, True])
+@pytest.mark.parametrize("postpone_check", POSTPONERS)
+def test_check_that_waited_for_a_dismissed_node_does_not_open_after_the_overturn(
+    postpone_check, follows_flag, is_logged
+):
+    harness = Harness(audit_rate=1.0)
+
+    def flag_subject():
+        apply_entry(harness.stage.state, entries.NodesFlagged([entries.Flag(SUBJECT_ID, "forward", b"")]))
+        harness.audits.follow_log()
+
+    def remove_subject():
+        harness.remove_member()
+        if follows_flag:
+            flag_subject()
+
+    postpone_check(harness, remove_subject)
+    if is_logged:
+        harness.record_outcomes()
+    if not follows_flag:
+        flag_subject()
+    apply_entry(harness.stage.state, entries.FlagOverturned(SUBJECT_ID))
+    harness.return_member()
+    harness.record_outcomes()
+    assert not (harness.get_retention().checked_ids or harness.get_credit().open_audit_count)
+
+
+def test_contribution_from_the_round_of_the_flag_gets_no_check_after_the_overturn():
+    contributions = start_tile_replay(harness := Harness(audit_rate=1.0))
+    overturn_new_flag(harness)
+    harness.report("passed", contributions=contributions)
+    harness.record_outcomes()
+    assert not harness.get_credit().open_audit_count
+
+
+@pytest.mark.parametrize("has_other_replicas", [True, False])
+def test_overturned_node_gets_no_work_while_admission_would_refuse_what_depends_on_it(has_other_replicas):
+    harness = Harness(**RARE_SAMPLES)
+    for node_id in () if has_other_replicas else harness.members.keys() - {SUBJECT_ID}:
+        harness.remove_member(node_id)
+    overturn_new_flag(harness)
+    harness.restart_member()
+    for _ in range(harness.stage.config.pipeline.max_staleness + 1):
+        assert (SUBJECT_ID in harness.audits.excluded_ids) == has_other_replicas
+        harness.save_step()
+        harness.advance(0)
+    assert not harness.audits.excluded_ids
+
+
+@pytest.mark.parametrize("open_check", [open_update_check, start_tile_replay])
+def test_accusation_of_later_work_is_replayed_although_both_parties_had_a_flag_overturned(open_check):
+    harness = Harness(node_count=8, audit_rate=1.0)
+    for node_id in harness.members:
+        for entry in (entries.NodesFlagged([entries.Flag(node_id, "forward", b"")]), entries.FlagOverturned(node_id)):
+            apply_entry(harness.stage.state, entry)
+    harness.save_step(ACCUSATION_STEPS + 1)
+    auditor_id, accusation = lose_accusation(harness, open_check)
+    harness.audits.handle(auditor_id, accusation)
+    assert [(node_id, message.task) for node_id, message in harness.sent] == [(REFEREE_ID, accusation.task)]
+
+
+@pytest.mark.parametrize(("check_id", "expected_void"), [(b"check", 1 + 2), (b"", 1 + 2 + 4 + 8)])
+def test_overturn_leaves_void_only_the_disputed_updates(tmp_path, monkeypatch, check_id, expected_void):
+    """A flag without a check_id is of 0.6.0, whose transfers must not change."""
+    lab = PayingLab(tmp_path, monkeypatch)
+    checks = [open_check(100, sequence) for sequence in (1, 2, 3, 4)]
+    lab.save_step(lab.create_work(100, [1, 2, 4, 8, 16], sampled_sequences=(1, 2, 3, 4)), checks=checks)
+    lab.record_checks(
+        entries.CheckProgress(checks[1].check_id, 100, b"", is_disputed=True),
+        entries.CheckProgress(checks[2].check_id, 100, b"", is_held=True),
+    )
+    lab.append_entry(entries.NodesFlagged([entries.Flag(100, "forward", bytes(32), 0, 1, check_id=check_id)]))
+    lab.overturn_flag(100)
+    lab.finish_run()
+    assert lab.get_amounts(100) == (31 - expected_void, 0, expected_void)
+    assert not check_credit_rules(lab)
+
+
+def test_supervisor_logs_which_checks_are_disputed():
+    harness = Harness(audit_rate=1.0)
+    sequences = [harness.submit(hop_count=hop_count).header.sequence for hop_count in (1, 2)]
+    harness.save_step()
+    harness.report("failed")
+    harness.record_outcomes()
+    flag = entries.Flag(SUBJECT_ID, "tile", b"", check_id=b"check")
+    for entry in (entries.NodesFlagged([flag]), entries.FlagOverturned(SUBJECT_ID)):
+        apply_entry(harness.stage.state, entry)
+    (transfer,) = harness.stage.state.ledger.entry_transfers
+    assert transfer.sequences == sequences[1:]

@@ -430,11 +430,12 @@ def test_unanswered_check_holds_the_escrow_through_failovers_and_the_finish_unti
         apply_entry(harness.stage.state, entry)
         harness.start_scheduler()
         harness.advance(1e7)
-        assert harness.audits.is_settled() and SUBJECT_ID in harness.audits.excluded_ids
+        assert harness.audits.is_settled()
     credit = harness.get_credit()
     assert credit.held == credit.pending > 0 == credit.void
     assert all(check.is_held for check in harness.stage.state.ledger.iterate_open_checks())
     harness.return_member()
+    assert SUBJECT_ID in harness.audits.excluded_ids
     assert harness.get_retention().checked_ids and set(harness.report_all("passed")) == {REFEREE_ID}
     harness.record_outcomes()
     released = harness.get_credit()

@@ -16,6 +16,7 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, HopRecord
 from swarmpipe.runlog.credit import get_stake
 from swarmpipe.runlog.divergence import measure_loss_rise
+from swarmpipe.runlog.entries import AuditRateRaised
 
 ALARM_RATE = 0.5
 CONTRIBUTORS_PER_SAMPLE = 4
@@ -28,7 +29,7 @@ class Sampler:
         """count_unsaved_hops counts a node's admitted hops that the next step may credit. They are at stake too."""
         self._count_unsaved_hops = count_unsaved_hops
         self._stage = stage
-        self._alarm_steps: dict[int, int] = {}  # By node id, this is the last step at which ALARM_RATE applies.
+        self._alarm_steps: dict[int, int] = {}  # By node id, each AuditRateRaised.last_step that the log may lack.
         self._receipt_gaps: dict[int, float] = {}  # By node id, this many mean gaps remain until its next sample.
         self._drawn_ids: defaultdict[int, set[int]] = defaultdict(set)  # of the latest round, by tile index
 
@@ -36,7 +37,13 @@ class Sampler:
         self._alarm_steps[node_id] = max(self._stage.state.step + step_count, self._alarm_steps.get(node_id, 0))
 
     def is_rate_raised(self, node_id: int) -> bool:
-        return self._stage.state.step <= self._alarm_steps.get(node_id, -2)
+        return self._stage.state.step <= max(self._get_logged_alarm_step(node_id), self._alarm_steps.get(node_id, -2))
+
+    def list_unlogged_alarms(self) -> list[AuditRateRaised]:
+        self._alarm_steps = {
+            node_id: step for node_id, step in self._alarm_steps.items() if step > self._get_logged_alarm_step(node_id)
+        }
+        return [AuditRateRaised(node_id, step) for node_id, step in self._alarm_steps.items()]
 
     def get_rate(self, node_id: int, hop_count: int, is_admitted: bool = False) -> float:
         """Return the rate for a statement worth hop_count hops. If is_admitted, count_unsaved_hops includes them."""
@@ -130,6 +137,9 @@ class Sampler:
     def sample_contributors(self, node_ids: Collection[int]) -> list[int]:
         count = min(MAX_SAMPLED_CONTRIBUTORS, math.ceil(len(node_ids) / CONTRIBUTORS_PER_SAMPLE))
         return sorted(node_ids, key=lambda _: self._stage.random.random())[:count]
+
+    def _get_logged_alarm_step(self, node_id: int) -> int:
+        return self._stage.state.ledger.get_balance(node_id).raised_rate_step
 
     def _draw_number(self, statement: Signed) -> float:
         return self._stage.secret.sample("check", statement.compute_id())

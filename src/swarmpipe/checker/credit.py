@@ -49,7 +49,7 @@ class NodeHistory(msgspec.Struct, array_like=True):
     updates: dict[int, SavedWork] = {}  # by sequence
     passed_sequences: set[int] = set()
     sampled_sequences: set[int] = set()  # of the updates whose check has not passed
-    disputed_sequences: set[int] = set()  # of the updates that a flag, or a check that it closed, concerns
+    disputed_sequences: set[int] = set()  # of the updates that an overturn leaves void
     checked_sequences: dict[bytes, int] = {}  # by the id of every check that was opened
     open_steps: dict[bytes, int] = {}  # the step that recorded each open check
     imported_credit: int = 0  # what an earlier release's rules had earned it
@@ -69,6 +69,8 @@ class NodeHistory(msgspec.Struct, array_like=True):
     releasable_credit: int = 0
     flagged_credit: int = 0  # An overturn makes it releasable.
     voidable_credit: int = 0
+    disputed_ids: set[bytes] = set()  # of the open checks with a failed replay
+    waived_sequences: set[int] = set()  # of the undisputed checks that the flag closed, which an overturn waives
 
     def list_open_sequences(self) -> list[int]:
         return [self.checked_sequences[key] for key in self.open_steps]
@@ -145,6 +147,7 @@ class CreditRules:
             case entries.FlagOverturned():
                 node = self._nodes[entry.node_id]
                 node.releasable_credit += node.flagged_credit
+                node.sampled_sequences -= node.waived_sequences
                 node.flag_step, node.flagged_credit = None, 0
             case entries.CreditCompensated():
                 for node_id in entry.node_ids:
@@ -169,7 +172,11 @@ class CreditRules:
                 self._is_settled = True
         for flag in entries.list_flags(entry):
             node = self._nodes[flag.node_id]
-            node.disputed_sequences.update(node.list_open_sequences(), [flag.update_sequence])
+            disputed_ids = node.disputed_ids if flag.check_id else node.open_steps
+            node.disputed_sequences.update(
+                map(node.checked_sequences.__getitem__, disputed_ids), [flag.update_sequence]
+            )
+            node.waived_sequences, node.disputed_ids = set(node.list_open_sequences()) - node.disputed_sequences, set()
             node.flag_step, node.open_steps, node.imported_held_credit = self._step, {}, 0
             if not flag.evidence_id:
                 self._report(f"the flag of node {flag.node_id} names no evidence")
@@ -287,6 +294,8 @@ class CreditRules:
             node.last_step = self._step
             if isinstance(event, entries.CheckClosed) and event.check_id in node.open_steps:
                 self._close_check(step, node, event)
+            elif isinstance(event, entries.CheckProgress) and event.check_id in node.open_steps:
+                (node.disputed_ids.add if event.is_disputed else node.disputed_ids.discard)(event.check_id)
             elif isinstance(event, entries.CheckOpened) and event.check_id not in node.checked_sequences:
                 node.checked_sequences[event.check_id] = event.sequence
                 if node.flag_step is None:
@@ -296,6 +305,7 @@ class CreditRules:
     def _close_check(self, step: float, node: NodeHistory, closed: entries.CheckClosed) -> None:
         sequence = node.checked_sequences[closed.check_id]
         del node.open_steps[closed.check_id]
+        node.disputed_ids.discard(closed.check_id)
         if closed.outcome == "forfeited":
             self._check_forfeit(closed)
             node.forfeit_step, node.imported_held_credit = step, 0

@@ -55,7 +55,6 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         end_time = points[-1].unix_time
     elif last_step is not None and is_saving:
         end_time = observations.unix_time + max(0, last_step - state.next_step + 1) * estimate_step_s(state)
-    audit_steps = [check.opened.step for check in state.ledger.iterate_open_checks()]
     appeal_ids = heapq.nsmallest(
         MAX_TABLE_ROWS, state.open_appeal_ids, lambda node_id: state.appeals[node_id].unix_time
     )
@@ -94,8 +93,8 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         else list(observations.pause_reasons),
         bottleneck_stage_index=bottleneck.stage_index if any(stage.replicas for stage in stages) else None,
         is_balanced=bottleneck.capacity_tokens_per_s >= BALANCED_FRACTION * median_capacity,
-        open_audit_count=len(audit_steps),
-        oldest_audit_step=min(audit_steps, default=None),
+        open_audit_count=sum(state.ledger.open_check_counts.values()),
+        oldest_audit_step=min(state.ledger.open_check_counts, default=None),
         referee_task_count=observations.referee_task_count,
         disks=list(observations.disks),
         datasets=_list_datasets(state),

@@ -218,12 +218,13 @@ class VerdictService:
         verdict = await self._subjects.observe_attempt(assignment, fetcher, attempt)
         if not (reasons := list_convictions(task := assignment.task, assignment.attestations, verdict)):
             return verdict, []
+        check_id, sequences = task.statement.compute_id(), {task.node_id: assignment.update_sequence}
         drafts = [
-            Flag(key, reason, b"", assignment.entry_count, assignment.update_sequence if key == task.node_id else -1)
+            Flag(key, reason, b"", assignment.entry_count, sequences.get(key, -1), check_id=check_id)
             for key, reason in reasons.items()
         ]
         slots.enter_context(self._convictions.delay_saves(drafts))
-        fields = {"task": type(task).__name__, "check_id": task.statement.compute_id(), "outcome": verdict.outcome}
+        fields = {"task": type(task).__name__, "check_id": check_id, "outcome": verdict.outcome}
         self._events.emit("dispute_judged", subject_id=task.node_id, **fields)
         materials = dataclasses.replace(materials, layout=replayer.layout)
         try:

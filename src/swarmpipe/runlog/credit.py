@@ -3,7 +3,8 @@
 import copy
 import itertools
 import statistics
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, MutableMapping, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -16,7 +17,17 @@ from swarmpipe.protocol.contact import FIRST_WORKER_ID
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.session_messages import Credit
 from swarmpipe.runlog import entries
-from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckProgress, Flag, NodeWork, StageRecord
+from swarmpipe.runlog.entries import (
+    AuditRateRaised,
+    CheckClosed,
+    CheckEvent,
+    CheckOpened,
+    CheckPostponed,
+    CheckProgress,
+    Flag,
+    NodeWork,
+    StageRecord,
+)
 from swarmpipe.runlog.tables import Table
 
 MIN_DELIVERED_SHARE = 0.5
@@ -25,6 +36,8 @@ UNDELIVERED_REASON = "undelivered"
 TRAINING_ENDED_REASON = "training_ended"
 MAX_NOTICE_COUNT = 16
 IMPORTED_CHECK_ID = b""  # It stands for the audits of an earlier release that this one cannot replay.
+
+K = TypeVar("K", int, bytes)
 
 
 def is_delivered(work: NodeWork) -> bool:
@@ -39,11 +52,25 @@ def list_hop_prices(record: StageRecord) -> list[tuple[NodeWork, int]]:
     return [(work, price if share >= full_share else int(price * share / full_share)) for work, share in paid_shares]
 
 
+def _add_count(counts: MutableMapping[K, int], key: K, change: int) -> None:
+    """counts has no zeros."""
+    if count := counts.get(key, 0) + change:
+        counts[key] = count
+    else:
+        del counts[key]
+
+
 class OpenCheck(msgspec.Struct, array_like=True):
     opened: CheckOpened
     stage_index: int  # The stage whose supervisor opened it, even if the node has moved since.
-    state: bytes = b""  # From the latest CheckProgress, like is_held.
+    state: bytes = b""  # From the latest CheckProgress, like is_held and is_disputed.
     is_held: bool = False
+    is_disputed: bool = False
+
+    @property
+    def is_active(self) -> bool:
+        """False if only the return of its subject can close it. An accuser has a copy of the evidence."""
+        return self.is_disputed or not self.is_held
 
 
 class Notice(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -74,8 +101,10 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     flag_step: int = 0  # the latest saved step at the flag
     flag_unix_time: float = 0.0
     is_flag_late: bool = False  # It was logged with flag_step, which has the node's work.
-    disputed_sequences: list[int] = []  # The updates that the flag, or a check that it closed, concerns.
+    disputed_sequences: list[int] = []  # The updates that an overturn leaves void.
     overturn_entry_count: int = 0  # The log's length after the latest overturn.
+    postponed_checks: dict[bytes, CheckOpened] = {}  # By check id.
+    raised_rate_step: int = -2  # The highest AuditRateRaised.last_step.
 
     @property
     def stake(self) -> int:
@@ -98,6 +127,9 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     def are_lots_compensable(self) -> bool:
         """A node with detached credit works on, and a routine check of its new escrow needs no compensation."""
         return self.has_overdue_hold if self.escrow.detached_lots else bool(self.escrow.holds)
+
+    def accepts_check(self, check_id: bytes) -> bool:
+        return not (self.is_flagged or check_id in self.open_checks or check_id in self.closed_checks)
 
     def is_forfeited(self, sequence: int) -> bool:
         return sequence <= self.escrow.forfeited_sequence
@@ -141,7 +173,12 @@ class Ledger(msgspec.Struct):
     payouts: PayoutBook = msgspec.field(default_factory=PayoutBook)
     holding_ids: dict[int, None] = {}  # nodes within their holding period, by increasing last_work_step
     audited_ids: set[int] = set()  # nodes with an open check
-    task_parts: dict[bytes, bytes] = {}  # By CheckOpened.part_id. A step drops those that no open check has.
+    active_subject_ids: set[int] = set()  # nodes with an open check that is_active
+    open_check_counts: dict[int, int] = {}  # by CheckOpened.step
+    # By CheckOpened.part_id: the parts, and the open checks of each. A step drops the parts that have none.
+    task_parts: Table[bytes, bytes] = msgspec.field(default_factory=Table)
+    part_check_counts: Table[bytes, int] = msgspec.field(default_factory=Table)
+    changed_part_ids: set[bytes] = set()  # since the latest step
     changed_ids: set[int] = set()  # since the latest release
     # By node id, the first saved step with a tile of the node, or with an update that used one of its passes.
     first_dependent_steps: Table[int, int] = msgspec.field(default_factory=Table)
@@ -188,9 +225,9 @@ class Ledger(msgspec.Struct):
     def apply_step(self, step: int, records: Sequence[StageRecord]) -> None:
         for record in records:
             self.apply_checks(step, record.stage_index, record.audits.checks)
-        if self.task_parts:
-            part_ids = {check.opened.part_id for check in self.iterate_open_checks()}
-            self.task_parts = {key: part for key, part in self.task_parts.items() if key in part_ids}
+        for part_id in sorted(key for key in self.changed_part_ids if key not in self.part_check_counts):
+            self.task_parts.pop(part_id, None)
+        self.changed_part_ids = set()
         dependency_ids = set[int]().union(*(unpack_ids(record.dependencies) for record in records))
         for node_id in sorted(key for key in dependency_ids if key not in self.first_dependent_steps):
             self.first_dependent_steps[node_id] = step
@@ -204,17 +241,23 @@ class Ledger(msgspec.Struct):
         for event in events:
             if isinstance(event, CheckOpened) and event.part:
                 self.task_parts[event.part_id], event = event.part, msgspec.structs.replace(event, part=b"")
+                self.changed_part_ids.add(event.part_id)
             balance = self._open_balance(event.node_id)
-            check = balance.open_checks.get(event.check_id)
             match event:
-                case CheckOpened() if not (check or balance.is_flagged or event.check_id in balance.closed_checks):
+                case CheckOpened() if balance.accepts_check(event.check_id):
+                    balance.postponed_checks.pop(event.check_id, None)
                     balance.open_checks[event.check_id] = OpenCheck(event, stage_index)
                     balance.escrow.add_hold(event.check_id)
-                    self.audited_ids.add(event.node_id)
-                case CheckProgress() if check:
-                    check.state, check.is_held = event.state, event.is_held
-                case CheckClosed() if check:
+                    self._count_check(event, 1)
+                case CheckProgress() if check := balance.open_checks.get(event.check_id):
+                    check.state, check.is_held, check.is_disputed = event.state, event.is_held, event.is_disputed
+                case CheckClosed() if event.check_id in balance.open_checks:
                     self._close_check(step, balance, event)
+                case CheckPostponed(opened) if balance.accepts_check(opened.check_id):
+                    balance.postponed_checks[opened.check_id] = opened
+                case AuditRateRaised():
+                    balance.raised_rate_step = max(balance.raised_rate_step, event.last_step)
+            self._index_subject(event.node_id, balance)
 
     def apply_unsaved_hops(self, hop_counts: dict[int, int]) -> None:
         """hop_counts has totals by node id, so repeating it changes nothing."""
@@ -226,10 +269,14 @@ class Ledger(msgspec.Struct):
         """A late flag follows apply_step within one entry, so it also voids the credit of that step."""
         balance = self._open_balance(flag.node_id)
         balance.flag_step, balance.flag_unix_time, balance.is_flag_late = step, unix_time, is_late
-        balance.disputed_sequences = [flag.update_sequence, *(c.opened.sequence for c in balance.open_checks.values())]
-        balance.closed_checks.update({key: (step, c.opened.sequence) for key, c in balance.open_checks.items()})
-        balance.open_checks, balance.totals.is_flagged = {}, True
-        self.audited_ids.discard(flag.node_id)
+        balance.disputed_sequences = [flag.update_sequence]
+        for check_id, check in balance.open_checks.items():
+            if check.is_disputed or not flag.check_id:  # For a flag of 0.6.0 or earlier, every check counts.
+                balance.disputed_sequences.append(check.opened.sequence)
+            balance.closed_checks[check_id] = step, check.opened.sequence
+            self._count_check(check.opened, -1)
+        balance.open_checks, balance.postponed_checks, balance.totals.is_flagged = {}, {}, True
+        self._index_subject(flag.node_id, balance)
         self._apply_transfers(step, balance, balance.escrow.apply_flag())
 
     def apply_overturn(self, step: int, entry_count: int, node_id: int) -> None:
@@ -285,16 +332,22 @@ class Ledger(msgspec.Struct):
 
     def omit_known_parts(self, events: Iterable[CheckEvent]) -> Iterator[CheckEvent]:
         """The result is valid until the next step, and in its records."""
-        part_ids = {b"", *self.task_parts}
+        part_ids = set[bytes]()
         for event in events:
             if isinstance(event, CheckOpened):
-                event = msgspec.structs.replace(event, part=b"") if event.part and event.part_id in part_ids else event
+                is_known = event.part_id in part_ids or event.part_id in self.task_parts
+                event = msgspec.structs.replace(event, part=b"") if event.part and is_known else event
                 part_ids.add(event.part_id)
             yield event
 
     def iterate_open_checks(self) -> Iterator[OpenCheck]:
+        """This includes the held checks of every node that has ever left, so no step or request may call it."""
         for node_id in sorted(self.audited_ids):
-            yield from self.balances[node_id].open_checks.values()
+            yield from self.read_balance(node_id).open_checks.values()
+
+    def iterate_active_checks(self) -> Iterator[OpenCheck]:
+        for node_id in sorted(self.active_subject_ids):
+            yield from (check for check in self.balances[node_id].open_checks.values() if check.is_active)
 
     def list_changes(self) -> list[tuple[int, Totals, Totals]]:
         """Complete the totals after an entry, and return the node id, previous and current totals of each change."""
@@ -317,6 +370,17 @@ class Ledger(msgspec.Struct):
             self.changed_ids.add(node_id)
         return balance
 
+    def _count_check(self, opened: CheckOpened, change: int) -> None:
+        _add_count(self.open_check_counts, opened.step, change)
+        if opened.part_id:
+            _add_count(self.part_check_counts, opened.part_id, change)
+            self.changed_part_ids.add(opened.part_id)
+
+    def _index_subject(self, node_id: int, balance: Balance) -> None:
+        is_active = any(check.is_active for check in balance.open_checks.values())
+        (self.audited_ids.add if balance.open_checks else self.audited_ids.discard)(node_id)
+        (self.active_subject_ids.add if is_active else self.active_subject_ids.discard)(node_id)
+
     def _restart_holding(self, step: int, node_id: int) -> Balance:
         balance = self._open_balance(node_id)
         balance.last_work_step = step
@@ -331,11 +395,10 @@ class Ledger(msgspec.Struct):
                 balance.add_notice(step, transfer)
 
     def _close_check(self, step: int, balance: Balance, closed: CheckClosed) -> None:
-        sequence = balance.open_checks.pop(closed.check_id).opened.sequence
+        sequence = (opened := balance.open_checks.pop(closed.check_id).opened).sequence
         balance.escrow.remove_hold(closed.check_id)
         balance.closed_checks[closed.check_id] = step, sequence
-        if not balance.open_checks:
-            self.audited_ids.discard(closed.node_id)
+        self._count_check(opened, -1)
         if closed.outcome == "forfeited":
             self._apply_transfers(step, balance, balance.escrow.apply_forfeit(max(closed.last_sequence, sequence)))
         elif closed.outcome == "passed":

@@ -97,6 +97,7 @@ class CheckProgress(Record, frozen=True, tag=1):
     node_id: int
     state: bytes  # The ledger does not read it.
     is_held: bool = False  # The check is overdue.
+    is_disputed: bool = False  # A replay has failed, and no referee has passed the statement. False up to 0.6.0.
 
 
 class CheckClosed(Record, frozen=True, tag=2):
@@ -111,7 +112,24 @@ class CheckClosed(Record, frozen=True, tag=2):
     forfeit: Signed | None = None  # the Forfeit of node_id
 
 
-CheckEvent = CheckOpened | CheckProgress | CheckClosed
+class CheckPostponed(Record, frozen=True, tag=3):
+    """A check of an absent node. It holds nothing, and the node's supervisor opens it when the node returns."""
+
+    opened: CheckOpened  # with its part
+
+    @property
+    def node_id(self) -> int:
+        return self.opened.node_id
+
+
+class AuditRateRaised(Record, frozen=True, tag=4):
+    """After an alarm, more of the node's statements are checked until the step after last_step is saved."""
+
+    node_id: int
+    last_step: int
+
+
+CheckEvent = CheckOpened | CheckProgress | CheckClosed | CheckPostponed | AuditRateRaised
 
 
 class Penalty(Record, frozen=True):
@@ -181,6 +199,7 @@ class Flag(Record, frozen=True):
     entry_count: int = 0  # The log's length when the failed check was assigned. A later overturn invalidates the flag.
     update_sequence: int = -1  # The update with the false statement, which stays void after an overturn.
     weight_steps: tuple[tuple[int, int], ...] = ()  # Each stage index and step that the evidence names by hash.
+    check_id: bytes = b""  # of the replayed statement; empty up to 0.6.0
 
 
 class DatasetLoss(Record, frozen=True):

@@ -5,10 +5,16 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from swarmpipe.coordinator.audit.check_table import create_assignment, verify_attestation
-from swarmpipe.coordinator.audit.logged_checks import compute_timeout_s
+from swarmpipe.coordinator.audit.logged_checks import compute_timeout_s, precedes_overturned_flag
 from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.stage_environment import StageEnvironment
-from swarmpipe.protocol.audit_messages import AccusationRepeated, AuditAssignment, AuditReport, Verdict
+from swarmpipe.protocol.audit_messages import (
+    ACCUSATION_STEPS,
+    AccusationRepeated,
+    AuditAssignment,
+    AuditReport,
+    Verdict,
+)
 from swarmpipe.protocol.contact import REFEREE_ID
 
 ACCEPTING_STEP_COUNT = 2  # after a supervisor's start
@@ -31,9 +37,10 @@ class RepeatedAccusations:
         if state.step > self._last_step or sender_id in self._assignments or sender_id not in self._members:
             return
         assignment = create_assignment(stage, signed.compute_id(), task, self._members[sender_id].contact, 0.0)
-        if message.seed != assignment.seed or task.node_id not in state.nodes or task.node_id in state.flags:
+        if message.seed != assignment.seed or task.node_id not in state.nodes or state.is_convicted(task.node_id):
             return
-        if any(state.ledger.get_balance(node_id).overturn_entry_count for node_id in (task.node_id, sender_id)):
+        min_step = state.step - ACCUSATION_STEPS  # An accuser keeps its copy no longer.
+        if any(precedes_overturned_flag(state, node_id, task, min_step) for node_id in (task.node_id, sender_id)):
             return  # The operator may have overturned the flag of this very accusation.
         task.statement.verify_signature(state.nodes[task.node_id].public_key)
         verify_attestation(stage, sender_id, AuditReport(b"", 0, Verdict("failed"), signed), task.statement)

@@ -7,7 +7,7 @@ import abc
 import contextlib
 import heapq
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import ClassVar, Literal
 
@@ -136,7 +136,8 @@ class CheckTable:
     ) -> None:
         self.checks: dict[bytes, Check] = {}  # by each of their task ids
         self.excluded_ids: set[int] = set()  # the subjects that get no work
-        self.barred_ids: set[int] = set()  # Paused nodes, and the accusers in open disputes, get no tasks.
+        # Paused nodes, and the accusers in open disputes, get no tasks. This counts the subjects that bar each.
+        self.barred_ids: Counter[int] = Counter()
         self._stage = stage
         self._sessions, self._members = sessions, sessions.members
         self._offenses = offenses
@@ -179,9 +180,13 @@ class CheckTable:
         """Derive the pauses from a subject's checks, one of which has changed."""
         checks, self._changed_ids[node_id] = self.list_checks(node_id), None
         barred_ids = {barred_id for check in checks for barred_id in check.list_barred_ids()}
-        if barred_ids != self._barred_ids.get(node_id, set()):
-            self._barred_ids = {key: ids for key, ids in (self._barred_ids | {node_id: barred_ids}).items() if ids}
-            self.barred_ids = set().union(*self._barred_ids.values())
+        for barred_id in self._barred_ids.pop(node_id, ()):
+            self.barred_ids[barred_id] -= 1
+            if not self.barred_ids[barred_id]:
+                del self.barred_ids[barred_id]
+        if barred_ids:
+            self._barred_ids[node_id] = barred_ids
+            self.barred_ids.update(barred_ids)
         # While the referee defers a subject's checks, their number is the lab's fault.
         states = ("with_peer",) if any(check.is_deferred for check in checks) else ("with_peer", "with_referee")
         backlog_count = sum(check.hop_count > 0 and check.state in states for check in checks)

@@ -23,6 +23,7 @@ from swarmpipe.protocol.audit_messages import (
     ContributionTask,
     Forfeit,
     ReceiptTask,
+    Task,
     TileTask,
     UpdateTask,
     Verdict,
@@ -33,7 +34,8 @@ from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import ContributionStatement, Receipt, UpdateHeader, get_checked_steps
 from swarmpipe.runlog.credit import OpenCheck
-from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckProgress
+from swarmpipe.runlog.entries import CheckClosed, CheckEvent, CheckOpened, CheckPostponed, CheckProgress
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import ProtocolError
 
 MIN_TIMEOUT_S = 15.0
@@ -177,7 +179,10 @@ class LoggedCheck(Check):
 
 
 class CheckLog:
-    """on_passed is called for each passed check. changed_ids collects the nodes whose checks changed."""
+    """on_passed is called for each passed check. changed_ids collects the nodes whose checks changed.
+
+    The checks that only the return of their subject can advance are in the log alone, so departed nodes cost nothing.
+    """
 
     def __init__(
         self,
@@ -202,7 +207,7 @@ class CheckLog:
         self._table = table
         self._on_passed = on_passed
         self._results: defaultdict[int, dict[bytes, tuple[LoggedCheck, CheckClosed]]] = defaultdict(dict)  # unlogged
-        self._postponed: defaultdict[int, list[LoggedCheck]] = defaultdict(list)  # by absent subject
+        self._postponed: defaultdict[int, dict[bytes, CheckOpened]] = defaultdict(dict)  # unlogged, by absent subject
 
     def open_check(
         self, origin: Origin, state: OpenState = INITIAL_STATE, sequence: int = -1, is_certain: bool = False
@@ -211,28 +216,27 @@ class CheckLog:
 
         The check of an absent node opens when it returns, unless it is disputed or is_certain to reveal an offense.
         """
-        if _precedes_overturned_flag(self.stage, origin.task):
+        check_id, node_id = origin.task.statement.compute_id(), origin.task.node_id
+        if precedes_overturned_flag(self.stage.state, node_id, origin.task, self.stage.state.step):
             return None
         origin = replace(origin, update_sequence=self.edges.find_sequence(origin.task))
-        check_id, node_id = origin.task.statement.compute_id(), origin.task.node_id
+        if check_id in self.stage.state.ledger.get_balance(node_id).open_checks:
+            self.adopt_checks(node_id)
         if check := self.checks.get(check_id):
             if state in ("disputed", "held"):
                 self._table.apply_event(check, "failed" if state == "disputed" else "unanswered")
             return check
         opened = CheckOpened(check_id, node_id, self.stage.state.step, sequence, *encode_origin(origin))
-        check = LoggedCheck(self, opened, origin, state)
         has_moved = self.stage.state.nodes[node_id].stage_index != self.stage.stage_index
-        if not (state == "disputed" or is_certain or has_moved or self._sessions.get_subject(node_id)):
-            self._postponed[node_id].append(check)
-        else:
-            self._add_check(check)
+        if state == "disputed" or is_certain or has_moved or self._sessions.get_subject(node_id):
+            self._add_check(LoggedCheck(self, opened, origin, state))
+        elif self._can_postpone(opened):
+            self._postponed[node_id][check_id] = opened
         return self.checks.get(check_id)
 
     def handle_return(self, node_id: int) -> None:
         """Call this before the node is told what to keep."""
-        for check in self._postponed.pop(node_id, ()):
-            check.state = "with_referee"
-            self._add_check(check)
+        self.adopt_checks(node_id)
         for check in self.list_checks(node_id):
             check.is_unserved = check.is_lost = False  # This may be another copy of the directory.
         self._table.retry_subject(node_id)
@@ -300,10 +304,14 @@ class CheckLog:
         self._results[node_id][check.task_id] = check, closed
 
     def follow_log(self, node_ids: Iterable[int]) -> None:
-        """Adopt the open checks of these nodes, whichever supervisor opened them, and drop the closed ones."""
+        """Adopt the checks of these nodes that can advance here, and drop those that the log has closed or keeps."""
         state = self.stage.state
         for node_id in node_ids:
             has_moved = state.nodes[node_id].stage_index != self.stage.stage_index
+            is_idle = not (node_id in state.ledger.active_subject_ids or self._sessions.get_subject(node_id))
+            postponed = self._postponed.pop(node_id, {})
+            if postponed := {key: opened for key, opened in postponed.items() if self._can_postpone(opened)}:
+                self._postponed[node_id] = postponed
             results = self._results.pop(node_id, {})
             if unlogged := {key: item for key, item in results.items() if not self._is_closed_in_log(node_id, key)}:
                 self._results[node_id] = unlogged
@@ -313,26 +321,52 @@ class CheckLog:
                 self.forfeiting_ids.discard(node_id)
             for check in self.list_checks(node_id):
                 # They would flag their signer again after an overturn.
-                check.attestations = [signed for signed in check.attestations if signed.signer_id not in state.flags]
+                check.attestations = [item for item in check.attestations if not state.is_convicted(item.signer_id)]
                 self.unlogged_checks[check] = None
-                # The new supervisor of a moved node reads its checks from the log.
-                is_handed_over = has_moved and not any(self._iterate_open_events(check))
+                # The new supervisor of a moved node, or that of a returning one, reads its checks from the log.
+                is_unneeded = has_moved or (is_idle and not check.verifier_id)
+                is_handed_over = is_unneeded and not any(self._iterate_open_events(check))
                 if is_handed_over or self._is_closed_in_log(node_id, check.task_id):
                     self._remove_check(check)
-            for check_id, logged in () if has_moved else state.ledger.get_balance(node_id).open_checks.items():
-                if check_id not in self.checks and not self._has_result(node_id, check_id):
-                    self._add_check(self._restore_check(logged))
+            if not is_idle:
+                self.adopt_checks(node_id)
             self._table.refresh_subject(node_id)
 
+    def adopt_checks(self, node_id: int) -> None:
+        """Take over a node's open checks, whichever supervisor opened them, and a member's postponed ones."""
+        state, balance = self.stage.state, self.stage.state.ledger.get_balance(node_id)
+        if state.nodes[node_id].stage_index != self.stage.stage_index:
+            return
+        for check_id, logged in balance.open_checks.items():
+            if check_id not in self.checks and not self._has_result(node_id, check_id):
+                self._add_check(self._restore_check(logged))
+        if node_id in self._sessions.members:
+            for opened in (*balance.postponed_checks.values(), *self._postponed.pop(node_id, {}).values()):
+                origin = decode_origin(opened, {opened.part_id: opened.part})
+                # The entries that a restore has lost may have closed the check, and released its evidence.
+                is_answerable = opened.step > state.backups.lost_step
+                if is_answerable and not precedes_overturned_flag(state, node_id, origin.task, opened.step):
+                    self._add_check(LoggedCheck(self, opened, origin, "with_referee"))
+
+    def is_subject(self, node_id: int) -> bool:
+        """Return whether the node belongs to this stage, or has a check here."""
+        has_checks = self._table.list_checks(node_id) or node_id in self._results or node_id in self._postponed
+        return bool(has_checks) or self.stage.state.nodes[node_id].stage_index == self.stage.stage_index
+
     def list_subject_ids(self) -> list[int]:
-        """Return the nodes that have a check here, or in the log while they belong to this stage."""
-        state, stage_index = self.stage.state, self.stage.stage_index
-        logged_ids = (
-            node_id for node_id in state.ledger.audited_ids if state.nodes[node_id].stage_index == stage_index
+        """Return the nodes that have a check here, and those of this stage whose checks in the log can advance."""
+        ledger, sessions = self.stage.state.ledger, self._sessions
+        connected_ids = (
+            node_id
+            for node_id in (*sessions.members, *sessions.detached_subjects)
+            if node_id in ledger.audited_ids or ledger.get_balance(node_id).postponed_checks
         )
-        return sorted({*self._table.list_subject_ids(), *self._results, *logged_ids})
+        logged_ids = filter(self.is_subject, ledger.active_subject_ids)
+        return sorted({*self._table.list_subject_ids(), *self._results, *self._postponed, *connected_ids, *logged_ids})
 
     def iterate_unlogged_events(self) -> Iterator[CheckEvent]:
+        for postponed in self._postponed.values():
+            yield from map(CheckPostponed, postponed.values())
         for results in self._results.values():
             for check, closed in results.values():
                 if not self.find_logged(check):
@@ -354,17 +388,18 @@ class CheckLog:
             return
         if (progress := check.create_progress()) != replace(read_progress(logged), entry_count=0):
             state = encode(replace(progress, entry_count=self.stage.state.entry_count))
-            yield CheckProgress(check.task_id, check.node_id, state, is_held=check.state == "held")
+            is_disputed = check.state == "disputed" or bool(check.list_accusers())
+            yield CheckProgress(check.task_id, check.node_id, state, check.state == "held", is_disputed)
 
     def _restore_check(self, logged: OpenCheck) -> LoggedCheck:
         """An attestation does not outlast a flag of its signer, even one that was overturned."""
-        progress = read_progress(logged)
-        origin = decode_origin(logged.opened, self.stage.state.ledger.task_parts)
+        state, progress = self.stage.state, read_progress(logged)
+        origin = decode_origin(logged.opened, state.ledger.task_parts)
         check = LoggedCheck(self, logged.opened, origin, progress.state)
         check.is_restored, check.screener_id = True, progress.screener_id
         for signed in progress.attestations:
-            balance = self.stage.state.ledger.get_balance(signed.signer_id)
-            if not balance.is_flagged and balance.overturn_entry_count <= progress.entry_count:
+            is_overturned = state.ledger.get_balance(signed.signer_id).overturn_entry_count > progress.entry_count
+            if not (state.is_convicted(signed.signer_id) or is_overturned):
                 check.attestations.append(signed)
         return check
 
@@ -380,6 +415,12 @@ class CheckLog:
         self._table.remove_check(check)
         self.changed_ids.add(check.node_id)
 
+    def _can_postpone(self, opened: CheckOpened) -> bool:
+        """Return whether a CheckPostponed would change the log."""
+        balance = self.stage.state.ledger.get_balance(opened.node_id)
+        is_known = opened.check_id in balance.postponed_checks or self._has_result(opened.node_id, opened.check_id)
+        return balance.accepts_check(opened.check_id) and not is_known
+
     def _has_result(self, node_id: int, check_id: bytes) -> bool:
         return check_id in self._results.get(node_id, ()) or self._is_closed_in_log(node_id, check_id)
 
@@ -388,14 +429,16 @@ class CheckLog:
         return node_id in state.flags or check_id in state.ledger.get_balance(node_id).closed_checks
 
 
-def _precedes_overturned_flag(stage: StageEnvironment, task: CheckTask) -> bool:
-    """An overturn is final, so the node's earlier work gets no new check. Admission refuses what depends on it."""
-    if task.node_id not in stage.state.ledger.overturned_steps or not isinstance(task, UpdateTask | ReceiptTask):
+def precedes_overturned_flag(state: RunState, node_id: int, task: Task, round_step: int) -> bool:
+    """An overturn is final, so the node's earlier work gets no new check. Admission refuses what depends on it.
+
+    A tile or a contribution has no version, so round_step is the earliest saved step at which it can have been signed.
+    """
+    if (flag_step := state.ledger.overturned_steps.get(node_id)) is None:
         return False
-    version = (
-        task.statement.read(UpdateHeader) if isinstance(task, UpdateTask) else task.statement.read(Receipt)
-    ).version
-    return task.node_id in stage.state.ledger.list_overturned_ids(version)
+    if isinstance(task, UpdateTask):
+        return task.statement.read(UpdateHeader).version <= flag_step
+    return (task.statement.read(Receipt).version if isinstance(task, ReceiptTask) else round_step) <= flag_step
 
 
 def encode_origin(origin: Origin) -> tuple[bytes, bytes, bytes]:

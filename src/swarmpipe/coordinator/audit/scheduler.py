@@ -92,13 +92,17 @@ class AuditScheduler:
         self._replays: TileReplays | None = None  # of the latest round, until a saved step releases its evidence
         self._abandoned_round_ids: deque[bytes] = deque(maxlen=MAX_ABANDONED_ROUNDS)  # since the latest saved step
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
+        self._overturned_ids: set[int] = set()
         self._log.follow_log(self._log.list_subject_ids())
 
     @property
     def excluded_ids(self) -> set[int]:
-        """The nodes with a disputed or held check, or with many open ones. They get no work, and their updates wait."""
-        excluded_ids, forfeiting_ids = self._table.excluded_ids, self._log.forfeiting_ids
-        return excluded_ids | forfeiting_ids if forfeiting_ids else excluded_ids
+        """The nodes that get no work, and whose updates wait.
+
+        Each has a disputed or held check, many open ones, an unlogged forfeit or a recently overturned flag.
+        """
+        excluded_ids, other_ids = self._table.excluded_ids, self._log.forfeiting_ids | self._overturned_ids
+        return excluded_ids | other_ids if other_ids else excluded_ids
 
     def list_barred_aggregators(self) -> set[int]:
         """A dispute about a pass leaves a node its tiles, which are all replayed. Moving their states costs more."""
@@ -121,7 +125,7 @@ class AuditScheduler:
                 for signed in message.receipts:
                     self._add_consumed(signed)
             case RiskScores():
-                for node_id in message.scores:
+                for node_id in filter(self._stage.state.nodes.__contains__, message.scores):
                     self.sampler.raise_rate(node_id, step_count=1)
 
     def tick(self) -> None:
@@ -130,6 +134,7 @@ class AuditScheduler:
             self._check_unmatched_receipts()
         for index, receipts in self._edges.take_outgoing().items():
             stage.send(FIRST_COORDINATOR_ID + stage.state.supervisor_indices[index], ReceiptsConsumed(index, receipts))
+        self._exclude_overturned_nodes()
         self._table.tick()
         self._notify_subjects()
 
@@ -142,6 +147,7 @@ class AuditScheduler:
             arrival_step = process.arrival_step if process else step
             self._processes[node_id] = Process(member.incarnation, start_step, arrival_step, step)
         self._log.handle_return(node_id)
+        self._exclude_overturned_nodes()
         if last_update and last_update.signer_id == node_id:
             self._adopt_last_update(last_update)
 
@@ -152,6 +158,7 @@ class AuditScheduler:
 
     def has_checks(self, node_id: int) -> bool:
         """Return whether the node may still have to serve evidence, here or after a failover."""
+        self._log.adopt_checks(node_id)
         return bool(self._log.list_retained_checks(node_id))
 
     def on_referee_started(self, running_ids: Collection[bytes] = ()) -> None:
@@ -248,9 +255,9 @@ class AuditScheduler:
             self._losses.clear()
 
     def on_outcomes_recorded(self, outcomes: AuditOutcomes) -> None:
-        """React to outcomes that the ledger already includes."""
+        """React to the outcomes of any stage, which the ledger already includes. Their subjects may have moved here."""
         self._offenses.handle_recorded(outcomes.penalties)
-        self._log.follow_log(dict.fromkeys(event.node_id for event in outcomes.checks))
+        self._log.follow_log(filter(self._log.is_subject, dict.fromkeys(event.node_id for event in outcomes.checks)))
         self._notify_subjects()
 
     def follow_log(self) -> None:
@@ -275,7 +282,8 @@ class AuditScheduler:
     def get_outcomes(self) -> AuditOutcomes:
         """Return what the log lacks. Recording it more than once changes nothing."""
         stage = self._stage
-        events = list(stage.state.ledger.omit_known_parts(self._log.iterate_unlogged_events()))
+        alarms = self.sampler.list_unlogged_alarms()  # A shortened entry must not have only the pass that caused one.
+        events = [*alarms, *stage.state.ledger.omit_known_parts(self._log.iterate_unlogged_events())]
         hop_price = stage.state.get_hop_price(stage.stage_index)
         return AuditOutcomes(penalties=list(self._offenses.unsaved), hop_price=hop_price, checks=events)
 
@@ -283,6 +291,17 @@ class AuditScheduler:
         if self._replays:
             self._replays.cancel_replays()
         self._replays = None
+
+    def _exclude_overturned_nodes(self) -> None:
+        """Admission refuses what depends on such a node's passes up to its flag's step, so those must be stale first.
+
+        Only further steps make them stale, so a stage that has no other replica at work keeps these nodes.
+        """
+        state, members = self._stage.state, self._members
+        min_version = max(state.min_version, state.step - state.config.pipeline.max_staleness)
+        node_ids = set(filter(members.__contains__, state.ledger.list_overturned_ids(min_version)))
+        other_ids = members.keys() - node_ids - self._table.excluded_ids if node_ids else ()
+        self._overturned_ids = node_ids if any(not members[key].is_audit_only for key in other_ids) else set()
 
     def _count_unsaved_hops(self, node_id: int) -> int:
         stage, batch_ids = self._stage, set[int]()

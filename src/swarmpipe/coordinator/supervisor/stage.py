@@ -128,7 +128,7 @@ class Supervisor:
         self.saver.handle_entry(entry)
         if isinstance(entry, entries.TrainingEnded):
             self.audits.on_training_ended()
-        if isinstance(entry, entries.AuditsRecorded) and stage.stage_index in entry.event_counts:
+        if isinstance(entry, entries.AuditsRecorded):
             self.audits.on_outcomes_recorded(entry.audits)
         is_stop_changed, self._stop_reason = state.stop_reason != self._stop_reason, state.stop_reason
         if is_stop_changed or isinstance(entry, entries.StepSaved | entries.NodesFlagged | entries.FlagOverturned):

@@ -63,3 +63,30 @@ def test_released_step_is_downloaded_from_the_node_that_pinned_it(tmp_path):
             await stage.open_step(14)
 
     network.run(run_case)
+
+
+def test_download_of_a_released_step_continues_after_further_snapshots(tmp_path):
+    network = Network(tmp_path)
+
+    async def run_case():
+        store, archive, weights = await create_stored_run(tmp_path, 32, snapshot_steps=(20,))
+        source, requested_roots = Checkpoints(tmp_path / "holder", LAYOUT), []
+        history = replica.read_summaries(archive, 1, range(33))
+        withheld_roots = {history[7].update_root}
+
+        def serve_chunks(request):
+            requested_roots.append(request.root)
+            return select_chunks(None if request.root in withheld_roots else source.get_blob(request.root), request)
+
+        sources = create_sources([await start_source(network, 100, serve_chunks)])
+        stage, endpoint = await create_stage(tmp_path, store, archive, 22), await network.start_node(101)
+        await stage.download_step(endpoint, 7, sources)
+        stage._state.step, stage._state.stages[1].history = 32, history[22:]
+        await stage.catch_up()
+        withheld_roots.clear()
+        requested_roots.clear()
+        await stage.download_step(endpoint, 7, sources)
+        assert set(requested_roots) & {history[4].weights_root, history[5].update_root} == set()
+        assert np.array_equal(await read_weights(stage, 7), weights[7])
+
+    network.run(run_case)

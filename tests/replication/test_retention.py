@@ -17,6 +17,7 @@ from swarmpipe.replication.stored_steps import StepFile, list_stored_steps
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.appeals import Appeal
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.store.base import DamagedObjectError
 from swarmpipe.store.blobs import put_file
 from swarmpipe.verification.evidence_keys import get_accusations_prefix, get_evidence_name, put_verdict
 from tests.ledger.run_log import RunLog, close_check, get_check_id, open_check
@@ -181,7 +182,10 @@ def test_nothing_is_released_if_the_store_cannot_rebuild_the_latest_step(run):
     for _ in range(62):
         run.save_step()
     del run.store.objects[StepFile.for_update(1, run.state.stages[1].history[-2]).name + "/000000"]
-    assert asyncio.run(run.releaser.release_objects()) == 0
+    keys = set(run.store.objects)
+    with pytest.raises(UnavailableError, match="cannot rebuild step 62 of stage 1"):
+        asyncio.run(run.releaser.release_objects())
+    assert set(run.store.objects) == keys
 
 
 @pytest.mark.parametrize(
@@ -219,3 +223,78 @@ def test_segments_rebuild_every_needed_step_that_the_files_rebuild(needed_steps,
     assert needed_steps & stored_steps == {s for first, last in segments for s in needed_steps if first <= s <= last}
     for first, last in segments:
         assert first in snapshot_steps and update_steps.issuperset(range(first + 1, last + 1))
+
+
+def damage_file(run, monkeypatch, prefix):
+    get = run.store.get
+
+    async def get_unless_damaged(key):
+        if key.startswith(prefix):
+            raise DamagedObjectError(f"{key} is damaged")
+        return await get(key)
+
+    monkeypatch.setattr(run.store, "get", get_unless_damaged)
+
+
+def list_snapshot_steps(run):
+    return sorted(int(key.split("/")[2]) for key in run.store.objects if "steps/000/" in key and "snapshot" in key)
+
+
+def test_damaged_snapshot_replaces_no_other_and_stops_no_release(run, monkeypatch):
+    damage_file(run, monkeypatch, "steps/000/0000000048/snapshot")
+    run.train_until(68)
+    assert list_snapshot_steps(run) == [0, 32, 64, 68] and run.list_steps(0) >= set(range(52, 69))
+    run.train_until(100)
+    assert run.list_steps(0) == {0, 64, *range(80, 101)} and not run.releaser.loss
+
+
+def test_spare_snapshot_remains_if_an_update_before_it_is_damaged(run, monkeypatch):
+    damage_file(run, monkeypatch, "steps/000/0000000003/update")
+    run.train_until(16)
+    assert list_snapshot_steps(run) == [0, 4, 12, 16] and "0000000003" in run.releaser.loss
+    assert run.list_steps(0) == set(range(17))  # A copy of the update would restore step 3.
+
+
+def test_needed_step_stays_retained_while_the_store_lacks_its_file(run):
+    run.train_until(72)
+    (key,) = [key for key in run.store.objects if key.startswith("steps/000/0000000064/snapshot")]
+    run.train_until(96)
+    data = run.store.objects.pop(key)
+    run.train_until(104)
+    run.store.objects[key] = data  # from a backup
+    assert 64 in run.list_steps(0)
+
+
+def test_damaged_verdict_keeps_unlogged_evidence_and_stops_no_release(run, monkeypatch):
+    flag, name = run.add_flag(100, 0)
+    damage_file(run, monkeypatch, "verdicts/")
+    run.train_until(100)
+    assert run.list_steps(0) == {0, 64, *range(80, 101)}
+    assert run.has_file(name) and run.has_file("verdicts/") and "verdicts/100-" in run.releaser.loss
+    run.append_entry(entries.NodesFlagged([flag]))
+    run.train_until(104)
+    assert run.has_file(name) and not run.has_file("verdicts/") and not run.releaser.loss
+
+
+def test_keys_of_other_programs_are_neither_parsed_nor_deleted(run):
+    run.train_until(2)
+    update_name = StepFile.for_update(0, run.state.stages[0].history[-1]).name
+    keys = ["steps/000/notes.txt", "steps/000/0000000000", "steps/000/0000000001/a-b/000000", f"{update_name}/0.txt"]
+    keys += [update_name, "evidence/notes.txt", "evidence/old/1", "accusations/a/b/000000", "verdicts/notes.txt"]
+    run.store.objects |= dict.fromkeys(keys, b"")
+    run.train_until(100)
+    assert run.list_steps(0) == {0, 64, *range(80, 101)} and set(keys) <= set(run.store.objects)
+
+
+def test_object_that_cannot_be_deleted_keeps_no_other(run, monkeypatch):
+    async def delete_unless_locked(key):
+        if key.startswith("steps/000/0000000001/"):
+            raise UnavailableError("the object is locked")
+        del run.store.objects[key]
+
+    monkeypatch.setattr(run.store, "delete", delete_unless_locked)
+    for _ in range(60):
+        run.save_step()
+    with pytest.raises(UnavailableError, match="locked"):
+        asyncio.run(run.releaser.release_objects())
+    assert not run.has_file("steps/001/0000000002/") and not run.has_file("steps/000/0000000002/")

@@ -18,6 +18,7 @@ from swarmpipe.runlog.entries import AuditOutcomes, StageRecord, StepSaved
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.store import blobs
+from swarmpipe.store.base import DamagedObjectError
 from tests.replication.test_catch_up import LAYOUT, train_steps
 from tests.store.memory import MemoryStore
 
@@ -78,3 +79,40 @@ def test_damaged_chunk_is_never_stored():
     with pytest.raises(DamagedFileError):
         asyncio.run(put_update(store, 0, 1, Blob([b"a", b"c"], update.digests)))
     assert not store.objects
+
+
+@pytest.mark.parametrize("fault", ["released", "incomplete", "damaged"])
+def test_previous_snapshot_replaces_one_that_proves_unreadable(tmp_path, monkeypatch, fault):
+    async def run_case():
+        store, archive, weights = await create_stored_run(tmp_path, 6, snapshot_steps=(0, 4))
+        keys, get = [key for key in sorted(store.objects) if "0004/snapshot" in key], store.get
+
+        async def get_after_fault(key):
+            if key == keys[1] and fault == "damaged":
+                raise DamagedObjectError(f"{key} is damaged")
+            for lost_key in {"released": keys, "incomplete": keys[1:]}.get(fault, ()) if key == keys[0] else ():
+                store.objects.pop(lost_key, None)
+            return await get(key)
+
+        monkeypatch.setattr(store, "get", get_after_fault)
+        saved = await load_step(store, archive, Checkpoints(tmp_path / "cache", LAYOUT), 6)
+        assert np.array_equal(saved.read_weights(6), weights[6])
+
+    asyncio.run(run_case())
+
+
+def test_damaged_update_is_reported_as_damage(tmp_path, monkeypatch):
+    async def run_case():
+        store, archive, _ = await create_stored_run(tmp_path, 6, snapshot_steps=(0, 4))
+        get = store.get
+
+        async def get_unless_damaged(key):
+            if "0005/update" in key:
+                raise DamagedObjectError(f"{key} is damaged")
+            return await get(key)
+
+        monkeypatch.setattr(store, "get", get_unless_damaged)
+        with pytest.raises(DamagedObjectError, match="0005/update"):
+            await load_step(store, archive, Checkpoints(tmp_path / "cache", LAYOUT), 6)
+
+    asyncio.run(run_case())

@@ -128,3 +128,11 @@ def test_replay_on_other_weights_than_the_logs_convicts_nobody(tmp_path, monkeyp
         case.advance_time(10.0)
         assert set(case.state.flags) <= set(case.list_cheater_ids())
         assert "do not match the log" in case.list_events("evidence_write_failed")[0]["reason"]
+
+
+def test_evidence_includes_the_weights_of_a_recent_step_that_the_store_lacks(tmp_path, monkeypatch):
+    """A raised retained_steps makes a released step count as recent."""
+    monkeypatch.setattr("swarmpipe.referee.stages.is_step_retained", lambda *_: False, raising=False)
+    with start_copy_case(tmp_path, 4, 1, CHEATERS, audit_rate=1.0) as case:
+        case.wait_for_flag(60.0)
+    assert any("-weights" in path.parent.name for path in list_evidence_files(case))

@@ -74,7 +74,7 @@ def _check_store(location: RunLocation, archive: Archive, state: RunState, findi
                 findings.coverage["stages in the store"] += 1
             except (UserError, UnavailableError) as error:
                 _report_missing(location, findings, Promise.DURABILITY, f"the latest step is not rebuilt: {error}")
-    stored_ids: set[bytes] = set()  # A long run has released the evidence of most of its flags.
+    stored_ids: set[bytes | None] = set()  # A long run has released the evidence of most of its flags.
     with suppress(UserError, UnavailableError):
         stored_ids = set(map(parse_id, read_store(location, lambda store: store.list_keys(EVIDENCE_PREFIX))))
     for flag in (flag for flag in state.flags.values() if flag in contestable_flags or flag.evidence_id in stored_ids):

@@ -34,6 +34,7 @@ from swarmpipe.data.mixture import Mixture, create_mix
 from swarmpipe.model.pretrained import check_vocabulary
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID
 from swarmpipe.protocol.log_position import DivergedLogError
+from swarmpipe.replication.stored_steps import STEPS_PREFIX
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.access import follow_access_list, update_relay
 from swarmpipe.runlog.entries import Proposal
@@ -55,7 +56,9 @@ from swarmpipe.store.base import Store
 from swarmpipe.store.directory import STORE_DIRECTORY_NAME
 from swarmpipe.store.gateway import LAB_ROLES, serve_gateway
 from swarmpipe.store.locations import connect_store
+from swarmpipe.store.messages import PAGE_KEY_COUNT, ListDamagedKeys
 from swarmpipe.store.node import StoreNode
+from swarmpipe.store.s3 import S3Store
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
 
@@ -124,6 +127,9 @@ class Coordinator:
         """Return the live coordinators that this one cannot exchange messages with directly."""
         return [index for index in self.live_indices if index not in self.links.select_connected([index])]
 
+    def get_release_fault(self) -> str:
+        return self._leader_service.retention.fault if self._leader_service else ""
+
     def get_pause_reasons(self) -> list[str]:
         if reason := self.log.store_error or self.log.find_missing_witness():
             return [reason]
@@ -177,10 +183,16 @@ class Coordinator:
         self.log = ReplicatedLog(log, self.store, self.replica, self.endpoint, self.lab.description)
         follow_access_list(self.replica, self.endpoint)  # before the handlers that a retired key must not reach
         serve_gateway(self.store, self.endpoint, lambda key: archive.run_in_thread(read_stored_object, archive, key))
+        self.endpoint.register(ListDamagedKeys, lambda *_: self._list_damaged_keys(), ["referee"])
         early_errors = tasks.spawn_service(self.endpoint.watch_handlers())
         await self._join_log(dataset)
         early_errors.cancel()
         await self._serve(dataset)
+
+    def _list_damaged_keys(self) -> list[str]:
+        keys = self.store.list_damaged_keys() if isinstance(self.store, S3Store) else []
+        keys += self.store_node.damaged_keys.copy() if self.store_node else ()
+        return sorted(key for key in keys if key.startswith(STEPS_PREFIX))[:PAGE_KEY_COUNT]
 
     async def _join_log(self, dataset: Dataset) -> None:
         """Catch up before announcing or answering anything. At a first start, one coordinator creates the run."""

@@ -51,6 +51,10 @@ HELDOUT_ACTION = (
     "held-out loss is measured, and the run cannot finish."
 )
 STORE_ACTION = "Free or repair its disk, or wait until it has caught up. Saving stops if a majority has a fault."
+RELEASE_ACTION = (
+    "Give the store space, or its key the right to delete. If an object is lost, `swarmpipe check` says what needs it, "
+    "and `swarmpipe admin restore` can replace it from a backup. The leader retries by itself."
+)
 BACKUP_ACTION = "Run `swarmpipe admin backup`, or read the output of the scheduled one."
 ROUND_ACTION = "The stage retries by itself. If this lasts, read events.jsonl of the coordinator that supervises it."
 
@@ -81,6 +85,9 @@ def list_alerts(
         alerts += _iterate_lab_alerts(observations)
     for index, fault in observations.store_faults.items():
         alerts.append(Alert("store", f"Coordinator {index} has no full copy of the store", STORE_ACTION, detail=fault))
+    if observations.release_fault:
+        summary = "The leader cannot delete all old steps and evidence from the store"
+        alerts.append(Alert("store", summary, RELEASE_ACTION, detail=observations.release_fault))
     for disk in [disk for disk in observations.disks if disk.free_bytes < MIN_FREE_FRACTION * disk.total_bytes]:
         if disk.free_bytes < AMPLE_BYTES + AMPLE_BYTES_PER_PARAMETER * count_parameters(state.config):
             summary = f"The disk of {disk.name} has {format_bytes(disk.free_bytes)} free"

@@ -30,6 +30,7 @@ class Observations:
     referee_task_count: int = 0
     disks: Sequence[DiskRow] = ()
     store_faults: Mapping[int, str] = field(default_factory=dict)  # of each coordinator's directory, by index
+    release_fault: str = ""  # why the leader cannot delete what the store no longer needs
     failed_etcd_endpoints: Sequence[str] = ()
     unlinked_indices: Sequence[int] = ()  # of the live coordinators that this one cannot reach directly
     unreachable_supervisors: Sequence[Contact] = ()  # that lost a stage because its workers could not reach them

@@ -20,7 +20,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S
 from swarmpipe.storage.etcd_client import EtcdClient
-from swarmpipe.store.messages import GetStoreFault
+from swarmpipe.store.messages import GetReleaseFault, GetStoreFault
 from swarmpipe.transport.endpoint import Connection
 
 POLL_INTERVAL_S = 2.0
@@ -43,6 +43,7 @@ class StatusService:
         self._task_counts: dict[Contact, int] = {}  # of the referees that answer
         self._disks: dict[str, DiskRow] = {}
         self._store_faults: dict[int, str] = {}  # by coordinator index
+        self._release_fault = ""
         self._failure_scores: Counter[str | int] = Counter()  # by etcd endpoint, and by unlinked coordinator
 
     async def run(self) -> None:
@@ -74,6 +75,7 @@ class StatusService:
             referees = list_referees(coordinator.lab.description, coordinator.state)
             await asyncio.gather(
                 *map(self._poll_referee, referees),
+                self._poll_release(),
                 *(self._poll_store(index, contact) for index, contact in enumerate(contacts)),
                 *(self._poll_disk(f"coordinator-{index}", contact) for index, contact in enumerate(contacts)),
                 *(self._poll_disk(get_referee_name(REFEREE_IDS.index(item.node_id)), item) for item in referees),
@@ -132,6 +134,16 @@ class StatusService:
                 fault = await coordinator.endpoint.call(contact, GetStoreFault(), str, POLL_INTERVAL_S)
         self._store_faults[index] = fault
 
+    async def _poll_release(self) -> None:
+        coordinator = self._coordinator
+        contacts, index = coordinator.lab.description.coordinators, coordinator.state.leader_index
+        if index == coordinator.index:
+            self._release_fault = coordinator.get_release_fault()
+        elif index in range(len(contacts)):
+            with contextlib.suppress(UnavailableError):  # which another alert reports
+                request = GetReleaseFault()
+                self._release_fault = await coordinator.endpoint.call(contacts[index], request, str, POLL_INTERVAL_S)
+
     def list_silent_referees(self) -> list[Contact]:
         return [contact for contact in self._referee_times if contact not in self._task_counts]
 
@@ -165,6 +177,7 @@ class StatusService:
             referee_task_count=sum(self._task_counts.values()),
             disks=[disk for _, disk in sorted(self._disks.items())],
             store_faults={index: fault for index, fault in sorted(self._store_faults.items()) if fault},
+            release_fault=self._release_fault,
             failed_etcd_endpoints=[key for key in failed if isinstance(key, str)],
             unlinked_indices=[key for key in failed if isinstance(key, int)],
             unreachable_supervisors=[contact for node_id, contact in supervisors.items() if node_id in unreachable_ids],

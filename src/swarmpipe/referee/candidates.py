@@ -14,21 +14,23 @@ from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.referee_messages import Candidate, CandidateStatus, CandidateTile, StoreCandidate
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
+from swarmpipe.referee.repair import StageRepair
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.referee.subjects import call_proxy
 from swarmpipe.replication.download import Source, download_update
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
 from swarmpipe.replication.stored_steps import (
     MissingStepError,
-    confirm_snapshot,
-    fetch_snapshot,
+    StepFile,
+    fetch_file,
     put_snapshot,
     put_update,
 )
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.events import EventLog
-from swarmpipe.runtime.tasks import Notifier, TaskSet
-from swarmpipe.store.base import Store
+from swarmpipe.runtime.tasks import Notifier, TaskSet, complete_despite_cancellation
+from swarmpipe.store.base import LostObjectError, Store
+from swarmpipe.store.blobs import confirm_file
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
 RETRY_DELAY_S = 0.1
@@ -102,10 +104,11 @@ class CandidateTiles:
 
 class CandidateStore:
     def __init__(
-        self, store: Store, stages: Sequence[StageCopy], endpoint: Endpoint, tasks: TaskSet, events: EventLog
+        self, store: Store, repairs: Sequence[StageRepair], endpoint: Endpoint, tasks: TaskSet, events: EventLog
     ) -> None:
         self._store = store
-        self._stages = stages
+        self._repairs = repairs
+        self._stages = [repair.stage for repair in repairs]
         self._endpoint = endpoint
         self._tasks = tasks
         self._events = events
@@ -169,11 +172,12 @@ class CandidateStore:
     async def _store_snapshot(self, attempt: Attempt, stage: StageCopy) -> bytes:
         """Store step 0 or the step of a rollback, and keep it in the cache."""
         candidate, cache = attempt.request.candidate, stage.checkpoints
-        summary = StepSummary(candidate.step, 0.0, b"", candidate.weights_root)
+        file = StepFile(candidate.stage_index, candidate.step, "snapshot", candidate.weights_root)
         attempt.reason = f"it is storing the weights of step {candidate.source_step}"
         await stage.wait_for_step(-1)
-        if candidate.weights_root and await confirm_snapshot(self._store, candidate.stage_index, summary):
-            return (await fetch_snapshot(self._store, cache, summary)).root
+        with contextlib.suppress(LostObjectError):  # A damaged file is put again.
+            if candidate.weights_root and await confirm_file(self._store, file.name):
+                return (await fetch_file(self._store, cache, file)).root
         if candidate.weights_root:
             saved = await stage.load_step(candidate.source_step)
             await asyncio.to_thread(cache.put_candidate, candidate.step, saved.get_snapshot())
@@ -195,6 +199,7 @@ class CandidateStore:
             summary = StepSummary(candidate.step, candidate.learning_rate, update.root, hash_bytes(tile_roots))
             stage.candidate_roots = summary, tile_roots
             attempt.reason = "it is writing to the store"
+            await complete_despite_cancellation(self._repairs[candidate.stage_index].secure_latest_step())
             if stage.checkpoints.is_snapshot_step(candidate.step):  # This bounds the updates that rebuild any step.
                 await stage.store_base(candidate.step - 1)
             await upload

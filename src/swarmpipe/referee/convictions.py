@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from swarmpipe.protocol.blobs import Chunk
+from swarmpipe.referee.stages import StageCopy
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.messages import DelaySaves, FlagNode
@@ -33,13 +34,20 @@ SCAN_INTERVAL_S = 10.0  # between listings of the verdicts of referees that may 
 
 class ConvictionStore:
     def __init__(
-        self, store: Store, state: RunState, client: CoordinatorClient, events: EventLog, changes: Notifier
+        self,
+        store: Store,
+        state: RunState,
+        stages: Sequence[StageCopy],
+        client: CoordinatorClient,
+        events: EventLog,
+        changes: Notifier,
     ) -> None:
         self.pending_flags: dict[int, Flag] = {}  # These are stored, and may not be in the log yet.
         self.is_loaded = False  # whether pending_flags has those that an earlier process stored
         self.scan_requests = Notifier()  # Another referee has failed, perhaps between a verdict and its flag.
         self.store = store
         self._state = state
+        self._stages = stages
         self._client = client
         self._events = events
         self._changes = changes
@@ -68,7 +76,9 @@ class ConvictionStore:
         weight_steps = tuple((stage_index, step) for step in steps)
         flag = replace(flag, evidence_id=compute_evidence_id(header), weight_steps=weight_steps)
         await put_verdict(self.store, flag)
-        if any(step < state.step - state.config.retained_step_count // 2 for step in steps):  # They may be released.
+        # A release that has listed the verdicts before this one may still take an old step.
+        is_old = any(step < state.step - state.config.retained_step_count // 2 for step in steps)
+        if is_old or not all([await self._stages[stage_index].is_step_stored(step) for step in steps]):
             await put_evidence_weights(self.store, header, steps)
         await put_evidence(self.store, header, chunks)
         self.pending_flags[flag.node_id] = flag

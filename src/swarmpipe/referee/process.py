@@ -36,6 +36,7 @@ from swarmpipe.referee.evaluation import Evaluator
 from swarmpipe.referee.heldout import HeldoutMeter, compute_idle_s, create_evaluation
 from swarmpipe.referee.metrics import MetricsWriter
 from swarmpipe.referee.path_scores import ALARM_SCORE
+from swarmpipe.referee.repair import StageRepair
 from swarmpipe.referee.scoring import Scorer
 from swarmpipe.referee.stages import CACHE_DIRECTORY_NAME, AccountedThread, StageCopy
 from swarmpipe.referee.storage import StageCache
@@ -145,7 +146,9 @@ class Referee:
             StageCopy(self.store, archive, state, cache_directory, index, cached_steps, self._changes)
             for index in range(len(state.stages))
         ]
-        self._convictions = convictions = ConvictionStore(self.store, state, self._client, self.events, self._changes)
+        self._convictions = convictions = ConvictionStore(
+            self.store, state, self._stages, self._client, self.events, self._changes
+        )
         self._tasks.spawn_service(convictions.scan_verdicts())
         await self._changes.wait_until(lambda: convictions.is_loaded)  # A stored verdict precedes the next commit.
         grant_public_key = self.lab.load_secret().grant_signer.public_key
@@ -161,8 +164,11 @@ class Referee:
             self._changes,
             self._card,
         )
-        StageCache(state, self._stages, endpoint, monitor, self.events, self._changes).start_services(self._tasks)
-        self._candidates = CandidateStore(self.store, self._stages, endpoint, self._tasks, self.events)
+        coordinators = self.lab.description.coordinators
+        repairs = [StageRepair(self.store, state, stage, endpoint, coordinators, self.events) for stage in self._stages]
+        cache = StageCache(state, repairs, endpoint, coordinators, monitor, self.events, self._changes)
+        cache.start_services(self._tasks)
+        self._candidates = CandidateStore(self.store, repairs, endpoint, self._tasks, self.events)
         threads = {"report": evaluation, "scoring": scoring}
         mixture = Mixture(
             self._dataset,

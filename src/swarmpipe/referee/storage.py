@@ -1,26 +1,31 @@
 """Keeps a referee's cached stages current, and serves them to workers within a budget."""
 
 import asyncio
+import contextlib
 import time
 import weakref
 from collections.abc import Sequence
 
 from swarmpipe.protocol.audit_messages import ProxyFetch
-from swarmpipe.protocol.contact import COORDINATORS, WORKERS
+from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.referee.repair import StageRepair
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication.catch_up import VERIFICATION_INTERVAL_S
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.joiner_budget import JoinerBudget
-from swarmpipe.replication.stored_steps import MissingStepError
+from swarmpipe.replication.stored_steps import MissingStepError, StepFile
 from swarmpipe.runlog.referees import RefereeMonitor
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet
+from swarmpipe.store.blobs import get_file_name
+from swarmpipe.store.messages import ListDamagedKeys
 from swarmpipe.transport.endpoint import Endpoint, Priority
 
 RETRY_DELAY_S = 0.25
+REPAIR_INTERVAL_S = 2.0
 
 
 class StageCache:
@@ -29,14 +34,18 @@ class StageCache:
     def __init__(
         self,
         state: RunState,
-        stages: Sequence[StageCopy],
+        repairs: Sequence[StageRepair],
         endpoint: Endpoint,
+        coordinators: Sequence[Contact],
         monitor: RefereeMonitor,
         events: EventLog,
         changes: Notifier,
     ) -> None:
         self._state = state
-        self._stages = stages
+        self._repairs = repairs
+        self._stages = stages = [repair.stage for repair in repairs]
+        self._endpoint = endpoint
+        self._coordinators = coordinators
         self._monitor = monitor
         self._events = events
         self._changes = changes
@@ -52,6 +61,9 @@ class StageCache:
         for stage in self._stages:
             tasks.spawn_service(self._follow_stage(stage))
             tasks.spawn_service(self._store_snapshots(stage))
+        for repair in self._repairs:
+            tasks.spawn_service(self._repair_stage(repair))
+        tasks.spawn_service(self._poll_damage())
 
     def _is_followed(self, stage: StageCopy) -> bool:
         selected = self._monitor.rank_referees(stage.layout.stage_index)[:1]
@@ -99,3 +111,32 @@ class StageCache:
                 await stage.store_base(stage.step)
             except (MissingStepError, UnavailableError, OSError):
                 await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _repair_stage(self, repair: StageRepair) -> None:
+        """Each save also checks the store, but a paused run has none, and a stage that cannot be loaded none either."""
+        failure = ""
+        while True:
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+            try:
+                if self._is_followed(repair.stage):
+                    await repair.repair_due_files()
+                failure = ""
+            except (MissingStepError, UnavailableError, OSError) as error:
+                if failure != str(error):
+                    self._events.emit("repair_failed", stage_index=repair.stage.layout.stage_index, reason=str(error))
+                failure = str(error)
+
+    async def _poll_damage(self) -> None:
+        """A listing does not show damage. The coordinators find it in their reads, and in their scrubs."""
+
+        async def list_damaged_keys(contact: Contact) -> list[str]:
+            with contextlib.suppress(UnavailableError):
+                return await self._endpoint.call(contact, ListDamagedKeys(), list[str], REPAIR_INTERVAL_S)
+            return []
+
+        while True:
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+            replies = await asyncio.gather(*map(list_damaged_keys, self._coordinators))
+            files = set(filter(None, (StepFile.parse_name(get_file_name(key)) for keys in replies for key in keys)))
+            for repair in self._repairs:
+                repair.record_damage(files)

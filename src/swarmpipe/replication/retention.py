@@ -73,6 +73,13 @@ def is_model_retained(state: RunState, step: int) -> bool:
     return all(is_step_retained(state, stage_index, step) for stage_index in range(len(state.stages)))
 
 
+def get_segment_start(segments: Sequence[Segment], step: int) -> int:
+    """Return the step of the snapshot that the log retains for step, which it must not have released."""
+    if not segments or step >= segments[-1][0]:
+        return segments[-1][0] if segments else 0
+    return max(first for first, last in segments if first <= step <= last)
+
+
 def list_needed_steps(state: RunState, last_step: int, flags: Iterable[Flag]) -> list[set[int]]:
     """Return those of each stage, up to last_step. The subject of a held check supplies the steps that it needs."""
     recent_steps = range(last_step - state.config.retained_step_count, last_step + 1)
@@ -90,6 +97,11 @@ def list_needed_steps(state: RunState, last_step: int, flags: Iterable[Flag]) ->
     ]
 
 
+def list_spare_steps(snapshot_steps: Sequence[int], interval: int) -> list[int]:
+    """Return those of the ascending snapshot_steps whose snapshots go if the steps before them remain."""
+    return [step for step in snapshot_steps[:-RECENT_SNAPSHOT_COUNT] if step % (SNAPSHOT_SPACING * interval)]
+
+
 def select_segments(
     previous: Sequence[Segment],
     needed_steps: Iterable[int],
@@ -103,14 +115,29 @@ def select_segments(
     """
     kept_steps = {first for first, _ in previous}
     bases = sorted(step for step in snapshot_steps if step in kept_steps or step > max(kept_steps, default=-1))
+    spare_steps = set(list_spare_steps(bases, interval))
     segments: list[Segment] = []
     for step in sorted(needed_steps):
         if not (count := bisect.bisect_right(bases, step)):
             continue
         base = bases[count - 1]
         first, last = segments[-1] if segments else (-1, -2)
-        is_spare = base % (SNAPSHOT_SPACING * interval) and count <= len(bases) - RECENT_SNAPSHOT_COUNT
-        continues = last >= base or (is_spare and last == base - 1 and base in update_steps)
+        continues = last >= base or (base in spare_steps and last == base - 1 and base in update_steps)
         if all(item in update_steps for item in range((last if continues else base) + 1, step + 1)):
             segments[len(segments) - bool(continues) :] = [(first if continues else base, step)]
     return segments
+
+
+def add_lost_steps(
+    segments: Sequence[Segment], previous: Sequence[Segment], needed_steps: Iterable[int]
+) -> list[Segment]:
+    """Return segments, extended by the previous segment of each needed step that they do not rebuild.
+
+    A referee or a backup may have the file that the store has lost, so a loss releases nothing.
+    """
+    last_steps = dict(segments)
+    for step in needed_steps:
+        if not any(first <= step <= last for first, last in segments):
+            first = get_segment_start(previous, step)
+            last_steps[first] = max(step, last_steps.get(first, step))
+    return sorted(last_steps.items())

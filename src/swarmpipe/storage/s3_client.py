@@ -35,6 +35,7 @@ def create_s3_client(
         "session_token": environment.get("AWS_SESSION_TOKEN"),
         "endpoint": environment.get("AWS_ENDPOINT_URL"),
         "region": environment.get("AWS_REGION"),
+        "disable_bulk_delete": True,  # Some services lack DeleteObjects, and each deletion here has one key.
     }
     factor = BATCH_JOB_FACTOR if is_batch_job else 1
     return store.S3Store(

@@ -1,8 +1,10 @@
 """One copy of the store: a file for each object, and an index of the changes. Every method blocks."""
 
 import contextlib
+import errno
 import os
 import secrets
+import shutil
 import sqlite3
 import threading
 from collections.abc import Iterable, Iterator
@@ -18,6 +20,9 @@ STORE_DIRECTORY_NAME = "store"
 OBJECTS_DIRECTORY_NAME = "objects"
 INDEX_FILE_NAME = "index.sqlite"
 LOCK_COUNT = 256
+RESERVE_PREFIXES = ("log/", "records/", "generations/")  # of the keys that may use the reserve
+RESERVE_FRACTION = 1 / 8  # of the disk
+MAX_RESERVE_BYTES = 256 << 20  # A step of `20b` adds a few MB to the log, the archive and the index.
 _STATEMENTS = (
     "CREATE TABLE IF NOT EXISTS changes (sequence INTEGER PRIMARY KEY, tag INTEGER, key TEXT, version INTEGER)",
     "CREATE TABLE IF NOT EXISTS present (key TEXT PRIMARY KEY) WITHOUT ROWID",  # Listings skip the deleted keys.
@@ -82,6 +87,7 @@ class ObjectDirectory:
             if not is_present(version):
                 self._delete_file(path)  # first, because a full disk needs the space for the index
             elif data is not None and stored.data is None:
+                self._check_reserve(key, len(data))
                 self._write_file(path, [data, compute_checksum(key, data)])
             if version > stored.version and is_recorded:
                 self.record_changes([(key, version)])
@@ -129,6 +135,13 @@ class ObjectDirectory:
 
     def close(self) -> None:
         self._index.close()
+
+    def _check_reserve(self, key: str, byte_count: int) -> None:
+        """Only a log entry can release objects, so no other object may take the disk's last space."""
+        if not key.startswith(RESERVE_PREFIXES):
+            usage = shutil.disk_usage(self.path)
+            if usage.free - byte_count < min(MAX_RESERVE_BYTES, usage.total * RESERVE_FRACTION):
+                raise OSError(errno.ENOSPC, f"{os.strerror(errno.ENOSPC)}, except the reserve for the log")
 
     def _write_file(self, path: Path, chunks: list[bytes]) -> None:
         with self._tree_lock:

@@ -8,7 +8,7 @@ from typing import Protocol, TypeVar
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.store.base import is_valid_key
-from swarmpipe.store.directory import ObjectDirectory
+from swarmpipe.store.directory import RESERVE_PREFIXES, ObjectDirectory
 from swarmpipe.store.messages import (
     SMALL_OBJECT_BYTES,
     GetVersions,
@@ -51,6 +51,7 @@ class LocalMember:
         self.directory = directory
         self.refusal = ""  # why this member does not vote
         self.write_error = ""  # of the latest write that a client requested
+        self._failed_key = ""  # of write_error
         self._is_closed = False
         self._executors = {
             priority: ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="store")
@@ -72,9 +73,11 @@ class LocalMember:
         try:
             version = await self.run_in_thread(self.directory.write_object, *arguments, byte_count=len(request.data))
         except UnavailableError as error:
-            self.write_error = str(error)
+            self.write_error, self._failed_key = str(error), request.key
             raise
-        self.write_error = ""
+        # A full disk still takes the log's objects, from its reserve.
+        if self._failed_key.startswith(RESERVE_PREFIXES) or not request.key.startswith(RESERVE_PREFIXES):
+            self.write_error = ""
         return version
 
     async def read_object(self, request: ReadObject) -> ObjectCopy:

@@ -8,6 +8,7 @@ from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 
 MIN_BYTES_PER_S = 32 << 10  # A slower transfer times out.
 SMALL_OBJECT_BYTES = 32 << 10  # A larger object is sent only after the requester has learned its size.
+DAMAGE_REPORT_S = 15.0  # for which damage in a bucket is reported, since another coordinator may put its repair
 PAGE_KEY_COUNT = 1000
 MAX_TRANSFER_COUNT = 8  # of large objects at a time, which bounds the memory of both ends
 
@@ -75,6 +76,14 @@ class ChangePage(Message, frozen=True):
     end: Cursor
     requester_cursor: Cursor  # This node has applied the requester's changes up to this one.
     is_complete: bool
+
+
+class ListDamagedKeys(Message, frozen=True):
+    """To a coordinator. Reply: up to PAGE_KEY_COUNT keys of steps in which its reads have found damage."""
+
+
+class GetReleaseFault(Message, frozen=True):
+    """To the leader. Reply: why it cannot delete what the store no longer needs, or ""."""
 
 
 class GetStoreFault(Message, frozen=True):

@@ -5,7 +5,8 @@ import contextlib
 import os
 import re
 import sys
-from collections.abc import AsyncIterator, Callable, Mapping
+import time
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from typing import Any
 
 from swarmpipe.protocol.blobs import DIGEST_SIZE
@@ -20,7 +21,7 @@ from swarmpipe.store.base import (
     extract_data,
     is_valid_key,
 )
-from swarmpipe.store.messages import MIN_BYTES_PER_S, PAGE_KEY_COUNT, SMALL_OBJECT_BYTES
+from swarmpipe.store.messages import DAMAGE_REPORT_S, MIN_BYTES_PER_S, PAGE_KEY_COUNT, SMALL_OBJECT_BYTES
 
 # SeaweedFS lists the keys under "a/" before "a-b". No two files with such names have this many parts.
 REORDERED_KEY_COUNT = 10_000
@@ -37,14 +38,30 @@ def parse_url(url: str) -> tuple[str, str]:
     return match[1], match[2] or ""
 
 
+@contextlib.contextmanager
+def _suppress_absent_key() -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError as error:
+        if "NoSuchKey" not in str(error):  # A missing bucket, or a proxy's 404, proves nothing.
+            raise
+
+
 class S3Store:
     """It relies on read-after-write consistency of GET and LIST, and on no conditional write."""
 
     def __init__(self, url: str, environment: Mapping[str, str] = os.environ) -> None:
         self._url, self._environment = url, dict(environment)
+        self._damage_times: dict[str, float] = {}  # of the latest read, by key
         self._client = create_s3_client(
             f"the store {url}", *parse_url(url), environment, transfer_timeout_s=MAX_OBJECT_BYTES / MIN_BYTES_PER_S
         )
+
+    def list_damaged_keys(self) -> list[str]:
+        """Return the keys that a recent read has found damaged."""
+        min_time = time.monotonic() - DAMAGE_REPORT_S
+        self._damage_times = {key: read_time for key, read_time in self._damage_times.items() if read_time > min_time}
+        return list(self._damage_times)
 
     async def put(self, key: str, data: bytes) -> None:
         check_key(key)
@@ -60,6 +77,7 @@ class S3Store:
                 chunks.append(chunk)
                 restart_timeout()
         if (data := extract_data(key, b"".join(chunks))) is None:
+            self._damage_times[key] = time.monotonic()
             raise DamagedObjectError(f"{key} in the store {self._url} is damaged")
         return data
 
@@ -83,7 +101,8 @@ class S3Store:
     async def delete(self, key: str) -> None:
         check_key(key)
         async with self._run_request(f"delete {key}"):
-            await self._client.delete_async(key)
+            with _suppress_absent_key():
+                await self._client.delete_async(key)
 
     async def close(self) -> None:
         """obstore closes its connections when it is collected."""
@@ -91,12 +110,9 @@ class S3Store:
     async def _open_object(self, key: str) -> Any:
         """Return the response before its body has been read, or None."""
         check_key(key)
-        try:
+        with _suppress_absent_key():
             return await self._client.get_async(key)
-        except FileNotFoundError as error:
-            if "NoSuchKey" in str(error):  # A missing bucket, or a proxy's 404, proves nothing.
-                return None
-            raise
+        return None
 
     @contextlib.asynccontextmanager
     async def _run_request(self, operation: str, byte_count: int = 0) -> AsyncIterator[Callable[[], None]]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -21,6 +22,8 @@ from swarmpipe.verification.evidence_format import MAGIC, PREFIX, decode_header
 EVIDENCE_PREFIX = "evidence/"
 VERDICTS_PREFIX = "verdicts/"  # Each object is a Flag that the log may lack.
 ACCUSATIONS_PREFIX = "accusations/"
+_ID_PATTERN = re.compile(r"\w+/((?:[0-9a-f]{2})+)(?:-weights)?(?:/\w+)*", re.ASCII)
+_VERDICT_PATTERN = re.compile(VERDICTS_PREFIX + r"(\d+)-(\d+)-[0-9a-f]+", re.ASCII)
 
 
 def get_evidence_name(evidence_id: bytes) -> str:
@@ -35,9 +38,14 @@ def get_accusations_prefix(check_id: bytes) -> str:
     return f"{ACCUSATIONS_PREFIX}{check_id.hex()}/"
 
 
-def parse_id(key: str) -> bytes:
-    """Return the evidence id or the check id in a key or a file name."""
-    return bytes.fromhex(key.split("/")[1].removesuffix("-weights"))
+def parse_id(name: str) -> bytes | None:
+    """Return the evidence id or the check id in a key or a file name, or None if another program has written it."""
+    return bytes.fromhex(match[1]) if (match := _ID_PATTERN.fullmatch(name)) else None
+
+
+def parse_verdict_key(key: str) -> Flag | None:
+    """Return a flag with the node_id and the entry_count of the verdict, or None like parse_id."""
+    return Flag(int(match[1]), "", b"", int(match[2])) if (match := _VERDICT_PATTERN.fullmatch(key)) else None
 
 
 async def put_verdict(store: Store, flag: Flag) -> None:
@@ -47,8 +55,7 @@ async def put_verdict(store: Store, flag: Flag) -> None:
 
 def is_verdict_open(state: RunState, key: str) -> bool:
     """Return whether the log may still take this verdict. It needs no read, so a damaged one is released too."""
-    node_id, entry_count, _ = key.removeprefix(VERDICTS_PREFIX).split("-")
-    return state.accepts_flag(Flag(int(node_id), "", b"", int(entry_count)))
+    return (flag := parse_verdict_key(key)) is not None and state.accepts_flag(flag)
 
 
 async def fetch_verdict(store: Store, key: str) -> Flag:

@@ -16,16 +16,14 @@ from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.entry_size import find_size_rejection, shorten_entry
 from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection, propose_invite_change
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
-from swarmpipe.coordinator.leader.release import ObjectReleaser
+from swarmpipe.coordinator.leader.retention_service import RetentionService
 from swarmpipe.coordinator.leader.save_delays import SaveDelays
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
-from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.identity_messages import verify_join_request
 from swarmpipe.protocol.session_messages import JoinReply, JoinRequest
-from swarmpipe.replication.retention import is_step_retained
-from swarmpipe.replication.stored_steps import MissingStepError, find_history
+from swarmpipe.replication.retention import is_model_retained
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
 from swarmpipe.runlog.entries import Proposal
@@ -48,8 +46,9 @@ from swarmpipe.runlog.replica import create_rollback
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
-from swarmpipe.runtime.tasks import Notifier, TaskSet, complete_despite_cancellation, map_concurrently
+from swarmpipe.runtime.tasks import Notifier, TaskSet, complete_despite_cancellation
 from swarmpipe.store.base import Store
+from swarmpipe.store.messages import GetReleaseFault
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
 POLL_INTERVAL_S = 0.1
@@ -82,7 +81,6 @@ class LeaderService:
         self._authority = lab.load_authority()
         self._state = state
         self._log = log
-        self._store = store
         self._endpoint = endpoint
         self._statuses = statuses
         self._events = events
@@ -94,6 +92,10 @@ class LeaderService:
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
         self._delays = SaveDelays(state)
+        self.retention = RetentionService(
+            store, log.replica.archive, state, lambda propose: self._append(lambda _: propose()), events
+        )
+        endpoint.register(GetReleaseFault, lambda *_: self.retention.fault, ["coordinator"])
         endpoint.register(
             StagePrepared, lambda c, message: self.handle_prepared(c.peer.node_id, message), ["coordinator"]
         )
@@ -110,26 +112,12 @@ class LeaderService:
     async def run(self) -> None:
         tasks = TaskSet()
         tasks.spawn_service(self._append_proposals())
-        tasks.spawn_service(self._release_objects())
+        tasks.spawn_service(self.retention.run(lambda: self.leader is not None, self._changes))
         await tasks.run()
 
     def list_wait_reasons(self) -> list[str]:
         node_ids = self._delays.list_awaited_ids(self.leader.pending_flags, time.monotonic()) if self.leader else []
         return [f"the next step waits for a referee to store its evidence against node {item}" for item in node_ids]
-
-    async def _release_objects(self) -> None:
-        """Once in each snapshot interval, release what the store no longer needs."""
-        state, archive, due_step = self._state, self._log.replica.archive, 0
-        releaser = ObjectReleaser(self._store, archive, state, lambda propose: self._append(lambda _: propose()))
-        while True:
-            while not (self.leader and state.step >= due_step):
-                await self._changes.wait()
-            due_step = state.step + state.config.membership.snapshot_steps
-            try:
-                if file_count := await releaser.release_objects():
-                    self._events.emit("objects_released", file_count=file_count)
-            except (UnavailableError, OSError) as error:
-                self._events.emit("release_failed", reason=str(error))
 
     async def _append_proposals(self) -> None:
         while True:
@@ -358,7 +346,8 @@ class LeaderService:
                     entry = await archive.run_in_thread(create_rollback, archive, step)
                 except UserError as error:
                     fault = str(error)
-            fault = fault or await self._find_store_fault(step)
+            if not (fault or await self.retention.is_step_stored(step)):
+                fault = UNRETAINED_STEP_REASON.format(step=step)
         await self._append(propose)
         return OperateReply(rejection)
 
@@ -366,22 +355,10 @@ class LeaderService:
         """Return why the referees or the released objects rule out a command, or ""."""
         state = self._state
         if isinstance(entry, entries.RollbackRequested):
-            is_retained = all(is_step_retained(state, index, entry.step) for index in range(len(state.stages)))
-            return "" if is_retained else UNRETAINED_STEP_REASON.format(step=entry.step)
+            return "" if is_model_retained(state, entry.step) else UNRETAINED_STEP_REASON.format(step=entry.step)
         if isinstance(entry, entries.RefereeRemoved):
             node_ids = [contact.node_id for contact in list_referees(self._lab.description, state)]
             if entry.node_id not in node_ids:
                 return "the run has no referee with that index; `swarmpipe status` lists the referees' disks"
             return "" if len(node_ids) > 1 else "no step is saved without a referee, so add another one first"
-        return ""
-
-    async def _find_store_fault(self, step: int) -> str:
-        """An upgraded or restored store lacks steps that the log has never released."""
-        layouts = [create_layout(self._state.config, index) for index in range(len(self._state.stages))]
-        try:
-            await map_concurrently(
-                lambda item: find_history(self._store, self._log.replica.archive, item, step), layouts
-            )
-        except MissingStepError:
-            return UNRETAINED_STEP_REASON.format(step=step)
         return ""

@@ -16,6 +16,7 @@ from swarmpipe.runtime.errors import ProtocolError
 
 MIN_COLUMN_COUNT = 16
 MIN_TILE_BITS = 0.5
+BLOCK_SIZE = 8  # in bytes of codes; see sum_tiles
 # encode_tile preserves the projection onto its input. By bits, this factor gives the least squared error instead.
 LEAST_SQUARES_SCALES = {0.5: 0.396, 1: 0.637, 2: 0.883, 4: 0.99, 8: 1.0}
 STEPS_PER_RMS = {1: 1.596, 2: 0.9957, 4: 0.3352}  # by bits, as in native/tile_codec.h
@@ -55,10 +56,13 @@ def add_tile(target: Floats, payload: Payload, bits: float, factor: float) -> No
     _decode_into(target, payload, bits, factor, accumulate=True)
 
 
-def sum_tiles(shape: tuple[int, int], base: Floats | None, terms: Sequence[Term], bits: float) -> Floats:
+def sum_tiles(
+    shape: tuple[int, int], base: Floats | None, terms: Sequence[Term], bits: float, block_size: int = BLOCK_SIZE
+) -> Floats:
     """Return a new array: base, or zero, after add_tile and a multiplication by the decay for each term in turn.
 
-    It has the bits of those operations, in one pass over memory. Raises ProtocolError like decode_tile.
+    It has the bits of those operations, in one pass over memory, except that with half a bit, block_size decides the
+    signs of zeros, as native/tile_codec.h defines. Raises ProtocolError like decode_tile.
     """
     if not terms:
         return np.zeros(shape, np.float32) if base is None else base.reshape(shape).copy()
@@ -67,7 +71,8 @@ def sum_tiles(shape: tuple[int, int], base: Floats | None, terms: Sequence[Term]
     values = POOL.allocate_floats(*shape)
     factors = np.array([(term.factor, term.decay) for term in terms], np.float32)
     try:
-        get_kernels().sum_tiles(values, values[:0] if base is None else base.reshape(shape), factors, bits, *payloads)
+        rows = values[:0] if base is None else base.reshape(shape)
+        get_kernels().sum_tiles(values, rows, factors, bits, block_size, *payloads)
     except FloatingPointError as error:
         raise ProtocolError(INVALID_SCALE_MESSAGE) from error
     return values

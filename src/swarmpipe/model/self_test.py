@@ -23,7 +23,7 @@ from swarmpipe.native.kernels import SETTINGS, list_instruction_sets
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import UserError
 
-EXPECTED_DIGEST = "6346d31e0214ca21"
+EXPECTED_DIGEST = "5877220771985533"
 RUN_VALUES = {
     "model": "tiny",
     "stage_count": 2,
@@ -39,6 +39,7 @@ RUN_VALUES = {
     "gradient_bits": 4.5,
     "noise_gradient_gain": 1,
 }
+TILE_BITS = (0.5, 1, 2, 4, 8)  # every format that a run can select
 EXPERT_VALUES = {"expert_count": 5, "active_expert_count": 2, "balance_weight": 0.05}
 
 
@@ -60,6 +61,7 @@ def verify_kernels() -> None:
 def compute_digest() -> str:
     """Return a hash of the results of every kernel of the selected build."""
     results = [*_run_hop("int8"), *_run_hop("bf16"), *_run_hop("int8", **EXPERT_VALUES), *_run_tile_codecs()]
+    results += [_sum_onto_zeros(bits, 16 * index) for bits in TILE_BITS for index in range(1, 33)]
     # The exact sum is just above a tie, so a multiply-add that rounds twice gives the lower neighbour.
     left, right = (np.array([[first, 1 + 2**-12]], np.float32) for first in (1, 2**-80))
     results.append(create_operations("fp32").multiply(left, right.T).tobytes())
@@ -121,9 +123,17 @@ def _run_hop(precision: Precision, **values: float) -> list[bytes]:
     return [*chunks, inputs.tobytes(), gradient.tobytes(), sums.tobytes(), loss.hex().encode()]
 
 
+def _sum_onto_zeros(bits: float, column_count: int) -> bytes:
+    """column_count decides which columns the vector loop of a build takes, and which its scalar loop."""
+    values = create_test_values(3, column_count)
+    base = values * np.array([[0], [0], [1e-40]], np.float32)  # zeros of both signs, and subnormals
+    payload = encode_tile(values[::-1] * np.array([[1], [0], [1]], np.float32), bits)
+    return sum_tiles((3, column_count), base, [Term(payload, -0.3, 0.99)], bits).tobytes()
+
+
 def _run_tile_codecs() -> list[bytes]:
     values, results = create_test_values(3, 272), []
-    for bits in (0.5, 1, 2, 4, 8):
+    for bits in TILE_BITS:
         payload = encode_tile(values, bits)
         sums = sum_tiles((3, 272), values, [Term(payload, -0.3, 0.99), Term(payload, 0.7)], bits)
         results += [payload, sums.tobytes(), decode_tile(payload, 3, 272, bits).tobytes()]

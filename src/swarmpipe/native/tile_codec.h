@@ -27,11 +27,11 @@ INLINE bool is_tile(Array values, Array payload, double bits) {
            has_shape(payload, 1, values.row_count * (4 + values.column_count / count_byte_columns(bits)));
 }
 
+/* With half a bit, whether this is the column of its group that is not zero. */
+INLINE bool is_selected(int32_t packed, int field) { return (packed >> (field / GROUP_SIZE * 4) & 7) == field % GROUP_SIZE; }
+
 INLINE float decode_field(int32_t packed, int field, int bits, float scale) {
-    if (bits == HALF_BIT) {
-        int32_t code = packed >> (field / GROUP_SIZE * 4);
-        return (code & 7) != field % GROUP_SIZE ? 0 : code & 8 ? scale : -scale;
-    }
+    if (bits == HALF_BIT) return !is_selected(packed, field) ? 0 : packed >> (field / GROUP_SIZE * 4) & 8 ? scale : -scale;
     return (((packed >> (field * bits)) & ((1 << bits) - 1)) - ((1 << bits) - 1) / 2.0f) * scale;
 }
 
@@ -176,19 +176,24 @@ INLINE void sum_vectors(float *target, const float *base, const RowTerm *terms, 
     for (int field = 0; field < count_byte_columns(bits); field++) VECTOR_AT(target + field * code_size + index) = sums[field];
 }
 
-INLINE void sum_row(float *target, const float *base, const RowTerm *terms, Size term_count, Size count, int bits) {
-    Size code_size = count / count_byte_columns(bits), index = 0;
-    for (; index + LANES <= code_size; index += LANES) sum_vectors(target, base, terms, term_count, index, code_size, bits);
+INLINE void sum_row(float *target, const float *base, const RowTerm *terms, Size term_count, Size count, int bits,
+                    Size block_size) {
+    Size code_size = count / count_byte_columns(bits), block_end = code_size - code_size % block_size, index = 0;
+    for (; index + LANES <= block_end; index += LANES) sum_vectors(target, base, terms, term_count, index, code_size, bits);
     for (; index < code_size; index++)
         for (int field = 0; field < count_byte_columns(bits); field++) {
             float sum = base ? base[field * code_size + index] : 0;
-            for (const RowTerm *term = terms; term < terms + term_count; term++)
-                sum = (sum + decode_field(term->codes[index], field, bits, term->scale) * term->factor) * term->decay;
+            for (const RowTerm *term = terms; term < terms + term_count; term++) {
+                float change = decode_field(term->codes[index], field, bits, term->scale) * term->factor;
+                bool is_omitted = bits == HALF_BIT && !is_selected(term->codes[index], field);
+                sum = (sum + (is_omitted && index < block_end ? 0 : change)) * term->decay;
+            }
             target[field * code_size + index] = sum;
         }
 }
 
-static bool sum_tile_rows(Array target, Array base, const Array *payloads, Array factors, int bits, RowTerm *terms) {
+static bool sum_tile_rows(Array target, Array base, const Array *payloads, Array factors, int bits, Size block_size,
+                          RowTerm *terms) {
     Size code_size = target.column_count / count_byte_columns(bits);
     for (Size index = 0; index < factors.row_count; index++)
         if (!has_valid_scales(payloads[index].data, target.row_count)) return false;
@@ -202,22 +207,25 @@ static bool sum_tile_rows(Array target, Array base, const Array *payloads, Array
             term->zero_code_bits = get_float_bits(decode_field(0, 0, bits, term->scale) * term->factor);
         }
         float *values = get_row(target, row), *base_values = base.row_count ? get_row(base, row) : NULL;
-        SPECIALIZE_BITS(bits, sum_row(values, base_values, terms, factors.row_count, target.column_count, BITS))
+        SPECIALIZE_BITS(bits, sum_row(values, base_values, terms, factors.row_count, target.column_count, BITS, block_size))
     }
     return true;
 }
 
-/* sum_tiles(target, base, factors[term, 2], bits, *payloads): target = base, or zero if base has no rows; then for each
-   payload, target = (target + payload * factors[term, 0]) * factors[term, 1]. */
-KERNEL(sum_tiles, "Fffn*") {
+/* sum_tiles(target, base, factors[term, 2], bits, block_size, *payloads): target = base, or zero if base has no rows;
+   then for each payload, target = (target + payload * factors[term, 0]) * factors[term, 1].
+
+   With half a bit, the product for an omitted column is +0 within a row's whole blocks of block_size bytes of codes,
+   and has the factor's sign after them. That decides whether a -0 in base survives, so it may not depend on LANES. */
+KERNEL(sum_tiles, "Fffnn*") {
     Array target = arrays[0], factors = arrays[2];
     const Array *payloads = arrays + 3;
-    REQUIRE(factors.row_count > 0 && factors.column_count == 2);
+    REQUIRE(factors.row_count > 0 && factors.column_count == 2 && numbers[1] >= 1);
     for (Size index = 0; index < factors.row_count; index++) REQUIRE(is_tile(target, payloads[index], numbers[0]));
     REQUIRE(arrays[1].row_count == 0 || has_shape(arrays[1], target.row_count, target.column_count));
     RowTerm *terms = malloc(factors.row_count * sizeof(RowTerm));
     REQUIRE(terms != NULL);
-    bool is_valid = sum_tile_rows(target, arrays[1], payloads, factors, numbers[0], terms);
+    bool is_valid = sum_tile_rows(target, arrays[1], payloads, factors, numbers[0], numbers[1], terms);
     free(terms);
     return is_valid ? NULL : OUT_OF_RANGE;
 }

@@ -1,11 +1,11 @@
 """Validation and application of published updates, with identical results on every CPU."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import numpy as np
 
-from swarmpipe.compression.tiles import Term, decode_magnitudes, sum_tiles
+from swarmpipe.compression.tiles import BLOCK_SIZE, MIN_COLUMN_COUNT, Term, decode_magnitudes, sum_tiles
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile, get_published_bits
 from swarmpipe.optimization.schedule import get_outer_rate_ratio
@@ -16,6 +16,9 @@ from swarmpipe.runtime.errors import ProtocolError
 MAX_PUBLISHED_RMS = 3.0
 MAX_ROW_RATIO = 2  # One row may exceed that bound by this factor, so a forger cannot spend all of it on one token.
 FIXED_POINT_SCALE = 16
+# Up to 0.6.0, a CPU with AVX-512 summed with this block size. Only a step's root tells whether such a CPU saved it.
+WIDE_BLOCK_SIZE = 16
+NEGATIVE_ZERO_BITS = 1 << 31
 
 
 def measure_published_rms(config: RunConfig, tile: Tile, payload: Payload) -> float:
@@ -43,15 +46,31 @@ def apply_published_tile(config: RunConfig, tile: Tile, values: Floats, payload:
     values[:] = compute_saved_tile(config, tile, values, [(payload, learning_rate)])
 
 
-def compute_saved_tile(config: RunConfig, tile: Tile, base: Floats, updates: Iterable[tuple[Payload, float]]) -> Floats:
+def compute_saved_tile(
+    config: RunConfig, tile: Tile, base: Floats, updates: Sequence[tuple[Payload, float]], wide_update_count: int = 0
+) -> Floats:
     """Return a new flat array: base after updates, each of which is a payload and its learning rate.
 
-    An update is subtracted, and the values then decay. An empty payload does neither.
+    An update is subtracted, and the values then decay. An empty payload does neither. The first wide_update_count
+    updates are summed with WIDE_BLOCK_SIZE.
     """
+    shape, bits = (tile.row_count, tile.column_count), get_published_bits(config, tile)
+    if wide_update_count:
+        base = sum_tiles(shape, base, _list_terms(config, tile, updates[:wide_update_count]), bits, WIDE_BLOCK_SIZE)
+    return sum_tiles(shape, base, _list_terms(config, tile, updates[wide_update_count:]), bits).reshape(-1)
+
+
+def depends_on_block_size(config: RunConfig, tile: Tile, base: Payload) -> bool:
+    """Return whether wide_update_count can change the bits of compute_saved_tile. It never changes its values."""
+    if get_published_bits(config, tile) >= 1 or tile.column_count // MIN_COLUMN_COUNT % WIDE_BLOCK_SIZE < BLOCK_SIZE:
+        return False
+    return bool((np.frombuffer(base, np.uint32) == NEGATIVE_ZERO_BITS).any())
+
+
+def _list_terms(config: RunConfig, tile: Tile, updates: Sequence[tuple[Payload, float]]) -> list[Term]:
     ratio = get_outer_rate_ratio(config, tile)
-    terms = [
+    return [
         Term(payload, -(learning_rate * ratio), 1 / (1 + learning_rate * config.optimizer.weight_decay))
         for payload, learning_rate in updates
         if len(payload)
     ]
-    return sum_tiles((tile.row_count, tile.column_count), base, terms, get_published_bits(config, tile)).reshape(-1)

@@ -15,8 +15,8 @@ from typing import Literal
 import numpy as np
 
 from swarmpipe.model.layout import StageLayout, create_initial_weights
-from swarmpipe.optimization.published import compute_saved_tile
-from swarmpipe.protocol.blobs import Blob, Chunk, hash_bytes
+from swarmpipe.optimization.published import compute_saved_tile, depends_on_block_size
+from swarmpipe.protocol.blobs import Blob, Chunk, get_digest, hash_bytes
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.replication.saved_weights import SavedWeights, view_bytes
@@ -61,7 +61,7 @@ class Checkpoints:
                 return blob
         for history, tile_roots in self._served_steps.copy():
             if tile_roots and history[-1].weights_root == root:
-                return Blob(self._compute_tiles(history), tile_roots)
+                return Blob(self._compute_tiles(history, tile_roots), tile_roots)
         return None
 
     def serve_step(self, summary: StepSummary, tile_roots: bytes, has_snapshot: bool) -> None:
@@ -173,7 +173,7 @@ class Checkpoints:
         saved.reset(0, create_initial_weights(self.layout))
         self.put_snapshot(saved)
 
-    def _compute_tiles(self, history: Sequence[StepSummary]) -> ComputedChunks:
+    def _compute_tiles(self, history: Sequence[StepSummary], tile_roots: bytes) -> ComputedChunks:
         """Rebuild the last step of history tile by tile. Unlike the weights in memory, it outlasts a commit."""
         segment = self._segments.get(self._get_segment_step(history[0].step))
 
@@ -184,9 +184,15 @@ class Checkpoints:
             return blob
 
         def compute_tile(index: int) -> Chunk:
-            base = np.frombuffer(read_blob(history[0].weights_root).chunks[index], np.float32)
+            config, tile = self.layout.config, self.layout.tiles[index]
+            base = read_blob(history[0].weights_root).chunks[index]
             updates = [(read_blob(item.update_root).chunks[index], item.learning_rate) for item in history[1:]]
-            return view_bytes(compute_saved_tile(self.layout.config, self.layout.tiles[index], base, updates))
+            for wide_update_count in (0, *range(len(updates), 0, -1)):
+                values = compute_saved_tile(config, tile, np.frombuffer(base, np.float32), updates, wide_update_count)
+                chunk, tile_root = view_bytes(values), get_digest(tile_roots, index)
+                if not depends_on_block_size(config, tile, base) or hash_weight_tile(chunk) == tile_root:
+                    break
+            return chunk
 
         return ComputedChunks(len(self.layout.tiles), compute_tile)
 

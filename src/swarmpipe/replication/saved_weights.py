@@ -6,8 +6,8 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from swarmpipe.model.layout import StageLayout, Tile
-from swarmpipe.optimization.published import compute_saved_tile
-from swarmpipe.protocol.blobs import Blob, Chunk, hash_bytes
+from swarmpipe.optimization.published import compute_saved_tile, depends_on_block_size
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, hash_bytes
 from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.runtime.arrays import Floats
@@ -36,6 +36,7 @@ class SavedWeights:
         self._bases: dict[int, Sequence[Chunk]] = {}  # by step: the fp32 bytes of each tile
         self._updates: dict[int, Update] = {}  # by step, since the oldest base
         self._tile_roots = b""
+        self._last_wide_step = -1  # The updates up to this step are summed with WIDE_BLOCK_SIZE.
         self._lock = threading.RLock()
 
     @property
@@ -56,7 +57,7 @@ class SavedWeights:
     def load_snapshot(self, step: int, chunks: Sequence[Chunk], tile_roots: bytes = b"") -> None:
         """Replace the weights with the tiles in chunks, without a copy. Without verified tile_roots, hash them."""
         with self._lock:
-            self.step, self._bases, self._updates = step, {step: chunks}, {}
+            self.step, self._bases, self._updates, self._last_wide_step = step, {step: chunks}, {}, -1
             self._tile_roots, self.is_damaged = tile_roots, False
             if not tile_roots:
                 self._hash_tiles()
@@ -81,6 +82,8 @@ class SavedWeights:
                 self._tile_roots = tile_roots or b""
             else:
                 self._hash_tiles()
+                if self.root != summary.weights_root:
+                    self._find_last_wide_step(summary.weights_root)
 
     def read_tile(self, tile: Tile, step: int) -> Floats:
         """Return a flat copy of the tile."""
@@ -98,6 +101,7 @@ class SavedWeights:
             base_step = max(base_step for base_step in self._bases if base_step <= step)
             base = self._bases[base_step]
             updates = [*map(self._updates.__getitem__, range(base_step + 1, step + 1)), *later_updates]
+            wide_update_count = max(0, min(self._last_wide_step, step) - base_step)
 
         def read_tile(tile: Tile) -> Floats:
             try:
@@ -106,7 +110,7 @@ class SavedWeights:
             except DamagedFileError:
                 self.is_damaged |= any(base is current for current in self._bases.copy().values())
                 raise
-            return compute_saved_tile(self.layout.config, tile, values, payloads)
+            return compute_saved_tile(self.layout.config, tile, values, payloads, wide_update_count)
 
         return read_tile
 
@@ -127,6 +131,21 @@ class SavedWeights:
         base_step = max(step for step in self._bases if step <= self.oldest_step)
         self._bases = {step: base for step, base in self._bases.items() if step >= base_step}
         self._updates = {step: update for step, update in self._updates.items() if step > base_step}
+
+    def _find_last_wide_step(self, weights_root: bytes) -> None:
+        """Select the _last_wide_step that gives weights_root. Without one, nothing changes."""
+        base_step, previous_step = max(self._bases), self._last_wide_step
+        config, base, tile_roots = self.layout.config, self._bases[base_step], bytearray(self._tile_roots)
+        tiles = [tile for tile in self.layout.tiles if depends_on_block_size(config, tile, base[tile.index])]
+        for step in range(self.step, base_step, -1):
+            self._last_wide_step = step
+            for tile in tiles:
+                tile_root = hash_weight_tile(view_bytes(self.read_tile(tile, self.step)))
+                tile_roots[tile.index * DIGEST_SIZE : (tile.index + 1) * DIGEST_SIZE] = tile_root
+            if hash_bytes(bytes(tile_roots)) == weights_root:
+                self._tile_roots = bytes(tile_roots)
+                return
+        self._last_wide_step = previous_step
 
     def _hash_tiles(self) -> None:
         self._tile_roots = b"".join(map(hash_weight_tile, self.get_snapshot().chunks)) if self.step >= 0 else b""

@@ -101,16 +101,26 @@ def test_first_tile_of_an_aggregator_closes_without_the_margin():
     assert machine.wake_time == 12 + GRACE_S
 
 
-@pytest.mark.parametrize(
-    ("errors", "expected_positions"),
-    [([UnavailableError], [0, 0, 1]), ([RefusedError], [0, 1]), ([UnavailableError] * 2, [0, 0])],
-)
-def test_transfer_survives_one_failed_dial_and_a_refused_tile(errors, expected_positions):
+def list_sent_positions(errors, timeout_s=600.0, finished_ids=()):
     endpoint = Mock(get_upload_rate=lambda: 1.0, call=AsyncMock(side_effect=[*errors, None, None]))
     sizes = {"peer_count": 1, "message_count": 2, "mean_message_bytes": 1 << 20}
     transfer = Transfer(contact=CONTACTS[1], phase=Phase.CONTRIBUTE, create_message=AsyncMock(side_effect=int), **sizes)
-    asyncio.run(TileSender(endpoint, 1.0).send(transfer))
-    assert [call.args[1] for call in endpoint.call.call_args_list] == expected_positions
+    (sender := TileSender(endpoint, timeout_s)).stop_retries(finished_ids)
+    asyncio.run(sender.send(transfer))
+    return [call.args[1] for call in endpoint.call.call_args_list]
+
+
+@pytest.mark.parametrize(
+    ("errors", "expected_positions"),
+    [([UnavailableError], [0, 0, 1]), ([RefusedError], [0, 1]), ([UnavailableError] * 2, [0, 0, 0, 1])],
+)
+def test_transfer_survives_one_failed_dial_and_a_refused_tile(errors, expected_positions):
+    assert list_sent_positions(errors) == expected_positions
+
+
+@pytest.mark.parametrize("options", [{"timeout_s": 0.0}, {"finished_ids": [CONTACTS[1].node_id]}])
+def test_unreachable_peer_gets_no_more_after_the_timeout_or_once_it_needs_nothing(options):
+    assert list_sent_positions([UnavailableError], **options) == [0]
 
 
 def test_tile_closes_once_every_remaining_contributor_has_delivered():

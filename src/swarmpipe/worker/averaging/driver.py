@@ -61,6 +61,7 @@ class RoundDriver:
 
     def release_inputs(self) -> None:
         self.machine.inputs.clear()
+        self._sender.stop_retries(contact.node_id for contact in self.plan.replicas)
         if self.contributor:
             self.contributor.release_messages()
 
@@ -91,6 +92,7 @@ class RoundDriver:
     def remove_replicas(self, node_ids: list[int]) -> None:
         self.sources = [contact for contact in self.sources if contact.node_id not in node_ids]
         self.machine.remove_replicas(node_ids)
+        self._sender.stop_retries(node_ids)
         self.perform_effects()
 
     def perform_effects(self, min_time: float = -math.inf) -> None:

@@ -5,13 +5,15 @@ import contextlib
 import heapq
 import itertools
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from enum import IntEnum
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Message, Publish
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.timeouts import RESEND_INTERVAL_S
 from swarmpipe.transport.endpoint import Endpoint, Priority
 from swarmpipe.transport.errors import RefusedError
 
@@ -58,9 +60,14 @@ class TileSender:
         self._free_bytes = self._window_bytes
         self._waiters: list[tuple[Phase, int, int, asyncio.Future[None]]] = []
         self._waiter_numbers = itertools.count()
+        self._finished_ids: set[int] = set()
+
+    def stop_retries(self, node_ids: Iterable[int]) -> None:
+        """These peers have left the round, or no longer need its messages."""
+        self._finished_ids.update(node_ids)
 
     async def send(self, transfer: Transfer) -> None:
-        """Send the messages in order, with an equal share of the window. An unreachable peer gets no more."""
+        """Send the messages in order, with an equal share of the window. A peer that stays unreachable gets no more."""
         positions = iter(range(transfer.message_count))
 
         async def send_remaining() -> None:
@@ -68,23 +75,28 @@ class TileSender:
                 for position in positions:
                     if transfer.wait_until_ready:
                         await transfer.wait_until_ready(position)
-                    async with self._reserve_window(transfer.phase, transfer.mean_message_bytes):
-                        await self._deliver_message(transfer, position, await transfer.create_message(position))
+                    await self._deliver_message(transfer, position)
 
         concurrency = math.ceil(self._window_bytes / (transfer.peer_count * transfer.mean_message_bytes))
         await asyncio.gather(*(send_remaining() for _ in range(min(concurrency, transfer.message_count))))
 
-    async def _deliver_message(self, transfer: Transfer, position: int, message: Message) -> None:
-        """Try twice, because one failed dial would make an aggregator wait for its deadline."""
-        arguments = transfer.contact, message, type(None), self._timeout_s, PRIORITIES[transfer.phase]
-        with contextlib.suppress(RefusedError):  # Later tiles may still be open.
-            try:
-                await self._endpoint.call(*arguments)
-            except UnavailableError as error:
-                if isinstance(error, RefusedError):
-                    raise
-                await self._endpoint.call(*arguments)
-            transfer.on_delivered(position)
+    async def _deliver_message(self, transfer: Transfer, position: int) -> None:
+        """Retry for as long as the peer may wait for the message, so that its wait ends when a cut does."""
+        contact, priority, end_time = transfer.contact, PRIORITIES[transfer.phase], time.monotonic() + self._timeout_s
+        message: Message | None = None
+        for attempt_index in itertools.count():
+            async with self._reserve_window(transfer.phase, transfer.mean_message_bytes):
+                message = await transfer.create_message(position) if message is None else message
+                try:
+                    await self._endpoint.call(contact, message, type(None), self._timeout_s, priority)
+                    return transfer.on_delivered(position)
+                except RefusedError:  # Later tiles may still be open.
+                    return None
+                except UnavailableError:
+                    if contact.node_id in self._finished_ids or time.monotonic() >= end_time:
+                        raise
+            if attempt_index:  # The first failure may be that of an old connection.
+                await asyncio.sleep(RESEND_INTERVAL_S)
 
     async def relay_publication(self, contact: Contact, message: Publish) -> None:
         with contextlib.suppress(UnavailableError):

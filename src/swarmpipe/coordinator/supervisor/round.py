@@ -173,6 +173,12 @@ class Round:
         tiles = state.stages[self.stage.stage_index].optimizer.list_tiles(len(self._previous_tiles))
         return tiles != self._previous_tiles or state.depends_on_flagged(self.list_dependencies())
 
+    def is_overdue(self) -> bool:
+        """Return whether the contributions have had the time of their bytes, and only the timeout ends the wait."""
+        if not isinstance(phase := self.phase, Aggregating) or phase.deadline.projected_s < math.inf:
+            return False
+        return self.stage.now >= self._start_time + MARGIN_RATIO * phase.deadline.expected_s + 2 * GRACE_S
+
     def resend_documents(self, node_id: int) -> None:
         """Serve a replica whose relays failed, or whose connection was replaced. It ignores duplicates."""
         if node_id in self.replicas:

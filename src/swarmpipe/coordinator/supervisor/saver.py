@@ -11,7 +11,12 @@ from swarmpipe.coordinator.leader.decisions import is_step_empty
 from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.stage_environment import StageEnvironment
-from swarmpipe.coordinator.supervisor.admission import AbandonedUpdates, AdmissionControl, has_unresolved_update
+from swarmpipe.coordinator.supervisor.admission import (
+    AbandonedUpdates,
+    AdmissionControl,
+    NodeAdmission,
+    has_unresolved_update,
+)
 from swarmpipe.coordinator.supervisor.aggregators import TileCustody
 from swarmpipe.coordinator.supervisor.holders import count_hosts
 from swarmpipe.coordinator.supervisor.repetition import Repetition
@@ -82,6 +87,8 @@ class StageSaver:
             self.round, self.is_changed, self._left_out_steps = None, True, {}
             self._failed_contributors.clear()
             self._withdraw_record()
+        if self.round and self._waits_for_minority(self.round):
+            self._abandon_round("its contributors are late, and as many other replicas have updates by now")
         if stage.state.stop_reason and not self._members:  # The members return with the updates that the pause held.
             self.cutoff_time = stage.now + stage.config.membership.heartbeat_timeout_s
         can_start = self.round is None and self._is_cutoff_due() and not self._find_pause_reason()
@@ -248,6 +255,26 @@ class StageSaver:
             )
         return "" if state.is_started else "step 0 waits for the other stages and for start_worker_count workers"
 
+    def _select_participants(self) -> tuple[list[Member], dict[int, NodeAdmission]]:
+        """Return the replicas and the admissions of a round that would start now."""
+        replicas, failed_groups = self._list_replicas(), self._failed_contributors[MAX_ATTEMPT_COUNT - 1 :]
+        min_count = max(MIN_HOLDER_COUNT, MIN_CONTRIBUTOR_FRACTION * len(replicas))
+        omitted_ids = {node_id for group in failed_groups if len(group) < min_count for node_id in group}
+        connected = [member for member in replicas if member.step >= self._left_out_steps.get(member, -1)]
+        replicas = connected if count_hosts(connected) >= MIN_HOLDER_COUNT else replicas
+        admissions = self._admission.select_updates(item for item in replicas if item.node_id not in omitted_ids)
+        return replicas, self._repetition.reduce_admissions(admissions)
+
+    def _waits_for_minority(self, current: Round) -> bool:
+        """A round's deadlines follow the pace of most of its contributors, which may be few of the replicas.
+
+        Each restart at least doubles the contributors, so a stage that is merely slow still finishes a round.
+        """
+        min_count = 2 * len(current.admitted)
+        if not current.is_overdue() or min_count > sum(bool(member.submitted) for member in self._members.values()):
+            return False
+        return min_count <= sum(bool(item.admitted) for item in self._select_participants()[1].values())
+
     def _start_round(self) -> None:
         stage, replicas, excluded_ids = self._stage, self._list_replicas(), self._audits.list_barred_aggregators()
         if stage.state.imposed_roots:
@@ -255,13 +282,7 @@ class StageSaver:
                 stage, self._members, self._offenses, replicas, {}, [], None, self._timeout_count
             )
         else:
-            failed_groups = self._failed_contributors[MAX_ATTEMPT_COUNT - 1 :]
-            min_count = max(MIN_HOLDER_COUNT, MIN_CONTRIBUTOR_FRACTION * len(replicas))
-            omitted_ids = {node_id for group in failed_groups if len(group) < min_count for node_id in group}
-            connected = [member for member in replicas if member.step >= self._left_out_steps.get(member, -1)]
-            replicas = connected if count_hosts(connected) >= MIN_HOLDER_COUNT else replicas
-            admissions = self._admission.select_updates(item for item in replicas if item.node_id not in omitted_ids)
-            admissions, first_round = self._repetition.reduce_admissions(admissions), self._repetition.first_round
+            (replicas, admissions), first_round = self._select_participants(), self._repetition.first_round
             contributors = [self._members[node_id] for node_id, item in admissions.items() if item.admitted]
             # After a timeout, a partition may have cut the aggregators off from the replicas that get microbatches.
             is_side = max(len(contributors), MIN_HOLDER_COUNT) >= MIN_CONTRIBUTOR_FRACTION * len(replicas)

@@ -51,6 +51,14 @@ def test_published_model_loads_and_credits_those_who_still_agree(lab):
     assert names == ["- ` Ada `", "- `` `[x](https://example.org) ``"] and r"| arc\_easy/acc | 0.2500 |" in card.text
 
 
+def test_upload_leaves_no_file_of_an_earlier_model_that_would_be_loaded(lab):
+    names = {"chat_template.jinja", "additional_chat_templates/tool.jinja", "adapter_config.json", "tokenizer.model"}
+    with serve_hub(lab.root) as hub:
+        hub.files = dict.fromkeys(names | {"special_tokens_map.json", "LICENSE"}, b"{}")
+        assert hub.run_command("export", lab.lab, "--push-to-hub=org/name").returncode == 0
+    assert hub.files.keys() == {"LICENSE", *(path.name for path in (lab.root / "name-step-1").iterdir())}
+
+
 def test_refused_token_or_public_repository_costs_no_export(lab):
     with serve_hub(lab.root) as hub:
         for options, token, expected in [([], "hf_wrong", "HF_TOKEN"), (["--private"], "hf_mock", "is public")]:

@@ -1,7 +1,8 @@
 """A StagedModel as a model of lm-evaluation-harness. It tokenizes and truncates like that of Hugging Face."""
 
 import math
-from collections.abc import Sequence
+import sys
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -9,19 +10,22 @@ from typing import Any
 from lm_eval.api.instance import Instance
 from lm_eval.api.model import TemplateLM
 from lm_eval.evaluator import simple_evaluate
-from lm_eval.models.utils import normalize_gen_kwargs, postprocess_generated_text
+from lm_eval.models.utils import handle_stop_sequences, normalize_gen_kwargs, postprocess_generated_text
 from lm_eval.tasks import TaskManager
 from lm_eval.utils import get_rolling_token_windows, make_disjoint_window
 
+from swarmpipe.evaluation.decoding import GreedyDecoding
 from swarmpipe.evaluation.staged_model import Score, StagedModel
 from swarmpipe.runtime.errors import UserError
 
 
 class HarnessModel(TemplateLM):  # type: ignore[misc]
-    def __init__(self, model: StagedModel, tokenizer: Any) -> None:
+    def __init__(self, model: StagedModel, tokenizer: Any, generation_config: Mapping[str, Any] = {}) -> None:
+        """tokenizer and generation_config are those of the export."""
         super().__init__()
         self.tokenizer = tokenizer
         self._model = model
+        self._generation_config = {"eos_token_id": tokenizer.eos_token_id, **generation_config}
 
     @property
     def eot_token_id(self) -> int | None:
@@ -41,7 +45,8 @@ class HarnessModel(TemplateLM):  # type: ignore[misc]
 
     def _loglikelihood_tokens(self, requests: list[tuple[object, list[int], list[int]]], **_: object) -> list[Score]:
         if (length := max((len(tokens) for _, _, tokens in requests), default=0)) > self._model.max_length:
-            raise UserError(f"a task has a continuation of {length} tokens; sequence_length={self._model.max_length}")
+            raise UserError(f"a task has a continuation of {length} tokens; expected at most {self._model.max_length}")
+        self._report_cuts([len(context) + len(tokens) - 1 > self._model.max_length for _, context, tokens in requests])
         prefix = [self.prefix_token_id]
         return self._model.score_continuations([(context or prefix, tokens) for _, context, tokens in requests])
 
@@ -60,32 +65,45 @@ class HarnessModel(TemplateLM):  # type: ignore[misc]
             raise UserError(
                 "a task samples with a temperature, but `evaluate` decodes greedily; run lm-eval on an export"
             )
-        limits, stops = [item["max_gen_toks"] for item in options], [item["until"] for item in options]
-        if (limit := max(limits, default=0)) >= self._model.max_length:
-            raise UserError(f"a task has max_gen_toks={limit}; expected below sequence_length={self._model.max_length}")
-        contexts = [
-            self.tok_encode(request.args[0])[limit - self._model.max_length :]
-            for request, limit in zip(requests, limits, strict=True)
-        ]
-        return self._generate_texts(contexts, limits, stops)
+        limits = [item["max_gen_toks"] for item in options]
+        if (limit := max(limits, default=0)) >= (max_length := self._model.max_length):
+            raise UserError(f"a task has max_gen_toks={limit}; expected below the context of {max_length} tokens")
+        contexts = [self.tok_encode(request.args[0]) for request in requests]
+        self._report_cuts([len(tokens) + limit > max_length for tokens, limit in zip(contexts, limits, strict=True)])
+        contexts = [tokens[limit - max_length :] for tokens, limit in zip(contexts, limits, strict=True)]
+        for tokens, item in zip(contexts, options, strict=True):
+            item["until"] = handle_stop_sequences(item["until"], self.tokenizer.eos_token)
+            item["max_gen_toks"] = item["max_length"] - len(tokens) if "max_length" in item else item["max_gen_toks"]
+        return self._generate_texts(contexts, options)
 
     def continue_prompts(self, prompts: Sequence[str], token_count: int) -> list[str]:
         contexts = list(map(self.tok_encode, prompts))
-        return self._generate_texts(contexts, [token_count] * len(prompts), [[]] * len(prompts))
+        return self._generate_texts(contexts, [{"max_gen_toks": token_count, "until": []}] * len(prompts))
 
-    def _generate_texts(self, contexts: list[list[int]], limits: list[int], stops: list[list[str]]) -> list[str]:
-        def decode_tokens(tokens: list[int]) -> str:
-            return str(self.tokenizer.decode(tokens, skip_special_tokens=True))
+    def _generate_texts(self, contexts: list[list[int]], options: Sequence[Mapping[str, Any]]) -> list[str]:
+        decodings = [GreedyDecoding.parse_settings({**self._generation_config, **item}) for item in options]
 
         def is_complete(index: int, tokens: list[int]) -> bool:
-            has_stop = any(stop and stop in decode_tokens(tokens) for stop in stops[index])
-            return has_stop or len(tokens) >= limits[index] or tokens[-1:] == [self.eot_token_id]
+            if not tokens:
+                return bool(options[index]["max_gen_toks"] <= 0)
+            text = self.tokenizer.decode(tokens, skip_special_tokens=False)
+            has_stop = tokens[-1] in decodings[index].end_token_ids or any(s in text for s in options[index]["until"])
+            return has_stop or len(tokens) >= options[index]["max_gen_toks"]
 
-        results = self._model.generate_tokens([tokens or [self.prefix_token_id] for tokens in contexts], is_complete)
+        results = self._model.generate_tokens(
+            [tokens or [self.prefix_token_id] for tokens in contexts],
+            lambda index, tokens, logits: decodings[index].select_token(tokens, logits),
+            is_complete,
+        )
         return [
-            postprocess_generated_text(decode_tokens(tokens), stop, None)
-            for tokens, stop in zip(results, stops, strict=True)
+            postprocess_generated_text(self.tokenizer.decode(tokens, skip_special_tokens=True), item["until"], None)
+            for tokens, item in zip(results, options, strict=True)
         ]
+
+    def _report_cuts(self, are_cut: Sequence[bool]) -> None:
+        if cut_count := sum(are_cut):
+            summary = f"{cut_count} of {len(are_cut)} requests exceed the context of {self._model.max_length} tokens"
+            print(f"swarmpipe: {summary}, so their beginnings are cut, as lm-eval cuts them", file=sys.stderr)
 
 
 @dataclass(frozen=True)
@@ -123,13 +141,23 @@ class Benchmarks:
             raise
         except Exception as error:  # A task downloads its data and runs its own code.
             raise UserError(f"lm-eval failed: {type(error).__name__}: {error}") from error
-        suffix = f", {self._shot_count}-shot" * (self._shot_count is not None)
-        suffix += f", first {self._limit}" * (self._limit is not None)
-        metrics = {task: _list_metrics(task, values, suffix) for task, values in report["results"].items()}
+        suffixes = {name: self._create_suffix(report, name) for name in report["results"]}
+        metrics = {task: _list_metrics(task, values, suffixes[task]) for task, values in report["results"].items()}
         for group, tasks in report.get("group_subtasks", {}).items():
-            if _list_metrics(group, report["results"].get(group, {}), suffix):
+            if _list_metrics(group, report["results"].get(group, {}), ""):
                 metrics |= {task: [] for task in tasks}
         return [metric for task in sorted(metrics) for metric in metrics[task]]
+
+    def _create_suffix(self, report: Mapping[str, Any], name: str) -> str:
+        """A task can refuse shot_count, so the name has the counts that were used."""
+        shots = "/".join(map(str, sorted(_list_shot_counts(report, name))))
+        return f", {shots}-shot" * (self._shot_count is not None) + f", first {self._limit}" * (self._limit is not None)
+
+
+def _list_shot_counts(report: Mapping[str, Any], name: str) -> set[int]:
+    if tasks := report.get("group_subtasks", {}).get(name):
+        return {count for task in tasks for count in _list_shot_counts(report, task)}
+    return {report["n-shot"][name]} if name in report["n-shot"] else set()
 
 
 def _list_metrics(task: str, values: dict[str, Any], suffix: str) -> list[Metric]:

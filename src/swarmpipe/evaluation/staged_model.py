@@ -3,18 +3,17 @@
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.config.types import Precision
+from swarmpipe.model.export import get_context_length
 from swarmpipe.model.layout import count_parameters, create_layout
 from swarmpipe.model.stage import StageExecutor
 from swarmpipe.model.stage_pass import CHUNK_ALIGNMENT, HEAD_BAND_ROWS
 from swarmpipe.runtime.arrays import Floats
-
-T = TypeVar("T")
 
 # The activations that pass through the stages together: 45,000 tokens in `20b`, beside which a stage's load is short.
 MAX_ACTIVATION_BYTES = 1 << 30
@@ -33,7 +32,7 @@ class StagedModel:
     def __init__(
         self, config: RunConfig, get_weights: Callable[[int], Floats], precision: Precision, thread_count: int
     ) -> None:
-        self.max_length = config.model.sequence_length
+        self.max_length = get_context_length(config)
         self._config = config
         self._get_weights = get_weights
         self._precision = precision
@@ -56,38 +55,50 @@ class StagedModel:
         return scores
 
     def generate_tokens(
-        self, contexts: Sequence[Sequence[int]], is_complete: Callable[[int, list[int]], bool]
+        self,
+        contexts: Sequence[Sequence[int]],
+        select_token: Callable[[int, TokenIds, Floats], int],
+        is_complete: Callable[[int, list[int]], bool],
     ) -> list[list[int]]:
-        """Continue all contexts greedily and together, each until is_complete(its index, its new tokens)."""
+        """Continue all contexts together, each until is_complete(its index, its new tokens).
+
+        select_token takes that index, all tokens so far and the next logits.
+        """
         results: list[list[int]] = [[] for _ in contexts]
+        open_indices: dict[TokenIds, list[int]] = {}
+
+        def extend_results(tokens: TokenIds, head: StageExecutor, outputs: Floats) -> None:
+            logits = head.compute_logits(outputs[-1:])[0]
+            for index in open_indices[tokens]:
+                results[index].append(select_token(index, tokens, logits))
+
         indices = list(range(len(contexts)))
         while indices := [index for index in indices if not is_complete(index, results[index])]:
-            inputs = [(*contexts[index], *results[index])[-self.max_length :] for index in indices]
-            tokens = self._map_outputs(inputs, lambda _, head, outputs: int(head.compute_logits(outputs[-1:]).argmax()))
-            for index, sequence in zip(indices, inputs, strict=True):
-                results[index].append(tokens[sequence])
+            open_indices.clear()
+            for index in indices:
+                open_indices.setdefault((*contexts[index], *results[index]), []).append(index)
+            self._map_outputs(list(open_indices), extend_results)
         return results
 
     def _map_outputs(
-        self, sequences: Sequence[TokenIds], function: Callable[[TokenIds, StageExecutor, Floats], T]
-    ) -> dict[TokenIds, T]:
-        """Return function(sequence, the last stage, the outputs of the last block) of each sequence."""
-        results: dict[TokenIds, T] = {}
+        self, sequences: Sequence[TokenIds], function: Callable[[TokenIds, StageExecutor, Floats], None]
+    ) -> None:
+        """Call function(sequence, the last stage, the outputs of the last block) for each sequence."""
+        while max(map(len, sequences), default=0) > (length := self._config.model.sequence_length):
+            self._config, self._resident_stages = self._config.replace_values(sequence_length=2 * length), {}
         with ThreadPoolExecutor(self._thread_count) as pool:
             for batches in self._group_batches(sequences):
-                results |= self._forward_batches(batches, function, pool)
-        return results
+                self._forward_batches(batches, function, pool)
 
     def _forward_batches(
         self,
         batches: list[list[TokenIds]],
-        function: Callable[[TokenIds, StageExecutor, Floats], T],
+        function: Callable[[TokenIds, StageExecutor, Floats], None],
         pool: ThreadPoolExecutor,
-    ) -> dict[TokenIds, T]:
+    ) -> None:
         values: list[Any] = [
             np.array([sequence + (0,) * (-len(sequence) % CHUNK_ALIGNMENT) for sequence in batch]) for batch in batches
         ]
-        results: dict[TokenIds, T] = {}
 
         def forward_stage(stage: StageExecutor) -> None:
             def forward_batch(index: int) -> None:
@@ -95,13 +106,12 @@ class StagedModel:
                 for sequence, outputs in (
                     zip(batches[index], values[index], strict=True) if stage.layout.is_last else ()
                 ):
-                    results[sequence] = function(sequence, stage, outputs[: len(sequence)])
+                    function(sequence, stage, outputs[: len(sequence)])
 
             list(pool.map(forward_batch, range(len(batches))))
 
         for stage_index in range(self._config.model.stage_count):
             forward_stage(self._load_stage(stage_index))
-        return results
 
     def _group_batches(self, sequences: Sequence[TokenIds]) -> Iterator[list[list[TokenIds]]]:
         """A batch has one padded length. Attention is causal, so the padding at the end changes no output."""

@@ -15,7 +15,7 @@ from transformers import PreTrainedTokenizerFast
 from swarmpipe.evaluation.harness import Benchmarks, HarnessModel, Metric
 from swarmpipe.evaluation.staged_model import StagedModel
 from swarmpipe.model.evaluation_size import select_evaluation_precision
-from swarmpipe.model.export import write_tokenizer
+from swarmpipe.model.export import create_generation_config, write_tokenizer
 from swarmpipe.model.stage import configure_process
 from swarmpipe.operations.messages import GetProgress, RunProgress
 from swarmpipe.operations.model_export import read_tokenizer
@@ -53,7 +53,8 @@ def evaluate_step(location: RunLocation, step: int | None, settings: EvaluationS
         with contextlib.closing(location.open_archive()) as archive:
             saved_step, directory = SavedStep.open(location, archive, step), Path(name)
             state = saved_step.state
-            write_tokenizer(saved_step.config, read_tokenizer(location, state, settings.dataset), directory)
+            tokenizer = read_tokenizer(location, state, settings.dataset)
+            write_tokenizer(saved_step.config, tokenizer, directory)
             for index in range(len(state.stages)):
                 np.save(directory / f"{index}.npy", saved_step.load_weights(index, directory))
         staged_model = StagedModel(
@@ -62,7 +63,8 @@ def evaluate_step(location: RunLocation, step: int | None, settings: EvaluationS
             select_evaluation_precision(state.get_config(0)),
             settings.thread_count,
         )
-        model = HarnessModel(staged_model, PreTrainedTokenizerFast.from_pretrained(directory))
+        generation_config = create_generation_config(saved_step.config, tokenizer.end_token_id if tokenizer else None)
+        model = HarnessModel(staged_model, PreTrainedTokenizerFast.from_pretrained(directory), generation_config)
         with contextlib.redirect_stdout(sys.stderr):
             metrics = settings.benchmarks.measure_model(model) if settings.benchmarks else []
         texts = model.continue_prompts(settings.prompts, settings.new_token_count)

@@ -46,6 +46,7 @@ MODEL_FILE_PATTERNS = (
     "added_tokens.json",
     "special_tokens_map.json",
     "chat_template.*",
+    "additional_chat_templates/*",
 )
 
 
@@ -79,7 +80,7 @@ def export_model(
             total_size += sum(sizes.values())
         documents = {
             "model.safetensors.index.json": {"metadata": {"total_size": total_size}, "weight_map": weight_map},
-            "generation_config.json": _add_end_token(source.generation_config, end_token_id),
+            "generation_config.json": create_generation_config(config, end_token_id),
             "config.json": _create_model_config(config, end_token_id, source.model_config) | {"torch_dtype": dtype},
         }
         for name, document in documents.items():
@@ -187,8 +188,15 @@ def _write_shard(layout: StageLayout, weights: Floats, path: Path, dtype: str) -
     return {name: tensor.nbytes for name, tensor in tensors.items()}
 
 
-def _add_end_token(generation_config: dict[str, Any], end_token_id: int | None) -> dict[str, Any]:
+def get_context_length(config: RunConfig) -> int:
+    """A continued model keeps the context of its source."""
+    source = SourceMetadata.decode_json(config.model.initial_weights_metadata)
+    return max(config.model.sequence_length, int(source.model_config.get("max_position_embeddings") or 0))
+
+
+def create_generation_config(config: RunConfig, end_token_id: int | None) -> dict[str, Any]:
     """Generation stops at the source's end tokens, and at the one that ended each training document."""
+    generation_config = SourceMetadata.decode_json(config.model.initial_weights_metadata).generation_config
     value = generation_config.get("eos_token_id")
     candidates = [*(value if isinstance(value, list) else [value]), end_token_id]
     token_ids = [token_id for token_id in dict.fromkeys(candidates) if token_id is not None]
@@ -227,5 +235,5 @@ def _create_model_config(config: RunConfig, end_token_id: int | None, source_con
         "eos_token_id": end_token_id,
         **({"sliding_window": None} if architecture == "Mistral" else {}),
         **source_config,
-        "max_position_embeddings": max(config.model.sequence_length, source_config.get("max_position_embeddings") or 0),
+        "max_position_embeddings": get_context_length(config),
     }

@@ -7,6 +7,7 @@ from pathlib import Path
 import httpx2
 from huggingface_hub import HfApi
 
+from swarmpipe.model.export import MODEL_FILE_PATTERNS
 from swarmpipe.runtime.errors import UserError
 
 
@@ -22,13 +23,13 @@ def create_repository(name: str, is_private: bool) -> str:
 
 
 def upload_files(name: str, directory: Path, file_names: Sequence[str], step: int) -> None:
-    """This also deletes the shards of an earlier upload that have other names."""
+    """This also deletes the files of an earlier model, which `transformers` could load instead."""
     with _report_errors(f"cannot upload to repository={name!r}; {directory} has the whole export for `hf upload`"):
         HfApi().upload_folder(
             repo_id=name,
             folder_path=directory,
             allow_patterns=list(file_names),
-            delete_patterns=["model*.safetensors"],
+            delete_patterns=list(MODEL_FILE_PATTERNS),
             commit_message=f"Upload step {step}",
         )
 

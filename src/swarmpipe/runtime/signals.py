@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
+import os
 import signal
 import sys
+import threading
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
@@ -22,9 +25,38 @@ def exit_on_hangup() -> Iterator[None]:
         for signal_number in () if sys.platform == "win32" else (signal.SIGHUP, signal.SIGTERM):
             if signal.getsignal(signal_number) == signal.SIG_DFL:
                 with contextlib.suppress(ValueError):  # Only the main thread can set a handler.
-                    signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
+                    signal.signal(signal_number, _raise_exit)
                     stack.callback(signal.signal, signal_number, signal.SIG_DFL)
+                    _keep_handler_from_children(signal_number)
         yield
+
+
+def _raise_exit(signal_number: int, _: object) -> None:
+    sys.exit(128 + signal_number)
+
+
+@functools.cache
+def _keep_handler_from_children(signal_number: int) -> None:
+    """A forked child loses a signal that reaches a Python handler before the child has first run.
+
+    The signal is therefore blocked during a fork, until the child has the default handler again.
+    """
+    if sys.platform == "win32":
+        return
+    thread_state = threading.local()
+
+    def block_signal() -> None:
+        thread_state.mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal_number])
+
+    def restore_mask() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, thread_state.mask)
+
+    def reset_child() -> None:
+        if signal.getsignal(signal_number) is _raise_exit:
+            signal.signal(signal_number, signal.SIG_DFL)
+        restore_mask()
+
+    os.register_at_fork(before=block_signal, after_in_parent=restore_mask, after_in_child=reset_child)
 
 
 def run_until_signal(

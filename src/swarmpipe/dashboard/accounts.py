@@ -12,6 +12,7 @@ import msgspec
 from swarmpipe.dashboard.status import AccountDetails, AccountMatches, AppealRow, FlagRow, NodeDetails
 from swarmpipe.protocol.account_names import canonicalize_account_name
 from swarmpipe.reports.explanation import list_balance_reasons
+from swarmpipe.runlog.ancestry import list_ancestor_ranges
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runlog.state import RunState
 
@@ -63,9 +64,9 @@ def create_flag_row(state: RunState, node_id: int) -> FlagRow:
     if node_id in state.ledger.first_dependent_steps:
         first_steps.append(state.ledger.first_dependent_steps[node_id])
     clean_step = max(0, min(first_steps, default=0) - 1)
-    if first_steps and any(
-        step > balance.flag_step and source <= clean_step for step, source in state.rollbacks.items()
-    ):
+    ancestors = list_ancestor_ranges(state, state.step)
+    is_in_weights = any(steps.start <= balance.flag_step and steps.stop > clean_step + 1 for steps in ancestors)
+    if first_steps and state.rollbacks and not is_in_weights:
         actions.append("A rollback has undone its work.")
     elif first_steps and not state.has_training_ended:
         choice = " or an earlier one of `swarmpipe admin steps RUN`" if clean_step else ""

@@ -27,6 +27,7 @@ from swarmpipe.dashboard.status import (
 )
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, get_supervisor_host_index
 from swarmpipe.reports.step_times import estimate_last_step, estimate_step_s, get_saved_fraction
+from swarmpipe.runlog.ancestry import count_trained_tokens
 from swarmpipe.runlog.messages import StageStatus, StageTraffic
 from swarmpipe.runlog.state import RunState
 
@@ -84,6 +85,7 @@ def create_status(state: RunState, observations: Observations) -> RunStatus:
         step_interval_s=state.step_interval_s,
         learning_rate=state.next_learning_rate,
         token_count=state.token_count,
+        trained_token_count=count_trained_tokens(state, state.step)[0] if state.rollbacks else state.token_count,
         goodput_tokens_per_s=goodput,
         training_loss=last_status.training_loss or None if last_status and state.step not in state.rollbacks else None,
         is_paused=state.is_paused,
@@ -172,6 +174,8 @@ def _get_notice(state: RunState, observations: Observations, short_indices: Sequ
 def _list_datasets(state: RunState) -> list[DatasetRow]:
     records = state.data_phases[-1].datasets
     losses = {item.dataset_index: (item.loss, item.standard_error) for item in state.progress.dataset_losses}
+    if losses and state.progress.losses[-1].step < max(state.rollbacks, default=0):  # They are of abandoned weights.
+        losses = {}
     total_weight = sum(record.weight for record in records)
     return [
         DatasetRow(index, record.location, record.weight / total_weight, *losses.get(index, (None, None)))

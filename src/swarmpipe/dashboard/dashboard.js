@@ -54,6 +54,7 @@ function renderProgress(status) {
 
 function renderFigures(status) {
   const [lossLabel, losses] = selectLosses(status);
+  const trained = status.rollbacks.length ? `, ${formatCompact(status.trained_token_count)} in the current weights` : "";
   const rollbackStep = status.rollbacks.at(-1)?.[0] ?? 0; // earlier losses are those of abandoned weights
   const [lossStep, loss] = losses.findLast(([step]) => step >= rollbackStep) ?? [];
   const [roundTripStep, roundTrip] = status.round_trips.at(-1) ?? [];
@@ -63,7 +64,7 @@ function renderFigures(status) {
     ["Saved step", isStarted ? formatCount(status.step) : "–",
       isStarted ? `${formatDuration(status.seconds_since_save)} ago, every ${formatDuration(status.step_interval_s)}` : ""],
     [lossLabel, loss?.toFixed(3) ?? "–", loss ? `at step ${formatCount(lossStep)}` : ""],
-    ["Goodput", formatCompact(status.goodput_tokens_per_s), `tokens/s; ${formatCompact(status.token_count)} saved`],
+    ["Goodput", formatCompact(status.goodput_tokens_per_s), `tokens/s; ${formatCompact(status.token_count)} saved${trained}`],
     ["Round trip", roundTrip ? formatDuration(roundTrip) : "–", roundTrip ? `at step ${formatCount(roundTripStep)}` : ""],
     ["Workers", formatCount(sumStages(status, countReplicas)),
       `${formatCount(sumStages(status, (stage) => stage.working_count))} working, ${formatCount(status.flag_count)} flagged`],

@@ -14,6 +14,7 @@ RUN_FIELDS = (
     "seconds_since_save",
     "step_interval_s",
     "token_count",
+    "trained_token_count",
     "goodput_tokens_per_s",
     "bottleneck_stage_index",
     "flag_count",

@@ -193,6 +193,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     step_interval_s: float
     learning_rate: float
     token_count: float
+    trained_token_count: float  # those of token_count that no rollback has abandoned; interpolated in a long run
     goodput_tokens_per_s: float | None  # over the latest steps; 0 while no step is being saved
     training_loss: float | None
     is_paused: bool  # by the operator

@@ -16,6 +16,7 @@ def render_status(status: RunStatus) -> str:
             f"interval {format_duration(status.step_interval_s)}, learning rate {status.learning_rate:.3g}"
         )
     goodput = "unknown" if status.goodput_tokens_per_s is None else f"{status.goodput_tokens_per_s:,.0f} tokens/s"
+    trained = f", about {status.trained_token_count:,.0f} of them in the current weights" if status.rollbacks else ""
     rollback_step = max((step for step, _ in status.rollbacks), default=0)  # Earlier losses are of abandoned weights.
     losses = [f"{x:.4f} held out at step {step:,}" for step, x in status.heldout_losses[-1:] if step >= rollback_step]
     losses += [] if status.training_loss is None else [f"{status.training_loss:.4f} in training"]
@@ -33,7 +34,7 @@ def render_status(status: RunStatus) -> str:
         *(("ENDED" if status.has_ended else "PAUSED", escape_text(reason)) for reason in status.pause_reasons),
         ("loss", ", ".join(losses) or "unknown"),
         *(("", _describe_dataset(row)) for row in status.datasets if row.standard_error or len(status.datasets) > 1),
-        ("goodput", f"{goodput}; {status.token_count:,.0f} tokens saved"),
+        ("goodput", f"{goodput}; {status.token_count:,.0f} tokens saved{trained}"),
         ("workers", f"{status.worker_count:,} connected, {status.admitted_node_count:,} admitted"),
         *([("releases", ", ".join(releases))] if releases else []),
         ("credit", ", ".join(f"{amount:,} {state}" for state, amount in status.credit.items())),

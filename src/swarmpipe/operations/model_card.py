@@ -1,12 +1,9 @@
 """The README.md of an exported model."""
 
 import re
-from collections.abc import Sequence
-
-import numpy as np
 
 from swarmpipe.model.layout import count_parameters
-from swarmpipe.runlog.progress import StepPoint
+from swarmpipe.runlog.ancestry import count_trained_tokens
 from swarmpipe.runlog.state import RunState
 
 
@@ -15,7 +12,7 @@ def render_model_card(state: RunState, step: int, title: str) -> str:
     rows = [
         ("Parameters", f"{count_parameters(config):,}"),
         ("Step", f"{step:,}"),
-        ("Tokens trained in this run", _describe_token_count(progress.steps, step)),
+        ("Tokens trained in this run", _describe_token_count(state, step)),
         ("Sequence length", f"{config.model.sequence_length:,}"),
         *(("Held-out loss, nats a token", f"{point.loss:.4f}") for point in progress.losses if point.step == step),
         *(
@@ -44,11 +41,9 @@ def render_model_card(state: RunState, step: int, title: str) -> str:
     return "\n".join(lines) + "\n"
 
 
-def _describe_token_count(points: Sequence[StepPoint], step: int) -> str:
-    """A long run keeps the counts of about 500 steps, and the others are interpolated."""
-    steps = [point.step for point in points]
-    token_count = np.interp(step, steps, [point.token_count for point in points])
-    return f"{token_count:,.0f}" if step in steps else f"about {float(f'{token_count:.3g}'):,.0f}"
+def _describe_token_count(state: RunState, step: int) -> str:
+    token_count, is_exact = count_trained_tokens(state, step)
+    return f"{token_count:,.0f}" if is_exact else f"about {float(f'{token_count:.3g}'):,.0f}"
 
 
 def _escape_markdown(text: str) -> str:

@@ -91,6 +91,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [store](store.md): a majority of directories or a bucket, old disks, and fencing without conditional writes
 - [commit-rule](commit-rule.md): no save without the store, and referees as caches
 - [retention](retention.md): what the store keeps, and the one entry that deletes
+- [store-repair](store-repair.md): putting lost steps back, and releasing objects around a damaged one
 - [failure-detection](failure-detection.md): timeouts and recovery times
 - [deadlines](deadlines.md): when a check's deadline runs, and what a settlement waits for
 - [lab-faults](lab-faults.md): broken links, resent commands, wrong clocks, and a restore that keeps the volunteers

@@ -298,3 +298,12 @@ def test_object_that_cannot_be_deleted_keeps_no_other(run, monkeypatch):
     with pytest.raises(UnavailableError, match="locked"):
         asyncio.run(run.releaser.release_objects())
     assert not run.has_file("steps/001/0000000002/") and not run.has_file("steps/000/0000000002/")
+
+
+def test_store_that_refuses_every_put_still_releases_old_steps(run, monkeypatch):
+    run.train_until(28)
+    for _ in range(24):
+        run.save_step()
+    monkeypatch.setattr(run.store, "put", mock.AsyncMock(side_effect=UnavailableError("the quota is exceeded")))
+    assert asyncio.run(run.releaser.release_objects()) and not run.has_file("steps/000/0000000020/")
+    assert run.list_steps(0) >= set(range(36, 53))

@@ -85,7 +85,7 @@ def list_needed_steps(state: RunState, last_step: int, flags: Iterable[Flag]) ->
     recent_steps = range(last_step - state.config.retained_step_count, last_step + 1)
     return_steps = list_return_steps(state)
     steps = [{*recent_steps, *return_steps} for _ in state.stages]
-    for check in state.ledger.iterate_open_checks():
+    for check in state.ledger.iterate_active_checks():
         if not check.is_held:
             steps[check.stage_index].update(get_checked_steps(state.config, check.opened.step))
     for flag in flags:

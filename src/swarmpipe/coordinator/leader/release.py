@@ -52,7 +52,7 @@ class Inventory:
     committed_files: list[StepFile] = field(default_factory=list)  # with the roots of the log, and no known loss
     uncommitted_names: list[str] = field(default_factory=list)  # of step_files that have other roots
     verdicts: dict[str, Flag] = field(default_factory=dict)  # that the log could still take, by key
-    errors: dict[str, LostObjectError] = field(default_factory=dict)  # by the name of each unreadable file or verdict
+    errors: dict[str, UnavailableError] = field(default_factory=dict)  # by the name of each unreadable file or verdict
 
 
 async def take_inventory(
@@ -78,7 +78,7 @@ async def take_inventory(
         try:
             if is_verdict_open(state, key):
                 inventory.verdicts[key] = await fetch_verdict(store, key)
-        except LostObjectError as error:
+        except LostObjectError as error:  # After any other error, a referee may read it and need its steps.
             inventory.errors[key] = error
     return inventory
 
@@ -114,7 +114,7 @@ async def _add_stage(
             if file.kind == "snapshot" and not await confirm_file(store, file.name):
                 raise UnavailableError(f"{file.name} has vanished from the store")
             verified_files.add(file)
-        except LostObjectError as error:
+        except UnavailableError as error:  # A full bucket refuses the put of confirm_file, and must still release.
             inventory.errors[file.name] = error
             usable.remove(file)
     inventory.keys.update({file.name: keys[file] for file in files})
@@ -162,8 +162,9 @@ def propose_release(
 
 
 def list_closed_accusations(state: RunState, inventory: Inventory) -> list[str]:
-    open_ids = {check.opened.check_id for check in state.ledger.iterate_open_checks()}
-    return [name for name in inventory.keys if name.startswith(ACCUSATIONS_PREFIX) and parse_id(name) not in open_ids]
+    names = [name for name in inventory.keys if name.startswith(ACCUSATIONS_PREFIX)]
+    open_ids = {check.opened.check_id for check in state.ledger.iterate_open_checks()} if names else set()
+    return [name for name in names if parse_id(name) not in open_ids]
 
 
 def is_released(file: StepFile, segments: Sequence[Segment]) -> bool:

@@ -107,8 +107,48 @@ def test_delayed_attempt_of_a_refused_command_has_no_effect(tmp_path):
         assert submit_entry(simulation, entries.RollbackCancelled()) == "no rollback is in progress"
     assert (simulation.oracle.entry_counts["RollbackRequested"], simulation.oracle.entry_counts["CommandRefused"]) == (
         0,
-        1,
+        2,
     )
+
+
+def submit_with_delayed_copy(simulation, entry):
+    """Return the rejection of the first attempt, and a function that delivers a copy and returns its rejection."""
+    (leader,), attempts = simulation.world.coordinators, []
+    registrations = simulation.world.network.endpoints[leader][0].registrations
+    message_type, handle_operation, *options = registration = registrations["Operate"]
+
+    def record_attempt(*arguments):
+        attempts.append(arguments)
+        return handle_operation(*arguments)
+
+    registrations["Operate"] = (message_type, record_attempt, *options)
+    rejection, registrations["Operate"] = submit_entry(simulation, entry), registration
+    return (
+        rejection,
+        lambda: wait_for_task(simulation, leader.process.create_task(handle_operation(*attempts[0]))).rejection,
+    )
+
+
+def test_copy_of_any_decided_command_has_no_later_effect(tmp_path):
+    """Copies arrive in reverse order, twice, and in states in which a new command would have another result."""
+    with start_simulation(tmp_path) as simulation:
+        wait_for_steps(simulation, 2)
+        state, workers = simulation.oracle.state, simulation.world.workers
+        restore_links = simulation.faults.cut_links(workers, simulation.world.coordinators)  # The rollback then waits.
+        commands = [entries.RollbackCancelled(), entries.RollbackRequested(state.step + 2)]
+        commands += [entries.BenchmarksMeasured(state.step + 2, {"task": 1.0}), entries.LearningRateChanged(0.9)]
+        commands += [entries.RollbackRequested(1), entries.RollbackRequested(1), entries.FinishRequested()]
+        commands += [entries.PauseChanged(True), entries.PauseChanged(False)]
+        decisions = [submit_with_delayed_copy(simulation, command) for command in commands]
+        assert [bool(rejection) for rejection, _ in decisions] == [True] * 4 + [False, False, True, False, False]
+        counts, names = simulation.oracle.entry_counts, {type(command).__name__ for command in commands}
+        expected_counts = {name: counts[name] for name in names}
+        for step_count in (0, 4):
+            wait_for_steps(simulation, step_count)
+            assert [deliver() for _, deliver in reversed(decisions)] == [item for item, _ in reversed(decisions)]
+            if not step_count:
+                restore_links()
+        assert {name: counts[name] for name in names} == expected_counts and len(state.rollbacks) == 1
 
 
 def test_referee_that_hears_only_an_isolated_coordinator_is_taken_over(tmp_path):

@@ -71,6 +71,7 @@ class RunFile:
     referees: list[Address]
     relays: list[Address]
     written_keys: frozenset[str]  # of [run]; the others have this release's defaults
+    has_webhook_key: bool  # Its URL is a secret, so a copy of the file often omits it.
     weights: dict[str, float]  # of the training mix, by location; dataset comes first
     store: str = ""  # an s3:// URL, or none for the coordinators' directories
     settings: LabSettings = field(default_factory=LabSettings)
@@ -108,6 +109,7 @@ def parse_run_file(
     except msgspec.ValidationError as error:
         raise UserError(str(error)) from error
     check_format_version("the file", document.format_version, RUN_FILE_VERSION)
+    has_webhook_key = "alert_webhook" in document.run
     lab, settings = document.lab, _take_lab_settings(document, path.parent)
     if lab.store:
         parse_url(lab.store)
@@ -132,6 +134,7 @@ def parse_run_file(
     else:
         check_config(config := create_run_config(resolve_initial_weights(document.run, path.parent)))
     run_file = RunFile(
+        has_webhook_key=has_webhook_key,
         config=config,
         dataset=dataset,
         store=lab.store.rstrip("/"),

@@ -56,9 +56,10 @@ async def update_run(
     """Apply every change or none."""
     settings = await client.query(GetSettings(), RunSettings)
     _check_addresses(lab, run_file, settings.referees)
-    lab_keys = _list_changed_lab_keys(
-        await client.query(GetLabSettings(), LabSettings), run_file.settings, is_confirmed
-    )
+    previous_lab_settings, lab_settings = await client.query(GetLabSettings(), LabSettings), run_file.settings
+    if not run_file.has_webhook_key:
+        lab_settings = msgspec.structs.replace(lab_settings, alert_webhook=previous_lab_settings.alert_webhook)
+    lab_keys = _list_changed_lab_keys(previous_lab_settings, lab_settings, is_confirmed)
     changes = find_changes(run_file, settings.config)
     values = settings.config.get_values()
     config = apply_changes(settings.config, changes)
@@ -67,13 +68,18 @@ async def update_run(
         check_memory(estimate_memory(settings.config), estimate_memory(config))
     datasets = await _resolve_mix(client, lab, run_file, config, settings, is_confirmed, report)
     is_mix_changed = datasets != settings.datasets
+    lab_change = LabSettingsChanged(lab_settings, time.time()) if lab_keys else None
     if changes or is_mix_changed:
-        await client.commit_entry(SettingsChanged(changes, datasets if is_mix_changed else []), is_confirmed)
-    elif not lab_keys:
+        await client.commit_entry(
+            SettingsChanged(changes, datasets if is_mix_changed else [], lab_change), is_confirmed
+        )
+    elif lab_change:  # Unlike the run's keys, these can change after the end of training.
+        await client.commit_entry(lab_change)
+    else:
         report("The file changes nothing.")
-    if lab_keys:
-        await client.commit_entry(LabSettingsChanged(run_file.settings, time.time()))
-        report(f"Changed {', '.join(lab_keys)}.")
+    for verb, is_set in (("Changed", True), ("Removed", False)):
+        if keys := [key for key in lab_keys if bool(getattr(lab_settings, key)) == is_set]:
+            report(f"{verb} {', '.join(keys)}.")
     for key, value in changes.items():
         previous = settings.learning_rate if key == "learning_rate" else values[key]
         report(f"{key}: {previous} -> {value}" + (", once the next step is saved" if key in PASS_KEYS else ""))

@@ -19,6 +19,7 @@ class LedgerStatement(Statement, frozen=True):
 
 class AppealStatement(Statement, frozen=True):
     message: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_APPEAL_LENGTH)]
+    command_id: Annotated[bytes, msgspec.Meta(max_length=16)] = b""  # random
 
 
 class GetNodeAccount(Message, frozen=True):

@@ -47,7 +47,7 @@ class VolunteerService:
 
     async def _handle_appeal(self, connection: Connection, request: FileAppeal) -> NodeAccount:
         coordinator, node_id = self._coordinator, request.statement.signer_id
-        message = (await self._verify_statement(request.statement, AppealStatement)).message
+        statement = await self._verify_statement(request.statement, AppealStatement)
         contacts, index = coordinator.lab.description.coordinators, coordinator.state.leader_index
         if connection.peer.role == "anonymous" and index != coordinator.index and index in range(len(contacts)):
             return await coordinator.endpoint.call(contacts[index], request, NodeAccount, REQUEST_TIMEOUT_S)
@@ -56,10 +56,12 @@ class VolunteerService:
             state = coordinator.state
             if not coordinator.is_leader:
                 raise UnavailableError(f"coordinator {coordinator.index} is not the leader")
-            if (previous := state.appeals.get(node_id)) and not previous.answer:
+            previous = state.appeals.get(node_id)
+            if previous and (not previous.answer or previous.command_id == statement.command_id):
                 return None
             flag_reason = flag.reason if (flag := state.get_verdict(node_id)) else ""
-            return AppealFiled(Appeal(node_id, message, coordinator.get_unix_time(), state.step, flag_reason)), []
+            fields = statement.message, coordinator.get_unix_time(), state.step, flag_reason
+            return AppealFiled(Appeal(node_id, *fields, command_id=statement.command_id)), []
 
         # The requester may disconnect, which must not cancel the append between the log and the state.
         if propose_appeal():  # A repeated appeal must not queue ahead of the leader's entries.

@@ -17,6 +17,7 @@ class Appeal(msgspec.Struct, frozen=True):
     step: int
     flag_reason: str  # "" if the node was not flagged
     answer: str = ""  # "" while the appeal is open
+    command_id: bytes = b""  # A delayed copy of that command does not file it again after its answer.
 
 
 def find_answer_rejection(appeals: Mapping[int, Appeal], node_id: int, answer: str) -> str:

@@ -36,9 +36,8 @@ class CoordinatorClient:
     async def submit_entry(self, entry: OperatorEntry, is_confirmed: bool, timeout_s: float) -> str:
         """Commit entry once, however often the request is resent. Return the leader's final rejection, or ""."""
         request = Operate(entry, await self.fetch_entry_count(timeout_s), is_confirmed, secrets.token_bytes(16))
-        repetition = msgspec.structs.replace(request, is_repeated=True)
         try:
-            return (await self.call(request, OperateReply, timeout_s, repetition=repetition)).rejection
+            return (await self.call(request, OperateReply, timeout_s)).rejection
         except UnavailableError as error:
             raise UnavailableError(
                 f"the command may still take effect, so check `swarmpipe status`: {error}"
@@ -50,12 +49,10 @@ class CoordinatorClient:
         reply_type: type[T],
         timeout_s: float = 15.0,
         affinity: object = None,
-        repetition: msgspec.Struct | None = None,
     ) -> T:
         """Send an idempotent message, first to the coordinator that last answered this type and affinity.
 
         The next one is asked too once that one has failed or HEDGE_DELAY_S has passed, so a silent one delays little.
-        If repetition is given, it replaces message after the first attempt.
         """
         key, loop = (type(message), affinity), asyncio.get_running_loop()
         deadline, first_index = loop.time() + timeout_s, self._indices.get(key, 0)
@@ -63,15 +60,13 @@ class CoordinatorClient:
         failures = [asyncio.Event() for _ in contacts]
 
         async def call_until_deadline(offset: int) -> T:
-            nonlocal message
             if offset:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(offset * HEDGE_DELAY_S):
                         await failures[offset - 1].wait()
             while True:
-                request, message = message, repetition or message
                 try:
-                    reply = await self.endpoint.call(contacts[offset], request, reply_type, ATTEMPT_TIMEOUT_S)
+                    reply = await self.endpoint.call(contacts[offset], message, reply_type, ATTEMPT_TIMEOUT_S)
                 except UnavailableError as error:
                     failures[offset].set()
                     if loop.time() >= deadline:

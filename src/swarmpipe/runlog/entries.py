@@ -183,6 +183,7 @@ class NodeRecord(Record, frozen=True):
     invite_id: bytes
     host_id: str  # "" follows the observed address
     stage_index: int
+    first_invite_id: bytes = b""  # only in the state, once an InviteChanged has replaced it
 
 
 class InviteRecord(Record, frozen=True):
@@ -447,6 +448,7 @@ class SettingsChanged(BaseEntry, frozen=True):
 
     values: dict[str, Any]
     datasets: list[DatasetRecord] = []  # none keeps the mix
+    lab_change: LabSettingsChanged | None = None  # of the same command
 
 
 class KeyIssued(BaseEntry, frozen=True):
@@ -560,10 +562,10 @@ class AuditsRecorded(BaseEntry, frozen=True):
 
 
 class CommandRefused(BaseEntry, frozen=True):
-    """An operator's command that was sent more than once is refused for good, so no delayed copy of it commits."""
+    """An operator's command changes nothing, for good, so no delayed copy of it commits."""
 
     command_id: bytes
-    rejection: str
+    rejection: str  # "" if what it asks for was already in progress
 
 
 class RunFinished(BaseEntry, frozen=True):

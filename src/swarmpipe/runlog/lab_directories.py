@@ -94,8 +94,8 @@ class LabDirectory:
 
     def get_own_contact(self) -> Contact:
         description = self.description
-        contacts = [*description.coordinators, *description.referees, *description.relays]
-        contacts += filter(None, (description.added_referee, description.supervisor_host))
+        contacts = [*filter(None, (description.added_referee, description.supervisor_host))]  # It may reuse an id.
+        contacts += [*description.coordinators, *description.referees, *description.relays]
         return next(contact for contact in contacts if contact.node_id == self.credentials.peer.node_id)
 
     def load_secret(self) -> RunSecret:

@@ -183,7 +183,6 @@ class Operate(Message, frozen=True):
     first_index: int  # the log's length when the command began; an equal entry from there on is this command's
     is_confirmed: bool = False  # the operator accepts an implausible change
     command_id: bytes = b""  # random, and equal in all attempts
-    is_repeated: bool = False  # An earlier attempt had no reply, so it may still arrive or commit.
 
 
 class OperateReply(Message, frozen=True):

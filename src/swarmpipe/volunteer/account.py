@@ -1,5 +1,6 @@
 """A volunteer's own ledger lines, appeals and machines. They need no running worker."""
 
+import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -80,7 +81,8 @@ async def file_appeal(directory: Path, message: str) -> str:
     if not 0 < len(message) <= MAX_APPEAL_LENGTH:
         raise UserError(f"MESSAGE has {len(message)} characters; expected 1 to {MAX_APPEAL_LENGTH}")
     lab = _Lab.from_directory(directory)
-    _, account = await lab.call_any(FileAppeal(lab.sign_statement(AppealStatement(message))), NodeAccount)
+    statement = lab.sign_statement(AppealStatement(message, secrets.token_bytes(16)))
+    _, account = await lab.call_any(FileAppeal(statement), NodeAccount)
     appeal = account.appeal
     assert appeal is not None, "the reply to FileAppeal has the open appeal"
     if appeal.message != message:

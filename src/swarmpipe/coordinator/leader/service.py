@@ -308,12 +308,12 @@ class LeaderService:
         return OperateReply(rejection)
 
     async def _handle_operation(self, message: Operate) -> OperateReply:
-        """The log decides each command once. Only a command's sole attempt may be refused without an entry."""
+        """Every decision is an entry, since a delayed copy of the command can arrive at any later time."""
         entry, rejection, fault = message.entry, "", ""
 
         def is_decided() -> bool:
             nonlocal rejection
-            for logged in [*self._log.list_entries(message.first_index), self._state.rollback]:
+            for logged in self._log.list_entries(message.first_index):
                 if isinstance(logged, entries.CommandRefused) and logged.command_id == message.command_id:
                     rejection = logged.rejection
                     return True
@@ -324,14 +324,20 @@ class LeaderService:
                     return True
             return False
 
+        def is_in_progress() -> bool:
+            rollback = self._state.rollback
+            return isinstance(entry, entries.RollbackRequested) and rollback is not None and rollback.step == entry.step
+
         def propose(leader: Leader) -> Proposal | None:
             nonlocal rejection
             if is_decided():
                 return None
+            if is_in_progress():
+                return entries.CommandRefused(message.command_id, ""), []
             rejection = find_operator_rejection(self._state, entry, message.is_confirmed)
             if not (rejection := rejection or fault or self._find_lab_fault(entry) or find_size_rejection(entry)):
                 return entry, []
-            return (entries.CommandRefused(message.command_id, rejection), []) if message.is_repeated else None
+            return entries.CommandRefused(message.command_id, rejection), []
 
         await self._log.catch_up()  # a deposed leader must not refuse the command
         self._get_leader()

@@ -26,7 +26,7 @@ def begin_entry(state: RunState, entry: entries.Entry, records: Sequence[StageRe
     reduce_steps(state, entry, records)
     reduce_checks(state, entry, records)
     reduce_workers(state, entry)
-    reduce_accounts(state, entry)
+    reduce_accounts(state, entry.lab_change or entry if isinstance(entry, entries.SettingsChanged) else entry)
     reduce_lab(state, entry)
     reduce_lifecycle(state, entry)
     is_step_forbidden = state.has_training_ended or state.has_last_step or state.step < 0

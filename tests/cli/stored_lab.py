@@ -14,6 +14,7 @@ from swarmpipe.runlog.replica import iterate_entries, load_state
 from swarmpipe.runlog.stored_log import put_entry, put_records, write_marker
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.store.locations import open_store
+from swarmpipe.store.original import mark_original
 from tests.cli.commands import run_command
 from tests.cli.deployment import reserve_ports
 from tests.ledger.run_log import RunLog
@@ -74,6 +75,7 @@ class StoredLab(RunLog):
         indices = range(self._stored_count, stop or self.state.entry_count)
         for directory in self.coordinators:
             use_store(directory, put_entries)
+            mark_original(directory / "store")
         self._stored_count = indices.stop
 
     def back_up(self):

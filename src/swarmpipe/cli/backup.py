@@ -36,9 +36,9 @@ def add_admin_commands(commands: Subparsers) -> None:
         help="an old coordinator's directory or its authority/, whose key keeps the invites valid "
         "(default: search SOURCE and the directory that the backup was read through)",
     )
-    help_text = "continue SOURCE alone under a new run id: it is an old disk image, or the lab's later log is unwanted"
+    help_text = "continue SOURCE alone under a new run id, and discard every later entry of the lab's log"
     parser.add_argument("--outdated", action="store_true", help=help_text)
-    parser.add_argument("--yes", action="store_true", help="confirm a loss, or the end of a lab that still runs")
+    parser.add_argument("--yes", action="store_true", help="confirm the consequences that the command shows without it")
     parser.set_defaults(run=run_restore)
 
 

@@ -62,6 +62,12 @@ KEY_EPOCH_SIZE = 1 << 44
 ISSUER_KEY_GENERATION = 1 << 62  # above every retirement
 
 
+def get_staged_path(path: Path) -> Path:
+    """Return where create_output_directory builds the contents of path."""
+    path = path.resolve()
+    return (path / STAGING_SUFFIX if path.exists() else path.with_name(f".{path.name}{STAGING_SUFFIX}")) / "output"
+
+
 @contextmanager
 def create_output_directory(path: Path) -> Iterator[Path]:
     """Yield a private directory that becomes path on success, so that a failure leaves no partial output.
@@ -70,12 +76,11 @@ def create_output_directory(path: Path) -> Iterator[Path]:
     command with the same path deletes what a killed one has left.
     """
     name, path = path, path.resolve()
-    is_existing = path.exists()
-    staging_path = path / STAGING_SUFFIX if is_existing else path.with_name(f".{path.name}{STAGING_SUFFIX}")
+    is_existing, temporary_path = path.exists(), get_staged_path(path)
     names = {child.name for child in path.iterdir()} if path.is_dir() else set()
     if is_existing and (not path.is_dir() or names - {STAGING_SUFFIX, "lost+found"}):
         raise UserError(f"output_directory={name} exists and is not empty; choose another")
-    temporary_path, lock = staging_path / "output", lock_directory(staging_path)
+    lock = lock_directory(staging_path := temporary_path.parent)
     try:
         with exit_on_hangup():
             shutil.rmtree(temporary_path, ignore_errors=True)

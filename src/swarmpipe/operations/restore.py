@@ -1,34 +1,42 @@
-"""A restore: a lab with new keys and a higher generation continues the log, and the old lab is fenced."""
+"""A restore: a lab with new keys and a higher generation continues the log, and the old lab is fenced.
+
+It is lossless only if it reads and fences the store that the latest lab is proven to use.
+"""
 
 import contextlib
 import dataclasses
 import os
+import secrets
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
 from swarmpipe.data.dataset import Dataset
 from swarmpipe.operations.fencing import probe_authorities
-from swarmpipe.operations.provisioning import create_output_directory, get_next_key_generation, write_lab
-from swarmpipe.operations.restore_sources import SOURCE_ERRORS, SourceSearch, Successor, find_files
-from swarmpipe.operations.run_file import RunFile, load_run_file, read_toml
-from swarmpipe.operations.store_copy import (
-    SUCCESSOR_PREFIX,
-    copy_log,
-    copy_objects,
-    describe_damage,
-    fetch_manifest,
-    find_missing_step,
+from swarmpipe.operations.provisioning import (
+    create_output_directory,
+    get_next_key_generation,
+    get_staged_path,
+    write_lab,
 )
+from swarmpipe.operations.restore_authority import find_predecessor
+from swarmpipe.operations.restore_confirmation import Confirmation, ConsequenceKind
+from swarmpipe.operations.restore_records import RestoreRecords, Successor, get_successor_key
+from swarmpipe.operations.restore_search import SourceSearch
+from swarmpipe.operations.restore_settings import describe_unapplied_settings
+from swarmpipe.operations.restore_sources import SOURCE_ERRORS, Source, is_same_url
+from swarmpipe.operations.run_file import load_run_file, read_toml
+from swarmpipe.operations.store_check import TrackedStore, Verification, verify_store
+from swarmpipe.operations.store_copy import copy_log, copy_objects, fetch_manifest
 from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
-from swarmpipe.operations.update import find_changes
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json, encode
 from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import PeriodClosed, RunCreated, RunRestored
-from swarmpipe.runlog.lab_directories import AUTHORITY_DIRECTORY_NAME, LabDirectory
+from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.replica import update_archive
 from swarmpipe.runlog.state import RunState
@@ -43,14 +51,10 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_durably
 from swarmpipe.store.base import Store
 from swarmpipe.store.locations import open_store
-from swarmpipe.transport.certificates import (
-    AUTHORITY_FILE,
-    AUTHORITY_KEY_FILE,
-    CertificateAuthority,
-    compute_fingerprint,
-    list_fingerprints,
-    read_rank,
-)
+from swarmpipe.transport.certificates import read_rank
+
+GENERATION_SPREAD = 1000  # of the random part, which gives concurrent restores different generations
+MAX_LISTED_LOSS_COUNT = 5
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -64,201 +68,291 @@ class RestoreRequest:
 
 
 async def restore_run(request: RestoreRequest, report: Callable[[str], None]) -> None:
-    """The old lab is fenced only after every refusal and most of the copy, so a failure before that changes nothing."""
+    """The old lab is fenced only after most refusals and most of the copy, so a failure before that changes nothing."""
+    unpublished_generation = _read_staged_generation(get_staged_path(request.output_directory))
     with create_output_directory(request.output_directory) as directory:
         async with AsyncExitStack() as stack:
             lab_table, search = read_toml(request.run_path).get("lab"), SourceSearch(directory, stack)
             store_url = str(lab_table.get("store", "")) if isinstance(lab_table, dict) else ""
-            await search.run(request.source, store_url, request.is_outdated)
+            await search.run(request.source, store_url, request.is_outdated, unpublished_generation)
             (node_directory := directory / "coordinator-0").mkdir(mode=0o700)  # The others copy its store.
-            restore = _Restore(request, search, directory, report)
-            await restore.run(await stack.enter_async_context(open_store(store_url or node_directory, writable=True)))
+            target = await stack.enter_async_context(open_store(store_url or node_directory, writable=True))
+            restore = _Restore(request, search, directory, TrackedStore(target), report)
+            if any(unpublished_generation in old.records.generations for old in search.sources):
+                await restore.abandon_generation(unpublished_generation)  # The staged lab, its only proof, is deleted.
+            outcome = await restore.run()
+    for line in outcome:
+        report(line)
 
 
 class _Restore:
     def __init__(
-        self, request: RestoreRequest, search: SourceSearch, directory: Path, report: Callable[[str], None]
+        self,
+        request: RestoreRequest,
+        search: SourceSearch,
+        directory: Path,
+        target: TrackedStore,
+        report: Callable[[str], None],
     ) -> None:
-        self._request, self._search, self._directory, self._report = request, search, directory, report
+        self._request, self._search, self._directory = request, search, directory
+        self._target, self._report = target, report
         self._source, self._given, self._archive = search.source, search.given, search.archive
-        self._old_stores = list(search.lab_stores.values())
-        self._loss_reason = search.loss_reason
-        self._doubts: list[str] = []  # Like a loss, these need a confirmation.
-        self._fence_errors = [f"the store of {search.unreached_lab} cannot be reached"] * bool(search.unreached_lab)
+        self._state = require_state(self._archive)
+        self._run_file = load_run_file(request.run_path, self._state.config)
+        self._confirmation = Confirmation(directory.parent, request.is_confirmed)
+        self._consequences: dict[ConsequenceKind, str] = {}  # other than the loss
+        self._loss_reason = ""  # why a lab may have acknowledged entries that the archive lacks
+        self._fence_error = ""  # why the latest lab may go on saving
+        self._own_generations: set[int] = set()
 
-    async def run(self, target: Store) -> None:
-        archive, state = self._archive, require_state(self._archive)
-        run_file, predecessor = _load_lab_file(self._request.run_path, state), self._find_predecessor(state)
-        is_in_place = run_file.store.rstrip("/") == self._source.name.rstrip("/") and not self._loss_reason
-        if not is_in_place:
-            await _check_unused(target, run_file.store)
-        await self._probe_old_labs()
-        self._require_confirmation(state)
+    async def run(self) -> list[str]:
+        """Return the sentences of the outcome."""
+        run_file = self._run_file
+        settings_text = self._describe_settings()
+        if Dataset.open(run_file.dataset).digest != self._state.dataset_digest:
+            raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
+        await self._assess_old_labs()
+        if settings_text and self._loss_reason:
+            self._consequences["settings"] = settings_text
+        self._is_in_place = is_same_url(run_file.store, self._source.name) and not self._loss_reason
+        if not self._is_in_place:
+            await _check_unused(self._target, run_file.store, self._loss_reason)
+        self._require_consent()
 
-        if not is_in_place:  # A running lab goes on meanwhile, so the next pass copies the rest.
-            await copy_objects(self._source.store, target, self._report)
-        await self._complete_objects(target, is_in_place)
-        generation = await self._fence_old_stores(state)
-        self._require_confirmation(state)
-        state = await self._complete_objects(target, is_in_place)
+        if not self._is_in_place:  # A running lab goes on meanwhile, so the next pass copies the rest.
+            await copy_objects(self._source.store, self._target, self._report)
+        await self._complete_objects()
+        await self._check_no_other_restore()
+        try:
+            generation = await self._fence_old_stores()
+            await self._check_no_other_restore()
+            await self._complete_objects()
+            await self._create_lab(generation)
+        except BaseException:
+            for own_generation in self._own_generations:
+                await self.abandon_generation(own_generation)
+            raise
+        self._confirmation.delete_record()
+        return list(filter(None, self._describe_outcome()))
 
-        self._write_lab(run_file, state, predecessor, generation)
-        grant_key = LabDirectory.open(self._directory / "coordinator-0").load_secret().grant_signer.public_key
-        entry = RunRestored(generation, grant_key, not self._loss_reason, revokes_invites=predecessor is None)
-        entry_key = create_entry_key(generation, archive.read_position(), data := encode(entry)).format()
-        archive.append_entries(state.entry_count, [data])
-        await copy_log(archive, target, generation, state.entry_count if is_in_place else 0)
-        await write_marker(target, generation)  # last, since it makes a new store look complete
-        await check_generation(target, generation)
-        successor = Successor(generation, os.fsencode(self._request.output_directory.resolve()), run_file.store)
-        for old in self._old_stores:
+    async def abandon_generation(self, generation: int) -> None:
+        """Record that generation has no lab. Without this record, a later restore is lossy at worst."""
+        for old in self._list_replaced_sources():
             with contextlib.suppress(*SOURCE_ERRORS):
-                await old.put_on_quorum(f"{SUCCESSOR_PREFIX}{generation:015}", encode(successor))
-                if old is self._source and entry.is_complete:  # It hides an entry that the fence left unacknowledged.
-                    await old.put_on_quorum(entry_key, data)
-        apply_entry(state, entry)
-        self._report_outcome(state, run_file, predecessor)
+                await old.put_on_quorum(get_successor_key(generation, "-abandoned"), b"")
 
-    def _find_predecessor(self, state: RunState) -> CertificateAuthority | None:
-        """Return the latest authority of the run that can be found. It endorses the new one."""
-        named, paths = self._request.authority_directory, [Path(location) for location in self._search.locations]
-        directories = [named] if named else [path.parent if path.name == "admin" else path for path in paths]
-        authority = max(
-            _list_authorities(self._given.files.get(AUTHORITY_FILE), directories), key=_get_rank, default=None
-        )
-        if named and authority is None:
-            raise UserError(f"--authority {named} holds no intact {AUTHORITY_KEY_FILE} of this run's lab")
-        if authority is None or _get_rank(authority)[0] < state.backups.generation:
-            volunteers = "the volunteers that it has invited" if authority else "all volunteers"
-            self._doubts.append(
-                f"The latest lab's {AUTHORITY_KEY_FILE} was not found, so {volunteers} need new invites and empty "
-                "directories; --authority names a copy."
+    def _list_replaced_sources(self) -> list[Source]:
+        """After a loss, the backup gets the records too. The lab's store may return, and then lacks them."""
+        return [old for old in self._search.sources if not old.is_backup or self._loss_reason]
+
+    async def _assess_old_labs(self) -> None:
+        search, consequences = self._search, self._consequences
+        self._predecessor = predecessor = find_predecessor(search, self._request.authority_directory)
+        descriptions = [item.description for item in search.sources if item.description]
+        contacts = {contact for description in descriptions for contact in description.coordinators}
+        contacts.update(Contact(0, *address) for address in self._run_file.coordinators)
+        running_pems = await probe_authorities(contacts, search.authority_pems)
+        search.add_generations(read_rank(pem)[0] for pem in running_pems.values())
+        search.add_generations([predecessor.generation] * predecessor.is_verified)
+
+        self._current_store, missing_proof = search.find_current_store(), search.describe_missing_proof()
+        self._loss_reason = "--outdated ignores the lab's store" if self._request.is_outdated else missing_proof
+        self._fence_error = "" if self._current_store else "its current store was not found"
+        if running_pems:
+            address = min(running_pems)
+            consequences["running_lab"] = f"This run's coordinator at {address} runs; a restore ends its lab for good."
+        elif not descriptions:
+            consequences["running_lab"] = "The lab's addresses are unknown. If it runs, a restore ends it for good."
+        if doubt := predecessor.describe_doubt(search.get_latest_generation()):
+            consequences["authority"] = doubt
+        if self._loss_reason and not self._request.is_outdated and (search.request_errors or running_pems):
+            cause = search.request_errors[0] if search.request_errors else "a coordinator answers, but its store not"
+            consequences["failed_request"] = f"The cause of the loss may be temporary ({cause})."
+
+    def _require_consent(self) -> None:
+        consequences: dict[ConsequenceKind, str] = {"loss": self._describe_loss()} if self._loss_reason else {}
+        if consequences and not (self._request.is_outdated or self._current_store):
+            consequences["loss"] += (
+                " If the latest lab's store still exists, nothing need be lost: make its bucket reachable, or start "
+                "most of its coordinators on their own machines, and give that lab's directory as the source."
             )
-        return authority
+        entry_count = self._state.entry_count
+        self._confirmation.require_consent(consequences | self._consequences, entry_count, self._request.is_outdated)
 
-    async def _probe_old_labs(self) -> None:
-        descriptions = filter(None, (source.description for source in (self._given, *self._old_stores)))
-        contacts = list({contact for description in descriptions for contact in description.coordinators})
-        if (pem := self._given.files.get(AUTHORITY_FILE)) and (addresses := await probe_authorities(contacts, pem)):
-            self._doubts.append(f"This run's coordinator at {min(addresses)} runs; a restore ends its lab for good.")
-
-    def _require_confirmation(self, state: RunState) -> None:
-        doubts = [self._describe_loss(state)] * bool(self._loss_reason) + self._doubts
-        if doubts and not self._request.is_confirmed:
-            raise UserError(f"this restore needs --yes. {' '.join(doubts)}")
-
-    def _describe_loss(self, state: RunState) -> str:
+    def _describe_loss(self) -> str:
         return (
-            f"Everything after step {state.step} (log entry {state.entry_count - 1}) is lost, because "
-            f"{self._loss_reason}: later steps, credit, payouts, invites, revocations and flags."
+            f"Everything after step {self._state.step} (log entry {self._state.entry_count - 1}) is lost, because "
+            f"{self._loss_reason}: any later steps, credit, payouts, invites, revocations, flags and settings."
         )
 
-    async def _complete_objects(self, target: Store, is_in_place: bool) -> RunState:
-        """Read the log to its end, and copy the missing objects. The backup replaces those that the store has lost."""
-        await update_archive(self._archive, self._source.store, self._source.entry_count)
-        state = require_state(self._archive)
-        damaged_keys = [] if is_in_place else await copy_objects(self._source.store, target, self._report)
-        if self._given is not self._source and (
-            damaged_keys or await find_missing_step([target], self._archive, state)
-        ):
-            await copy_objects(self._given.store, target, self._report)
-            damaged_keys = sorted(set(damaged_keys).difference(await target.list_keys("")))
-        if reason := await find_missing_step([target], self._archive, state):
-            advice = "use another backup" if self._given is self._source else "--outdated restores the backup alone"
-            raise UserError(f"{describe_damage(damaged_keys) if damaged_keys else reason}; {advice}")
-        if damaged_keys and not self._request.is_confirmed:
-            raise UserError(
-                f"{describe_damage(damaged_keys)}; the latest step is intact, so --yes continues without them"
-            )
-        return state
+    def _describe_settings(self) -> str:
+        return describe_unapplied_settings(self._run_file, self._state)
 
-    async def _fence_old_stores(self, state: RunState) -> int:
-        """Return the new generation. The clock orders it after the restores that no reachable store records."""
-        known = [await read_generation(old.store) or 0 for old in self._old_stores]
-        generation = max(1 + max([state.backups.generation, *known]), int(1000 * time.time()))
-        for old in self._old_stores:
+    async def _complete_objects(self) -> None:
+        """Read the log to its end, and copy the missing objects. The backup replaces those that the store has lost."""
+        sources, has_backup = [self._source] * (not self._is_in_place), self._given is not self._source
+        result = await self._copy_and_verify(sources)
+        if result.fault or result.losses:  # A running lab may also have released them meanwhile.
+            result = await self._copy_and_verify(sources + [self._given] * has_backup)
+        if result.fault:
+            advice = "--outdated restores the backup alone" if has_backup else "use another backup"
+            raise UserError(f"{self._source.name} cannot be restored: {result.fault}; {advice}")
+        self._consequences.pop("damage", None)
+        if losses := result.losses:
+            omitted_count = len(losses[MAX_LISTED_LOSS_COUNT:])
+            names = losses[:MAX_LISTED_LOSS_COUNT] + [f"{omitted_count} more"] * bool(omitted_count)
+            self._consequences["damage"] = (
+                f"The latest step is intact, but the new lab lacks what no copy has intact: {'; '.join(names)}."
+            )
+        self._require_consent()
+
+    async def _copy_and_verify(self, sources: list[Source]) -> Verification:
+        await update_archive(self._archive, self._source.store, self._source.entry_count)
+        self._state = state = require_state(self._archive)
+        damaged_keys = [key for item in sources for key in await copy_objects(item.store, self._target, self._report)]
+        copies = [self._given.store] * (self._given is not self._source)
+        repairable_keys = {key for store in copies * self._is_in_place for key in await store.list_keys("")}
+        return await verify_store(
+            self._target,
+            self._archive,
+            state,
+            copies if self._is_in_place else [self._source.store, *copies],
+            self._report,
+            entry_count=state.entry_count if self._is_in_place else 0,
+            damaged_keys=damaged_keys,
+            select_keys=lambda keys: [key for key in keys if key in repairable_keys or not self._is_in_place],
+        )
+
+    async def _check_no_other_restore(self) -> None:
+        """Each restore calls this after its marker and after its Successor, so at most one of two passes both."""
+        for old in self._search.lab_stores.values():
             try:
-                await old.put_on_quorum(get_marker_key(generation), b"")
-            except SOURCE_ERRORS as error:
-                self._fence_errors.append(f"{old.name}: {error}")
+                records = await RestoreRecords.fetch(old.store)
+            except SOURCE_ERRORS:
                 if old is self._source and not self._loss_reason:
-                    self._loss_reason = f"the old lab cannot be fenced, and may go on ({error})"
-                    self._doubts.append(
-                        "To lose nothing, make its disks writable, kill its processes, and repeat this."
-                    )
+                    raise
+                continue
+            generations = records.generations - old.records.generations
+            generations |= records.successors.keys() - old.records.successors.keys()
+            if generations - self._own_generations - old.records.abandoned_generations:
+                raise UserError(f"another restore has written to {old.name} meanwhile; repeat this one after its end")
+
+    def _take_generation(self) -> int:
+        """It exceeds every known one. The clock only orders it after the restores of which nothing is known."""
+        known = max([self._search.get_max_generation(), *self._own_generations])
+        generation = max(known + 1, int(1000 * time.time())) + secrets.randbelow(GENERATION_SPREAD)
+        self._own_generations.add(generation)
         return generation
 
-    def _write_lab(
-        self, run_file: RunFile, state: RunState, predecessor: CertificateAuthority | None, generation: int
-    ) -> None:
-        creation = decode_entry(self._archive.read_entries(0, 1)[0])
+    async def _fence_old_stores(self) -> int:
+        """Return the new generation."""
+        generation = self._take_generation()
+        if not self._loss_reason:
+            try:
+                await self._source.put_on_quorum(get_successor_key(generation, "-started"), b"")
+                await self._source.put_on_quorum(get_marker_key(generation), b"")
+            except SOURCE_ERRORS as error:
+                self._loss_reason = f"the old lab cannot be fenced, and may go on ({error})"
+                self._consequences["failed_request"] = (
+                    "To lose nothing, make its disks writable, kill its processes, and repeat this."
+                )
+                self._require_consent()
+                generation = self._take_generation()  # A start without a Successor says that the first has no lab.
+        for old in self._search.lab_stores.values():
+            try:
+                if old is not self._source or self._loss_reason:
+                    await old.put_on_quorum(get_marker_key(generation), b"")
+            except SOURCE_ERRORS as error:
+                if old is self._current_store:
+                    self._fence_error = f"{old.name}: {error}"
+        return generation
+
+    async def _create_lab(self, generation: int) -> None:
+        archive, state, target = self._archive, self._state, self._target
+        self._write_directories(generation)
+        grant_key = LabDirectory.open(self._directory / "coordinator-0").load_secret().grant_signer.public_key
+        revokes_invites = self._predecessor.authority is None
+        data = encode(entry := RunRestored(generation, grant_key, not self._loss_reason, revokes_invites))
+        entry_key = create_entry_key(generation, archive.read_position(), data).format()
+        archive.append_entries(state.entry_count, [data])
+        await copy_log(archive, target, generation, state.entry_count if self._is_in_place else 0)
+        await write_marker(target, generation)  # last, since it makes a new store look complete
+        await check_generation(target, generation)
+        directory = os.fsencode(self._request.output_directory.resolve())
+        for old in self._list_replaced_sources():
+            is_continued = old is self._source and entry.is_complete
+            entry_count = state.entry_count if is_continued and not self._is_in_place else None
+            successor = Successor(generation, directory, self._run_file.store, entry_count)
+            with contextlib.nullcontext() if is_continued else contextlib.suppress(*SOURCE_ERRORS):
+                await old.put_on_quorum(get_successor_key(generation), encode(successor))
+        await self._check_no_other_restore()
+        if entry.is_complete and not self._is_in_place:  # It hides an entry that the fence left unacknowledged.
+            with contextlib.suppress(*SOURCE_ERRORS):
+                await self._source.put_on_quorum(entry_key, data)
+        self._loss_text = self._describe_loss()
+        apply_entry(state, entry)
+
+    def _write_directories(self, generation: int) -> None:
+        creation, state = decode_entry(self._archive.read_entries(0, 1)[0]), self._state
         assert isinstance(creation, RunCreated)
         key_generation = get_next_key_generation(state.max_key_generation)
-        run_file = dataclasses.replace(run_file, config=creation.config)
-        write_lab(run_file, self._directory, predecessor, key_generation, generation)
+        run_file = dataclasses.replace(self._run_file, config=creation.config)
+        write_lab(run_file, self._directory, self._predecessor.authority, key_generation, generation)
         for name, data in self._source.files.items():
             if Path(name).match(DATE_FILE_PATTERN) and decode_json(data, PeriodClosed).first_step <= state.step:
                 for node_directory in self._directory.glob("coordinator-*"):
                     write_durably(node_directory / Path(name).name, [data])
 
-    def _report_outcome(self, state: RunState, run_file: RunFile, predecessor: CertificateAuthority | None) -> None:
+    def _describe_outcome(self) -> list[str]:
+        state, lines = self._state, list[str]()
         if self._loss_reason:
-            self._report(
-                f"{self._describe_loss(state)} The run continues with the new id {state.backups.run_id}. Its next "
+            lines.append(
+                f"{self._loss_text} The run continues with the new id {state.backups.run_id}. Its next "
                 "`swarmpipe ledger payout` needs --last-payout with the latest payout file, or with none."
             )
-            if held_credit := state.accounts.credit.held:
-                self._report(
-                    f"Open audits hold {held_credit:,} credits. Workers may have deleted that evidence since, so pay "
-                    "what stays held with `swarmpipe admin compensate`; `swarmpipe ledger unverified` lists it."
-                )
         else:
-            self._report(f"The new lab continues from step {state.step}, with every entry of {self._source.name}.")
-        if self._fence_errors:
-            self._report(
-                f"The old lab is not fenced ({'; '.join(self._fence_errors)}). Stop its coordinators for good. One "
-                "that returns stops saving only once the new lab answers at an address of the old one."
+            lines.append(f"The new lab continues from step {state.step}, with every entry of {self._source.name}.")
+        lines += [self._consequences.get("damage", ""), self._describe_settings()]
+        if (held_credit := state.accounts.credit.held) and (self._loss_reason or "authority" in self._consequences):
+            lines.append(
+                f"Open audits hold {held_credit:,} credits. Workers may be unable to answer them, so pay what stays "
+                "held with `swarmpipe admin compensate`; `swarmpipe ledger unverified` lists it."
+            )
+        if self._fence_error:
+            lines.append(
+                f"The old lab is not fenced ({self._fence_error}). Stop its coordinators for good. One that returns "
+                "can go on saving under its own run id."
             )
         else:
-            self._report("The old lab is fenced, and saves nothing more. Stop its processes.")
-        description = self._source.description or self._given.description
-        old_addresses = {(item.host, item.port) for item in description.coordinators} if description else None
-        if predecessor is None:
-            self._report("Every invite is revoked. Volunteers need new invites and empty directories.")
-        elif old_addresses and old_addresses.isdisjoint(run_file.coordinators):
-            self._report(
-                "No coordinator has its old address, so volunteers need new invites. They keep their directories."
-            )
-        else:
-            self._report("Invites and worker directories stay valid, and running workers rejoin by themselves.")
+            lines.append("The old lab is fenced, and saves nothing more. Stop its processes.")
+        return [*lines, self._describe_volunteers()]
+
+    def _describe_volunteers(self) -> str:
+        state, description = self._state, self._source.description or self._given.description
+        if not self._predecessor.authority or (state.invites and state.revoked_invite_ids.issuperset(state.invites)):
+            return "Every invite is revoked. Volunteers need new invites and empty directories."
+        old_addresses = {(item.host, item.port) for item in description.coordinators} if description else set()
+        if doubt := self._consequences.get("authority"):
+            return doubt
+        if old_addresses.isdisjoint(self._run_file.coordinators):
+            return "No coordinator has its old address, so volunteers need new invites. They keep their directories."
+        exception = " Those whose invites are among the loss need new ones." * bool(self._loss_reason)
+        return f"Invites and worker directories stay valid, and running workers rejoin by themselves.{exception}"
 
 
-def _load_lab_file(path: Path, state: RunState) -> RunFile:
-    """The file supplies the addresses, the store and the first dataset. The log decides every run key, and the mix."""
-    run_file = load_run_file(path, state.config)
-    find_changes(run_file, state.config, "backup")
-    if Dataset.open(run_file.dataset).digest != state.dataset_digest:
-        raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
-    return run_file
+def _read_staged_generation(staged_path: Path) -> int:
+    """Return the generation of the lab that a killed restore has left whole in staged_path, or -1. It never ran."""
+    with contextlib.suppress(UserError):
+        description = LabDirectory.open(staged_path / "admin").description
+        if len(list(staged_path.glob("coordinator-*"))) == len(description.coordinators):
+            return description.generation
+    return -1
 
 
-async def _check_unused(store: Store, url: str) -> None:
+async def _check_unused(store: Store, url: str, loss_reason: str) -> None:
     """An interrupted restore leaves objects, but no marker."""
     if await read_generation(store) is not None or await fetch_manifest(store):
-        raise UserError(f"[lab] store={url} holds a log that this restore does not continue; name an unused prefix")
-
-
-def _get_rank(authority: CertificateAuthority) -> tuple[int, int]:
-    return read_rank(authority.certificate_pem)
-
-
-def _list_authorities(expected_pem: bytes | None, directories: Iterable[Path]) -> Iterator[CertificateAuthority]:
-    """Yield those that have or succeed expected_pem. A lab's bucket alone does not name it, so any is accepted then."""
-    for directory in directories:
-        for name in (AUTHORITY_KEY_FILE, f"{AUTHORITY_DIRECTORY_NAME}/{AUTHORITY_KEY_FILE}"):
-            for path in find_files(directory, name):
-                with contextlib.suppress(UserError, ValueError):  # A key or a certificate is damaged.
-                    authority = CertificateAuthority.load(path.parent)
-                    fingerprints = list_fingerprints(authority.certificate_pem)
-                    if expected_pem is None or compute_fingerprint(expected_pem) in fingerprints:
-                        yield authority
+        cause = f" ({loss_reason})" * bool(loss_reason)
+        raise UserError(
+            f"[lab] store={url} holds a log that this restore does not continue{cause}; name an unused prefix"
+        )

@@ -1,0 +1,33 @@
+"""Compares a restore's run file with the restored log, which decides every run key, the mix and the lab's settings."""
+
+from swarmpipe.config.changes import apply_changes
+from swarmpipe.data.locations import redact_location
+from swarmpipe.operations.run_file import RunFile
+from swarmpipe.operations.update import find_changes
+from swarmpipe.runlog.state import RunState
+
+
+def describe_unapplied_settings(run_file: RunFile, state: RunState) -> str:
+    """Return the differences, or "". Raises UserError for a key that cannot change during a run."""
+    values = state.pending_values | {"learning_rate": state.file_learning_rate or state.config.optimizer.learning_rate}
+    config = apply_changes(state.config, values)
+    changes = find_changes(run_file, config, "backup")
+    differences = [f"{key}={value!r} (the log has {config.get_values()[key]!r})" for key, value in changes.items()]
+    records = state.data_phases[-1].datasets if state.data_phases else []
+    logged_weights = {record.location: record.weight for record in records} or {"": 1.0}
+    weights = {"" if key == run_file.dataset else redact_location(key): w for key, w in run_file.weights.items()}
+    if _compute_shares(weights) != _compute_shares(logged_weights):
+        differences.append("the mix of [[datasets]]")
+    if (settings := state.lab_settings) is not None:
+        keys = settings.__struct_fields__
+        differences += [key for key in keys if getattr(settings, key) != getattr(run_file.settings, key)]
+    if not differences:
+        return ""
+    return (
+        f"The new lab keeps the settings of the log, and the run file differs in {', '.join(differences)}. "
+        "To apply the file, run `swarmpipe admin update` as soon as the new lab runs."
+    )
+
+
+def _compute_shares(weights: dict[str, float]) -> dict[str, float]:
+    return {location: round(weight / sum(weights.values()), 9) for location, weight in weights.items() if weight}

@@ -1,0 +1,37 @@
+"""What a lab records about itself in its store, for a restore that has none of the lab's other files."""
+
+import msgspec
+
+from swarmpipe.protocol.encoding import decode, encode, encode_json
+from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LabDirectory
+from swarmpipe.store.base import Store
+from swarmpipe.transport.certificates import AUTHORITY_FILE
+
+LAB_PREFIX = "labs/"
+OUTDATED_PREFIX = "outdated/"
+
+
+class LabRecord(msgspec.Struct, frozen=True):
+    files: dict[str, bytes]  # by name: the lab's description and its authority's certificate. Neither is secret.
+
+
+async def put_lab_record(store: Store, lab: LabDirectory) -> None:
+    if await store.get(key := f"{LAB_PREFIX}{lab.description.generation:015}") is None:
+        description = encode_json(lab.description.remove_credentials())
+        files = {DESCRIPTION_FILE_NAME: description, AUTHORITY_FILE: lab.credentials.authority_pem}
+        await store.put(key, encode(LabRecord(files)))
+
+
+async def fetch_lab_files(store: Store) -> dict[str, bytes]:
+    """Return the files of the latest lab that has started on store, or on the store of which it is a copy."""
+    keys = await store.list_keys(LAB_PREFIX)
+    return decode(data, LabRecord).files if keys and (data := await store.get(keys[-1])) else {}
+
+
+async def mark_outdated(store: Store, generation: int) -> None:
+    """Record that the lab of generation has acknowledged an entry that store lacks."""
+    await store.put(f"{OUTDATED_PREFIX}{generation:015}", b"")
+
+
+async def is_outdated(store: Store, generation: int) -> bool:
+    return f"{OUTDATED_PREFIX}{generation:015}" in await store.list_keys(OUTDATED_PREFIX)

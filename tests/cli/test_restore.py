@@ -14,6 +14,7 @@ from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.replica import advance_state, create_rollback, iterate_entries
 from swarmpipe.runlog.stored_log import FencedError, check_generation
 from swarmpipe.store.directory import ObjectDirectory
+from swarmpipe.store.original import mark_original
 from swarmpipe.transport.certificates import Credentials, list_fingerprints, read_rank
 from tests.cli.commands import get_error, run_command
 from tests.cli.stored_lab import StoredLab, read_state, use_store
@@ -75,6 +76,7 @@ def test_restore_after_any_entry_keeps_balances_and_open_checks(create_lab, opti
         expected = advance_state(expected, entry, records)
         lab.write_stores(count)
         image = shutil.copytree(lab.coordinators[0], lab.root / f"image-{count}")
+        mark_original(image / "store")
         run_command(*lab.get_restore_command(*options, source=image, name=f"new-{count}"))
         actual = read_state(lab.root / f"new-{count}")
         assert (describe_credit(actual), actual.entry_count) == (describe_credit(expected), count + 1), entry
@@ -165,6 +167,7 @@ def test_store_that_cannot_be_fenced_is_read_and_needs_confirmation(lab, monkeyp
 
 def test_second_restore_continues_the_first_or_says_that_it_cannot(lab):
     run_command(*lab.get_restore_command(name="first"))
+    mark_original(lab.root / "first/coordinator-0/store")
     run_command(*lab.get_restore_command(name="second"))
     state = read_state(lab.root / "second")
     assert len(state.backups.grant_keys) == 3 and state.backups.lost_step == -1
@@ -189,11 +192,12 @@ def test_backup_replaces_what_the_store_has_lost_and_a_damaged_latest_step_is_re
 
     damage_step(1)
     image = shutil.copytree(lab.coordinators[0], lab.root / "image")
-    assert "the latest step is intact, so --yes" in get_error(*lab.get_restore_command(source=image))
+    mark_original(image / "store")
+    assert "needs --yes. The latest step is intact, but" in get_error(*lab.get_restore_command(source=image))
     damage_step(2)
     assert "--outdated restores the backup alone" in get_error(*lab.get_restore_command("--yes"))
     assert not is_fenced(lab.coordinators[0])
-    shutil.copytree(image, lab.coordinators[0], dirs_exist_ok=True)
+    shutil.copytree(image / "store/objects", lab.coordinators[0] / "store/objects", dirs_exist_ok=True)
     run_command(*lab.get_restore_command())
     run_command("export", lab.root / "new", "--step=1", "--output-directory", lab.root / "model")
 
@@ -210,6 +214,7 @@ def test_store_of_another_run_at_the_origin_is_not_fenced(lab, dataset):
 
 def test_restore_after_a_lossy_one_continues_that_lab_and_not_the_discarded_steps(lab):
     run_command(*lab.get_restore_command("--outdated", "--yes", name="first"))
+    mark_original(lab.root / "first/coordinator-0/store")
     assert "The old lab is fenced" in run_command(*lab.get_restore_command(name="second"))
     first, second = (read_state(lab.root / name) for name in ("first", "second"))
     assert (second.step, second.backups.run_id) == (1, first.backups.run_id)
@@ -269,6 +274,7 @@ def test_no_retirement_in_the_log_applies_to_the_keys_of_a_restored_lab(lab):
     lab.write_stores()
     for name in ("first", "second"):
         run_command(*lab.get_restore_command(name=name))
+        mark_original(lab.root / name / "coordinator-0/store")
         generation = Credentials.load(lab.root / name / "coordinator-0").peer.generation
         assert generation >= read_state(lab.root / name).key_generations.get(FIRST_COORDINATOR_ID, 0)
 

@@ -13,6 +13,7 @@ from swarmpipe.runlog import stored_log
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import Entry, KeyIssued, Proposal
 from swarmpipe.runlog.lab_directories import RunDescription
+from swarmpipe.runlog.lab_records import put_missing_position
 from swarmpipe.runlog.messages import CountEntries, EntryAnnounced, LogAdvanced, RecordAnnounced
 from swarmpipe.runlog.referees import list_referees
 from swarmpipe.runlog.replica import READ_LIMIT, LogReplica, read_saves
@@ -102,6 +103,13 @@ class ReplicatedLog:
                 f"entries lacks some of them, so a step could get two contents; {_OLD_STORE_HINT}. If that archive "
                 "belongs to another run, or to the lab before a restore, move it away instead"
             )
+
+    async def record_missing_position(self, position: LogPosition) -> None:
+        """Keep the proof that the store lacks position, so that no restore takes it for the lab's current store."""
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(LAB_TIMEOUT_S):
+                await stored_log.check_generation(self._store, self._description.generation)
+                await put_missing_position(self._store, self._description.generation, position)
 
     async def catch_up(self) -> None:
         """Apply every entry that was committed before this call. Raises DivergedLogError if the log lost one."""
@@ -223,6 +231,7 @@ class ReplicatedLog:
     async def _require_stored(self, position: LogPosition, holder: str) -> None:
         if not await stored_log.contains_position(self._store, position):
             message = f"the store lacks entry {position.entry_count - 1} of {holder}; {_OLD_STORE_HINT}"
+            await self.record_missing_position(position)
             is_final = self._description.store or not self._peers  # Otherwise an absent machine may have the entry.
             raise DivergedLogError(message) if is_final else UnavailableError(message)
 
@@ -263,10 +272,11 @@ class ReceiptCheck:
             self._receipts.discard(receipt)
             return
         if [self._secret.create_save_receipt(save.step, save.record_digests) for save in saves] != [receipt]:
+            # The index of the step's entry is unknown, so this is a position that no log has.
+            await self._log.record_missing_position(LogPosition(1, receipt.records_digest))
             raise DivergedLogError(
                 f"a worker has proof that this lab saved a step {receipt.step} that the log lacks, so that step could "
-                "get two contents. The lab's disks are old copies; start the current ones, or use "
-                "`swarmpipe admin backup` and `swarmpipe admin restore`"
+                f"get two contents. The lab's disks are old copies; {_OLD_STORE_HINT}"
             )
 
 

@@ -19,7 +19,7 @@ from swarmpipe.dashboard.server import PASSWORD_FILE_NAME, serve_dashboard
 from swarmpipe.dashboard.status import MachineCosts
 from swarmpipe.dashboard.webhook import AlertNotifier
 from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
-from swarmpipe.operations.fencing import watch_successors
+from swarmpipe.operations.fencing import claim_store, watch_successors
 from swarmpipe.operations.portal_service import PortalService
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
@@ -89,7 +89,11 @@ async def run_coordinator(
     asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     gc.freeze()  # A collection that scans the imported modules would block the event loop for 0.1 to 0.2 s.
     coordinator = Coordinator(settings)
-    coordinator.on_start += [_log_exported_dates, lambda _: watch_successors(lab, coordinator.store)]
+    coordinator.on_start += [
+        _log_exported_dates,
+        lambda _: claim_store(lab, coordinator.store, coordinator.log.find_missing_witness),
+        lambda _: watch_successors(lab, coordinator.store),
+    ]
     service = OperatorService(coordinator)
     service.status.machine_costs = estimate_costs(lab.description.config)
     coordinator.on_start += [

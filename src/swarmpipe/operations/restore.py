@@ -39,7 +39,6 @@ from swarmpipe.runlog.entries import PeriodClosed, RunCreated, RunRestored
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.replica import update_archive
-from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import (
     check_generation,
     create_entry_key,

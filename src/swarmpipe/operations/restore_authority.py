@@ -1,4 +1,4 @@
-"""Finds the old certificate authority that endorses a restored lab, and says what volunteers must do with or without it."""
+"""Finds the old certificate authority that endorses a restored lab, and names the volunteers that it does not cover."""
 
 import contextlib
 from collections.abc import Iterator, Sequence

@@ -15,7 +15,7 @@ from swarmpipe.operations.restore_sources import (
 )
 from swarmpipe.operations.store_copy import find_missing_step
 from swarmpipe.reports.statements import require_state
-from swarmpipe.runlog import lab_records
+from swarmpipe.runlog.lab_records import fetch_missing_positions
 from swarmpipe.runlog.replica import update_archive
 from swarmpipe.runlog.stored_log import contains_position
 from swarmpipe.runtime.errors import UserError
@@ -111,7 +111,9 @@ class SourceSearch:
         if generation > source.generation:
             successors = (item.records.successors.get(generation) for item in self.sources)
             if successor := next(filter(None, successors), None):
-                return f"the run was restored to {os.fsdecode(successor.directory)} since" + f" ({errors})" * bool(errors)
+                return f"the run was restored to {os.fsdecode(successor.directory)} since" + f" ({errors})" * bool(
+                    errors
+                )
             return f"a marker or a certificate shows a later restore, with {generation=}, whose lab was not found"
         return f"the lab's store is unusable ({errors or 'its location is unknown'})"
 
@@ -146,11 +148,12 @@ class SourceSearch:
             urls += [successor.store for successor in successors if successor]
             if not any(is_same_url(url, source.name) for url in urls):
                 return "nothing shows that the lab uses this URL; give the lab's directory or a backup as the source"
-        if await lab_records.is_outdated(source.store, source.generation):
-            return "a coordinator has found that it lacks entries that the lab had acknowledged"
         for position in source.cached_positions:
             if not await contains_position(source.store, position):
                 return f"a cache of its log has {position.entry_count} entries, and it lacks the last of them"
+        for position in await fetch_missing_positions(source.store, source.generation):
+            if not await contains_position(source.store, position):
+                return "a coordinator has found that it lacks entries that the lab had acknowledged"
         return ""
 
     async def _select_log(self, other: Source, is_outdated: bool) -> None:

@@ -2,13 +2,15 @@
 
 import msgspec
 
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.protocol.encoding import decode, encode, encode_json
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LabDirectory
-from swarmpipe.store.base import Store
+from swarmpipe.store.base import Store, require_object
 from swarmpipe.transport.certificates import AUTHORITY_FILE
 
 LAB_PREFIX = "labs/"
-OUTDATED_PREFIX = "outdated/"
+MISSING_PREFIX = "missing/"
 
 
 class LabRecord(msgspec.Struct, frozen=True):
@@ -28,10 +30,13 @@ async def fetch_lab_files(store: Store) -> dict[str, bytes]:
     return decode(data, LabRecord).files if keys and (data := await store.get(keys[-1])) else {}
 
 
-async def mark_outdated(store: Store, generation: int) -> None:
-    """Record that the lab of generation has acknowledged an entry that store lacks."""
-    await store.put(f"{OUTDATED_PREFIX}{generation:015}", b"")
+async def put_missing_position(store: Store, generation: int, position: LogPosition) -> None:
+    """Record that the lab of generation has acknowledged position, which store lacks."""
+    data = encode(position)
+    await store.put(f"{MISSING_PREFIX}{generation:015}/{hash_bytes(data).hex()}", data)
 
 
-async def is_outdated(store: Store, generation: int) -> bool:
-    return f"{OUTDATED_PREFIX}{generation:015}" in await store.list_keys(OUTDATED_PREFIX)
+async def fetch_missing_positions(store: Store, generation: int) -> list[LogPosition]:
+    """store may have got some of them since, from a machine that was absent."""
+    keys = await store.list_keys(f"{MISSING_PREFIX}{generation:015}/")
+    return [decode(await require_object(store, key), LogPosition) for key in keys]

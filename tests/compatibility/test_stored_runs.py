@@ -185,7 +185,7 @@ def test_restore_of_an_upgraded_backup_names_and_fences_its_upgraded_lab(run, tm
     (run.directory / "origin").write_text(str(lab))
     command = "admin", "restore", run.directory, write_run_file(run, tmp_path), "--output-directory", tmp_path / "lab"
     assert "restore it instead" in get_error(*command)
-    assert "not fenced" not in run_command(*command, "--yes")
+    assert "not fenced" in run_command(*command, "--yes")  # No lab has run on this directory, so it may be a copy.
     assert len(list(lab.glob("lab/coordinator-0/store/objects/generations/*"))) == 2
 
 

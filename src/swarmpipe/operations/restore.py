@@ -102,6 +102,7 @@ class _Restore:
         self._consequences: dict[ConsequenceKind, str] = {}  # other than the loss
         self._loss_reason = ""  # why a lab may have acknowledged entries that the archive lacks
         self._fence_error = ""  # why the latest lab may go on saving
+        self._damage_text = self._loss_text = ""
         self._own_generations: set[int] = set()
 
     async def run(self) -> list[str]:
@@ -196,13 +197,10 @@ class _Restore:
         if result.fault:
             advice = "--outdated restores the backup alone" if has_backup else "use another backup"
             raise UserError(f"{self._source.name} cannot be restored: {result.fault}; {advice}")
+        self._damage_text = _describe_damage(result.losses)
         self._consequences.pop("damage", None)
-        if losses := result.losses:
-            omitted_count = len(losses[MAX_LISTED_LOSS_COUNT:])
-            names = losses[:MAX_LISTED_LOSS_COUNT] + [f"{omitted_count} more"] * bool(omitted_count)
-            self._consequences["damage"] = (
-                f"The latest step is intact, but the new lab lacks what no copy has intact: {'; '.join(names)}."
-            )
+        if self._target.lost_keys:  # What every copy lacks entirely is only reported, since no repair can precede this.
+            self._consequences["damage"] = self._damage_text
         self._require_consent()
 
     async def _copy_and_verify(self, sources: list[Source]) -> Verification:
@@ -311,7 +309,7 @@ class _Restore:
             )
         else:
             lines.append(f"The new lab continues from step {state.step}, with every entry of {self._source.name}.")
-        lines += [self._consequences.get("damage", ""), self._describe_settings()]
+        lines += [self._damage_text, self._describe_settings()]
         if (held_credit := state.accounts.credit.held) and (self._loss_reason or "authority" in self._consequences):
             lines.append(
                 f"Open audits hold {held_credit:,} credits. Workers may be unable to answer them, so pay what stays "
@@ -337,6 +335,12 @@ class _Restore:
             return "No coordinator has its old address, so volunteers need new invites. They keep their directories."
         exception = " Those whose invites are among the loss need new ones." * bool(self._loss_reason)
         return f"Invites and worker directories stay valid, and running workers rejoin by themselves.{exception}"
+
+
+def _describe_damage(losses: list[str]) -> str:
+    omitted_count = len(losses[MAX_LISTED_LOSS_COUNT:])
+    names = "; ".join(losses[:MAX_LISTED_LOSS_COUNT] + [f"{omitted_count} more"] * bool(omitted_count))
+    return f"The latest step is intact, but the new lab lacks what no copy has intact: {names}." if losses else ""
 
 
 def _read_staged_generation(staged_path: Path) -> int:

@@ -105,7 +105,7 @@ class SourceSearch:
         source, generation = self.source, self.get_latest_generation()
         if source is self.find_current_store():
             return ""
-        errors = "; ".join(self._errors + [f"{item.name}: {item.doubt}" for item in self.sources if item.doubt])
+        errors = "; ".join(self._errors or [f"{item.name}: {item.doubt}" for item in self.sources if item.doubt])
         if source.doubt and (generation == source.generation or not source.description):
             return f"the store in {source.name} may be out of date: {source.doubt}"
         if generation > source.generation:

@@ -3,8 +3,8 @@
 import msgspec
 
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.protocol.encoding import decode, encode, encode_json
+from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LabDirectory
 from swarmpipe.store.base import Store, require_object
 from swarmpipe.transport.certificates import AUTHORITY_FILE

@@ -161,18 +161,16 @@ def test_refusal_of_a_loss_says_to_start_the_coordinators(lab):
     assert "start most of its coordinators on their own machines" in get_error(*lab.get_restore_command())
 
 
-@pytest.mark.parametrize("source_name", ["backup", "lab-a", "lab-a/admin"])
+@pytest.mark.parametrize("source_name", ["backup-a", "lab-a", "lab-a/admin"])
 def test_lab_of_another_run_in_a_sibling_directory_is_not_touched(lab, dataset, source_name):
-    shutil.rmtree(lab.coordinators[0] / "store")
     own_lab = lab.lab.rename(lab.root / "lab-a")
-    (lab.backup / "origin").write_text(str(own_lab))
-    run_command("admin", "backup", lab.backup, "--output-directory", backup := lab.root / "copy")
+    run_command("admin", "backup", own_lab, "--output-directory", lab.root / "backup-a")
+    shutil.rmtree(own_lab / "coordinator-0/store")
     (lab.root / "other").mkdir()
     with contextlib.ExitStack() as stack:
         (other := StoredLab(lab.root / "other", dataset, stack)).write_stores()
     other.lab.rename(lab.lab if source_name != "lab-a/admin" else own_lab / "lab")
-    source = backup if source_name == "backup" else lab.root / source_name
-    _, output, _ = capture_command(*lab.get_restore_command("--yes", source=source))
+    _, output, _ = capture_command(*lab.get_restore_command("--yes", source=lab.root / source_name))
     assert "is fenced" not in output and "with every entry" not in output
     assert not is_fenced(next(lab.root.glob("**/lab/coordinator-0")))
 
@@ -256,7 +254,7 @@ def test_bucket_that_is_shorter_than_a_cache_of_the_log_is_not_the_latest(bucket
 def test_bucket_names_its_lab(bucket_lab, monkeypatch):
     async def probe_authorities(contacts, pems):
         old_ports = {contact.port for contact in LabDirectory.open(bucket_lab.coordinators[0]).description.coordinators}
-        return {"host:1": pem for pem in pems if old_ports <= {contact.port for contact in contacts}}
+        return {"host:1": min(pems)} if pems and old_ports <= {contact.port for contact in contacts} else {}
 
     CertificateAuthority.create("other").save(foreign := bucket_lab.root / "foreign")
     command = bucket_lab.get_restore_command("--authority", source=URL)

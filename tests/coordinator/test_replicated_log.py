@@ -9,14 +9,17 @@ import pytest
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.coordinator import replicated_log
-from swarmpipe.coordinator.replicated_log import ReplicatedLog
+from swarmpipe.coordinator.replicated_log import ReceiptCheck, ReplicatedLog
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
+from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.runlog import entries, replica, stored_log
+from swarmpipe.runlog.lab_records import fetch_missing_positions
 from swarmpipe.runlog.replica import LogReplica, load_state
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.etcd_log import EtcdLog
 from swarmpipe.storage.log import CompactedError
@@ -174,6 +177,25 @@ def test_empty_ordered_log_continues_from_the_store(lab, keeps_archive):
             await lab.open_log(index, lab.logs[index].replica.archive if keeps_archive else None, "-emptied").join()
         await lab.save_step(1)
         await lab.assert_agreement(1)
+
+    lab.run(run_case)
+
+
+@pytest.mark.parametrize("witness", ["archive", "receipt"])
+def test_proof_that_the_store_is_old_is_kept_in_the_store(lab, witness):
+    async def run_case():
+        image, secret = dict(lab.store.objects), RunSecret(bytes(32))
+        await lab.save_step(0)
+        await lab.assert_agreement(1)
+        with pytest.raises(DivergedLogError):
+            if witness == "archive":
+                lab.store.objects = image
+                await lab.open_log(0, lab.logs[0].replica.archive).join()
+            else:
+                ReceiptCheck(lab.logs[0], secret, tasks := TaskSet()).start_check(secret.create_save_receipt(9, []))
+                await tasks.run()
+        (position,) = await fetch_missing_positions(lab.store, 0)
+        assert not await stored_log.contains_position(lab.store, position)
 
     lab.run(run_case)
 

@@ -57,6 +57,14 @@ def test_revocation_frees_every_slot(log):
     assert log.state.list_active_ids("ada") == []
 
 
+@pytest.mark.parametrize(("is_complete", "revokes_invites"), [(True, False), (True, True), (False, False)])
+def test_check_that_a_restore_has_made_unanswerable_keeps_no_slot(log, is_complete, revokes_invites):
+    log.record_checks(open_check(101, log.state.get_resolved_sequence(101), step=log.state.step))
+    log.append_entry(entries.RunRestored(1, b"", is_complete, revokes_invites))
+    save_work(log, step_count=ACTIVE_STEP_COUNT + 1)
+    assert log.state.list_active_ids("ada") == ([101] if is_complete and not revokes_invites else [])
+
+
 @pytest.mark.parametrize("entry", [entries.NodeRemoved(101), entries.InviteRevoked(INVITE_ID), None])
 def test_open_check_keeps_the_slot_until_it_is_answered(log, entry):
     if entry:

@@ -31,6 +31,7 @@ from swarmpipe.operations.run_file import load_run_file, read_toml
 from swarmpipe.operations.store_check import TrackedStore, Verification, verify_store
 from swarmpipe.operations.store_copy import copy_log, copy_objects, fetch_manifest
 from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
+from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json, encode
 from swarmpipe.reports.statements import require_state
@@ -108,11 +109,11 @@ class _Restore:
     async def run(self) -> list[str]:
         """Return the sentences of the outcome."""
         run_file = self._run_file
-        settings_text = self._describe_settings()
+        find_changes(run_file, self._state.config, "backup")
         if Dataset.open(run_file.dataset).digest != self._state.dataset_digest:
             raise UserError(f"dataset={run_file.dataset} is not the one that the backed-up run trained on")
         await self._assess_old_labs()
-        if settings_text and self._loss_reason:
+        if self._loss_reason and (settings_text := self._describe_settings()):
             self._consequences["settings"] = settings_text
         self._is_in_place = is_same_url(run_file.store, self._source.name) and not self._loss_reason
         if not self._is_in_place:
@@ -186,7 +187,7 @@ class _Restore:
         )
 
     def _describe_settings(self) -> str:
-        return describe_unapplied_settings(self._run_file, self._state)
+        return describe_unapplied_settings(self._request.run_path, self._state)
 
     async def _complete_objects(self) -> None:
         """Read the log to its end, and copy the missing objects. The backup replaces those that the store has lost."""

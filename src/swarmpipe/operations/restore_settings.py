@@ -1,17 +1,23 @@
 """Compares a restore's run file with the restored log, which decides every run key, the mix and the lab's settings."""
 
+from pathlib import Path
+
 from swarmpipe.config.changes import apply_changes
 from swarmpipe.data.locations import redact_location
-from swarmpipe.operations.run_file import RunFile
+from swarmpipe.operations.run_file import load_run_file
 from swarmpipe.operations.update import find_changes
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.errors import UserError
 
 
-def describe_unapplied_settings(run_file: RunFile, state: RunState) -> str:
-    """Return the differences, or "". Raises UserError for a key that cannot change during a run."""
+def describe_unapplied_settings(path: Path, state: RunState) -> str:
+    """Return the differences, or "". The file must have the log's value of every key that cannot change."""
     values = state.pending_values | {"learning_rate": state.file_learning_rate or state.config.optimizer.learning_rate}
     config = apply_changes(state.config, values)
-    changes = find_changes(run_file, config, "backup")
+    try:
+        changes = find_changes(run_file := load_run_file(path, config, is_update=True), config)
+    except UserError as error:
+        return f"The new lab keeps the settings of the log. Those of the run file are invalid: {error}."
     differences = [f"{key}={value!r} (the log has {config.get_values()[key]!r})" for key, value in changes.items()]
     records = state.data_phases[-1].datasets if state.data_phases else []
     logged_weights = {record.location: record.weight for record in records} or {"": 1.0}

@@ -135,7 +135,3 @@ async def find_missing_step(stores: Sequence[Store], archive: Archive, state: Ru
         else:
             return errors[0]
     return ""
-
-
-def describe_damage(keys: Sequence[str]) -> str:
-    return f"the store has no intact copy of {len(keys)} objects, such as {keys[0]}"

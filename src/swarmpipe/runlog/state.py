@@ -64,10 +64,16 @@ class Backups(msgspec.Struct):
     lost_step: int = -1  # The latest incomplete restore discarded everything after this step.
     pin_end_steps: dict[bytes, int] = {}  # by backup id
     latest: entries.BackupFinished | None = None
+    min_node_id: int = 0  # A node with a lower id trusts only an authority that has not endorsed the current lab.
 
     @property
     def former_grant_keys(self) -> list[bytes]:
         return list(filter(None, self.grant_keys[:-1]))  # An upgraded backup lacks its key.
+
+    @property
+    def statement_run_id(self) -> bytes:
+        """Return what the statements of a microbatch name. It is empty in the first history, which has no other."""
+        return b"" if self.run_id == _derive_run_id(self.grant_keys[0]) else bytes.fromhex(self.run_id)
 
     def is_pinned(self, step: int) -> bool:
         """Return whether a running backup forbids the release of objects while step is the latest."""
@@ -76,7 +82,11 @@ class Backups(msgspec.Struct):
     def add_lab(self, grant_public_key: bytes, starts_history: bool) -> None:
         self.grant_keys.append(grant_public_key)
         if starts_history:
-            self.run_id = hash_bytes(grant_public_key)[:8].hex()
+            self.run_id = _derive_run_id(grant_public_key)
+
+
+def _derive_run_id(grant_public_key: bytes) -> str:
+    return hash_bytes(grant_public_key)[:8].hex()
 
 
 class RunState(msgspec.Struct):
@@ -315,12 +325,18 @@ class RunState(msgspec.Struct):
         return node_id in self.removed_node_ids or self.is_revoked(node_id)
 
     def list_active_ids(self, account: str) -> list[int]:
-        """Return the nodes that count against a limit. An open check always counts, so no new key can evade it."""
+        """Return the nodes that count against a limit. An open check counts, so no new key can evade it.
+
+        A check that a restore has made unanswerable does not count, since it would never close.
+        """
         min_step, node_ids = self.step - INACTIVITY_S / self.config.optimizer.step_interval_s, []
         for node_id in self.accounts.get_account(account).node_ids:
             balance = self.ledger.read_balance(node_id)
             is_recent = max(balance.last_work_step, self.admission_steps.read_value(node_id)) >= min_step
-            if not self.is_convicted(node_id) and (balance.open_checks or (is_recent and not self.is_retired(node_id))):
+            has_check = node_id >= self.backups.min_node_id and any(
+                check.opened.step > self.backups.lost_step for check in balance.open_checks.values()
+            )
+            if not self.is_convicted(node_id) and (has_check or (is_recent and not self.is_retired(node_id))):
                 node_ids.append(node_id)
         return node_ids
 

@@ -86,7 +86,9 @@ def reduce_lab(state: RunState, entry: entries.Entry) -> None:
             backups.add_lab(entry.grant_public_key, starts_history=not entry.is_complete)
             backups.generation, backups.pin_end_steps, state.removed_referee_ids = entry.generation, {}, set()
             state.leader_index, state.supervisor_indices, state.supervisor_hosts, state.added_referees = -1, [], [], []
-            state.revoked_invite_ids.update(state.invites if entry.revokes_invites else ())
+            if entry.revokes_invites:
+                state.revoked_invite_ids.update(state.invites)
+                backups.min_node_id = state.next_node_id
 
 
 def _add_invites(state: RunState, invites: Sequence[InviteRecord]) -> None:

@@ -10,9 +10,12 @@ from safetensors.numpy import load_file
 
 from swarmpipe.dashboard.alerts import _iterate_backup_alerts
 from swarmpipe.operations import backup
+from swarmpipe.replication.stored_steps import StepFile
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.replica import read_summaries
 from swarmpipe.runlog.state import PIN_STEPS
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.store.blobs import put_file
 from tests.cli.commands import get_error, run_command
 from tests.cli.stored_lab import StoredLab, read_state, use_store
 from tests.ledger.run_log import RunLog
@@ -62,6 +65,24 @@ def test_backup_deletes_only_what_the_log_has_released(lab):
     delete_step(lab, 2)  # a loss
     lab.back_up()
     assert list_steps(lab.backup) == [0, 2, 3]
+
+
+def test_released_snapshot_stays_while_it_replaces_a_lost_one(lab):
+    async def put_updates(store):
+        for stage_index in range(2):
+            (summary,) = read_summaries(lab.archive, stage_index, range(2, 3))
+            await put_file(store, StepFile.for_update(stage_index, summary).name, [b"update"])
+
+    lab.back_up()
+    lab.save_work()
+    lab.save_work()
+    lab.append_entry(entries.ObjectsReleased([[(2, 2), (3, 3)]] * 2, []))
+    lab.write_stores()
+    for step in range(3):
+        delete_step(lab, step)
+    use_store(lab.coordinators[0], put_updates)
+    assert "Warning" not in lab.back_up()
+    assert list_steps(lab.backup) == [1, 2, 3]
 
 
 @pytest.mark.parametrize("name", ["copy_log", "put_manifest"])

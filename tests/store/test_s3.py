@@ -16,6 +16,7 @@ from swarmpipe.data.writer import write_dataset
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage import s3_client
+from swarmpipe.store.base import DamagedObjectError
 from swarmpipe.store.s3 import S3Store, parse_url
 from swarmpipe.testbed.launch.preparation import find_free_ports
 from swarmpipe.testbed.s3_server import BUCKET, PORT_COUNT, S3Server
@@ -46,13 +47,14 @@ def url(tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def start_proxy(server, statuses):
+async def start_proxy(server, statuses, delay_s=0.0):
     """Yield an environment whose next connections get the HTTP statuses. The later ones reach server."""
 
     async def forward_bytes(reader, writer):
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while data := await reader.read(1 << 16):
                 writer.write(data)
+                await asyncio.sleep(delay_s)
 
     async def serve_connection(reader, writer):
         if statuses:
@@ -112,6 +114,22 @@ async def test_server_errors_are_retried_and_then_reported(server, url):
             await S3Store(url, environment).get("a/1")
         statuses.clear()
         assert await S3Store(url, environment).get("a/1") == b"1"
+
+
+@run_async
+async def test_transfer_on_a_slow_link_outlasts_the_request_timeout(server, url, monkeypatch):
+    await S3Store(url, server.environment).put("a/1", data := bytes(4 << 20))
+    monkeypatch.setattr(s3_client, "REQUEST_TIMEOUT_S", 5.0)
+    async with start_proxy(server, [], delay_s=0.1) as environment:  # Each transfer takes at least 6.4 s.
+        store = S3Store(url, environment)
+        assert await asyncio.gather(store.get("a/1"), store.put("a/2", data)) == [data, None]
+
+
+@run_async
+async def test_limited_listings_skip_no_key_that_the_server_lists_late(server, url):
+    store, keys = S3Store(url, server.environment), ["e/a-weights/0", "e/a-weights/1", "e/a/0", "e/a/1", "e/b/0"]
+    await map_concurrently(lambda key: store.put(key, b""), keys)
+    assert [(await store.list_keys("e/", key, 1))[0] for key in ["", *keys[:-1]]] == keys
 
 
 def test_corpus_in_a_bucket_gives_the_dataset_of_its_local_copy(server, url, tmp_path, monkeypatch):
@@ -180,7 +198,7 @@ async def test_missing_bucket_and_damaged_object_prove_no_absence(server, url):
         await S3Store("s3://absent/run", server.environment).get("a/1")
     store = S3Store(url, server.environment)
     await store._client.put_async("a/1", b"x" * 40)
-    with pytest.raises(UnavailableError, match="is damaged"):
+    with pytest.raises(DamagedObjectError, match="is damaged"):
         await store.get("a/1")
 
 

@@ -11,7 +11,7 @@ from pathlib import Path, PurePosixPath
 from swarmpipe.coordinator.leader.release import is_released
 from swarmpipe.operations.backup_pin import BackupPin
 from swarmpipe.operations.runs import RunLocation
-from swarmpipe.operations.store_check import TrackedStore, verify_store
+from swarmpipe.operations.store_check import TrackedStore, list_needed_keys, verify_store
 from swarmpipe.operations.store_copy import (
     ORIGIN_FILE_NAME,
     Manifest,
@@ -163,7 +163,7 @@ async def _copy_store(
             write_durably(Path(destination, name), [data])
         await put_manifest(target, Manifest(archive.read_position(), files), previous.backup_count + 1)
         await _find_previous_backup(target, destination, archive)
-        await _delete_released(source, target, archive, state, previous.entry_count, verification.latest_keys)
+        await _delete_released(source, target, archive, state, previous.entry_count)
 
 
 def _select_shard(keys: list[str], backup_count: int) -> list[str]:
@@ -196,9 +196,7 @@ async def _check_not_released(source: Store, position: LogPosition) -> None:
             position = position.add_entry(entry)
 
 
-async def _delete_released(
-    source: Store, target: Store, archive: Archive, state: RunState, start: int, needed_keys: set[str]
-) -> None:
+async def _delete_released(source: Store, target: Store, archive: Archive, state: RunState, start: int) -> None:
     """Apply the log's decisions since entry start. What source has lost without one stays in target."""
     entries = map(decode_entry, archive.read_entries(start, state.entry_count)) if start else ()
     names = {name for entry in entries if isinstance(entry, ObjectsReleased) for name in entry.names}
@@ -207,9 +205,12 @@ async def _delete_released(
         if key in names or (name := get_file_name(key)) in names:
             return True
         file = StepFile.parse_name(name) if key.startswith(STEPS_PREFIX) else None
-        segments = state.stages[file.stage_index].segments if file else []
+        segments = state.stages[file.stage_index].segments if file and file.stage_index < len(state.stages) else []
         return bool(file and segments and is_released(file, segments))
 
+    released_keys: set[str] = set()
     for prefix in (STEPS_PREFIX, EVIDENCE_PREFIX, VERDICTS_PREFIX, ACCUSATIONS_PREFIX):
-        if keys := set(filter(is_key_released, await target.list_keys(prefix))) - needed_keys:
-            await map_concurrently(target.delete, sorted(keys.difference(await source.list_keys(prefix))))
+        if keys := set(filter(is_key_released, await target.list_keys(prefix))):
+            released_keys |= keys.difference(await source.list_keys(prefix))
+    needed_keys = await list_needed_keys(target, archive, state, released_keys) if released_keys else set()
+    await map_concurrently(target.delete, sorted(released_keys - needed_keys))

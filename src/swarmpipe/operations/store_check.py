@@ -62,7 +62,6 @@ class TrackedStore:
 class Verification:
     fault: str = ""  # why the store cannot rebuild its log or its latest step
     losses: list[str] = field(default_factory=list)  # every other retained step, file or object that it lacks
-    latest_keys: set[str] = field(default_factory=set)  # that rebuild the latest step
 
 
 async def verify_store(
@@ -90,7 +89,7 @@ async def verify_store(
     result = Verification()
     for stage_index in range(len(state.stages)) if saved_steps else ():
         try:
-            result.latest_keys.update(await verifier.repair_step(state, stage_index))
+            await verifier.repair_step(state, stage_index)
         except MissingStepError as error:
             prefix = get_stage_prefix(stage_index)
             causes = [cause for key, cause in sorted(verifier.errors.items()) if key.startswith(prefix)]
@@ -107,6 +106,18 @@ async def verify_store(
     return result
 
 
+async def list_needed_keys(store: Store, archive: Archive, state: RunState, released_keys: set[str]) -> set[str]:
+    """Return those of released_keys that a retained step needs, because store has lost one of its own files."""
+    remainder, keys = TrackedStore(store), set[str]()
+    remainder.lost_keys = released_keys
+    for index in range(len(state.stages)):
+        steps = await list_stored_steps(store, archive, index, state.step)
+        for step in steps - await list_stored_steps(remainder, archive, index, state.step):
+            if is_step_retained(state, index, step):
+                keys.update(await list_step_keys(store, archive, create_layout(state.config, index), step))
+    return keys & released_keys
+
+
 class _Verifier:
     def __init__(
         self, store: TrackedStore, archive: Archive, sources: Sequence[Store], report: Callable[[str], None]
@@ -120,12 +131,11 @@ class _Verifier:
         await map_with_progress(self._repair_object, unread_keys, "Verified", self._report)
         return [key for key in unread_keys if key in self.errors]
 
-    async def repair_step(self, state: RunState, stage_index: int) -> list[str]:
-        """Return the keys that rebuild the latest step. An earlier snapshot replaces a lost one."""
+    async def repair_step(self, state: RunState, stage_index: int) -> None:
+        """Verify the files of the latest step. An earlier snapshot replaces a lost one. Raises MissingStepError."""
         layout = create_layout(state.config, stage_index)
-        while await self.repair_objects(keys := await list_step_keys(self._store, self._archive, layout, state.step)):
+        while await self.repair_objects(await list_step_keys(self._store, self._archive, layout, state.step)):
             pass
-        return keys
 
     async def _repair_object(self, key: str) -> None:
         try:

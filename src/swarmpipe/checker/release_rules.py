@@ -29,7 +29,7 @@ class ReleaseRules:
                 self._flags.pop(entry.node_id, None)
             case entries.BackupStarted():
                 self._backup_steps[entry.backup_id] = self._step
-            case entries.BackupFinished() | entries.BackupAborted():
+            case entries.BackupFinished() | entries.BackupAborted() | entries.BackupExpired():
                 self._backup_steps.pop(entry.backup_id, None)
             case entries.RunRestored():
                 self._backup_steps.clear()

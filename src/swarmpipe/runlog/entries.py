@@ -528,7 +528,11 @@ class BackupStarted(BaseEntry, frozen=True):
 
 
 class BackupAborted(BaseEntry, frozen=True):
-    """The backup has failed, or the leader has seen no BackupStarted of it for PIN_TIMEOUT_S."""
+    backup_id: bytes
+
+
+class BackupExpired(BaseEntry, frozen=True):
+    """The leader has seen no BackupStarted of this backup for PIN_TIMEOUT_S."""
 
     backup_id: bytes
 
@@ -618,6 +622,7 @@ Entry = (
     | SignupRecorded
     | RefereeAdded
     | ObjectsReleased
+    | BackupExpired
     | HeldoutMeasured
     | RunRestored
     | StepsSkipped

@@ -1,6 +1,6 @@
 """Ends the pin of a backup that no longer renews it, also while no step is saved. No I/O."""
 
-from swarmpipe.runlog.entries import BackupAborted, BackupStarted, Entry
+from swarmpipe.runlog.entries import BackupExpired, BackupStarted, Entry
 from swarmpipe.runlog.state import PIN_TIMEOUT_S, RunState
 
 
@@ -14,8 +14,8 @@ class PinTimers:
             self._renewal_times = {key: self._renewal_times.get(key, now) for key in self._state.backups.pin_end_steps}
             self._renewal_times[entry.backup_id] = now
 
-    def propose_abort(self, now: float) -> BackupAborted | None:
+    def propose_expiry(self, now: float) -> BackupExpired | None:
         for backup_id in self._state.backups.pin_end_steps:
             if now - self._renewal_times.setdefault(backup_id, now) > PIN_TIMEOUT_S:
-                return BackupAborted(backup_id)
+                return BackupExpired(backup_id)
         return None

@@ -74,7 +74,7 @@ def reduce_lab(state: RunState, entry: entries.Entry) -> None:
         case entries.BackupStarted():
             pins = {key: end_step for key, end_step in backups.pin_end_steps.items() if state.step < end_step}
             backups.pin_end_steps = pins | {entry.backup_id: state.step + PIN_STEPS}
-        case entries.BackupAborted():
+        case entries.BackupAborted() | entries.BackupExpired():
             backups.pin_end_steps.pop(entry.backup_id, None)
         case entries.BackupFinished():
             backups.pin_end_steps.pop(entry.backup_id, None)

@@ -117,7 +117,7 @@ class WithdrawnUpdates(UnservedUpdates):
         updates = trainer.updates
         await wait_until_true(lambda: self.evidence.admission_count == len(updates))
         admissions = [self.evidence.get_admission(update.update_id) for update in updates]
-        await session.call(Leave(), type(None))
+        await session.call(Leave(), bool)
         self._is_withdrawn = True
         session.register_again()
         await wait_until_true(lambda: not self.auditor.open_audit_count)

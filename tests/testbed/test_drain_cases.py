@@ -67,6 +67,20 @@ def test_drain_before_the_first_session_waits_for_the_lab(tmp_path):
     assert not case.get_credit(machine).open_audit_count and case.list_losses() == []
 
 
+def test_drain_answers_a_check_whose_announcement_it_has_not_received(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        machine = wait_for_open_check(case)
+        with (
+            suspend_checks(),
+            mock.patch.object(type(machine.worker._evidence), "may_be_checked", False),
+            mock.patch.object(Replica, "has_unsaved_work", False),
+        ):
+            start_drain(case, machine)
+            case.wait_for_steps(3)
+        wait_for_exit(case, machine)
+    assert not case.get_credit(machine).open_audit_count
+
+
 def test_volunteer_drains_for_as_long_as_its_hops_can_be_saved(tmp_path):
     with start_honest_case(tmp_path, {"max_staleness": 7}) as case:
         case.wait_for_steps(1)

@@ -152,7 +152,9 @@ class Heartbeat(Message, frozen=True):
 
 
 class Leave(Message, frozen=True):
-    pass
+    """Reply: whether the session has ended. If awaits_checks, an open check prevents that."""
+
+    awaits_checks: bool = False
 
 
 class Wiring(Message, frozen=True):

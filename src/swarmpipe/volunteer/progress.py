@@ -32,7 +32,7 @@ def describe_activity(progress: "WorkerProgress") -> str:
         "downloading": f"downloading the stage's weights, {progress.download_fraction:.0%}",
         "working": "working",
         "penalized": "no work for some steps, after failures of this machine or its account; its credit stands",
-        "awaiting_checks": "no work until its open audits have passed",
+        "awaiting_checks": "no work until its open audits have passed, or for a few steps after an overturned flag",
         "paused": "paused",
         "draining": "draining: saving its work and answering its audits",
         "awaiting_resumption": PAUSED_DRAIN_TEXT,

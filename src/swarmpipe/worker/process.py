@@ -417,14 +417,20 @@ class Worker:
                     self.final_credit = await self.get_credit()
             # New settings or a move replace the replica, and a check can open during the request for the credit.
             is_busy = replica is not self.replica or self._evidence.may_be_checked
-            if not (self._is_draining and is_busy) or time.monotonic() >= deadline:
+            may_wait = self._is_draining and time.monotonic() < deadline
+            if not (may_wait and is_busy) and await self._end_session(awaits_checks=may_wait):
                 break
-        if self.session.supervisor:
-            with contextlib.suppress(UnavailableError):
-                await self.session.call(Leave(), type(None), timeout_s=1.0)
         self.events.emit("left")
         if self._exit_error:
             raise self._exit_error
+
+    async def _end_session(self, awaits_checks: bool) -> bool:
+        """Return False if the supervisor has a check whose announcement has not arrived, and keeps the session."""
+        with contextlib.suppress(UnavailableError):
+            if self.session.supervisor and not await self.session.call(Leave(awaits_checks), bool, timeout_s=1.0):
+                await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+                return False
+        return True
 
     def _awaits_resumption(self, replica: Replica) -> bool:
         """Only a step with this node's contribution can save its hops. The lab may be stopped during a pause."""

@@ -83,7 +83,7 @@ class Supervisor:
         if stage.state.pause_entry_count:  # No later step can save the updates of a worker that registers too late.
             self.saver.cutoff_time = self._settle_time + stage.state.step_interval_s
 
-    def handle(self, node_id: int, message: Any) -> messages.ClaimReply | None:
+    def handle(self, node_id: int, message: Any) -> messages.ClaimReply | bool | None:
         """Handle one of MEMBER_MESSAGE_TYPES."""
         if (member := self.members.get(node_id)) is None:
             raise UnavailableError(f"node {node_id} has no session with this supervisor")
@@ -91,6 +91,10 @@ class Supervisor:
             return self.claims.handle_claim(node_id, message)
         if isinstance(message, messages.ClaimRepair):
             return self.claims.handle_repair(node_id, message)
+        if isinstance(message, messages.Leave):
+            if has_left := not (message.awaits_checks and self.audits.has_checks(node_id)):
+                self.roster.remove_member(node_id, "left")
+            return has_left
         if isinstance(message, messages.Heartbeat):
             self._handle_heartbeat(member, message)
         elif isinstance(message, messages.SubmitUpdate):
@@ -99,8 +103,6 @@ class Supervisor:
             member.set_states(message.roots, message.sizes)
         elif isinstance(message, messages.PeersReached):
             self.survey.handle_report(member, message)
-        elif isinstance(message, messages.Leave):
-            self.roster.remove_member(node_id, "left")
         else:
             self.saver.handle_message(node_id, message)
         return None

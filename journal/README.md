@@ -121,6 +121,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [audit-rates](audit-rates.md): audit rates that follow the stake
 - [audit-state-machine](audit-state-machine.md): the audit policy as a transition table
 - [held-checks](held-checks.md): one table for every check, and no deadline on pay
+- [obligations-in-the-log](obligations-in-the-log.md): stored verdicts, checks of absent nodes, and the cost of departed ones
 - [audit-evidence](audit-evidence.md): writing only the evidence that is sampled
 - [referees](referees.md): several referees, their stages, and a takeover
 - [screens](screens.md): catching gross cheats before a save

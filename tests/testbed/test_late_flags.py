@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from swarmpipe.coordinator.leader.save_delays import StoredVerdicts
 from swarmpipe.referee.convictions import ConvictionStore
 from swarmpipe.runlog import entries
 from swarmpipe.testbed import history
@@ -37,8 +38,13 @@ def create_case(directory):
 
 @pytest.fixture
 def released_ids(monkeypatch):
-    """The referee reveals only its verdicts on these nodes."""
+    """The referee and the store reveal only the verdicts on these nodes."""
     node_ids, commit_flag, send_delays = set(), ConvictionStore.commit_flag, ConvictionStore._send_delays
+    read_verdict = StoredVerdicts._read_verdict
+
+    async def read_released_verdict(self, key, flag):
+        if flag.node_id in node_ids:
+            await read_verdict(self, key, flag)
 
     async def commit_released_flag(self, flag):
         if flag.node_id in node_ids:
@@ -53,6 +59,7 @@ def released_ids(monkeypatch):
 
     monkeypatch.setattr(ConvictionStore, "commit_flag", commit_released_flag)
     monkeypatch.setattr(ConvictionStore, "_send_delays", send_released_delays)
+    monkeypatch.setattr(StoredVerdicts, "_read_verdict", read_released_verdict)
     return node_ids
 
 
@@ -93,7 +100,9 @@ def test_further_verdicts_follow_the_repeated_step(tmp_path, released_ids, crash
     saves = [entry for entry in log if isinstance(entry, entries.StepSaved) and entry.late_flags]
     assert [(entry.step, {flag.node_id for flag in entry.late_flags}) for entry in saves] == [(step, late_ids)]
     assert case.sum_credit(late_ids) == final_credit
-    assert findings.list_violations() == [] and findings.coverage["steps with late flags"] == 1
+    assert findings.coverage["steps with late flags"] == 1
+    violations = findings.list_violations()  # The fixture has concealed each verdict for at least one step.
+    assert len(violations) == CHEATER_COUNT and all("between the stored verdict" in text for text in violations)
 
 
 def test_repetition_sends_only_the_tiles_whose_aggregator_has_changed(tmp_path, released_ids, monkeypatch):

@@ -1,11 +1,19 @@
 """No step is proposed between a verdict and its flag, however long the referee needs to store the evidence."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
+from swarmpipe.checker.findings import Findings
+from swarmpipe.checker.lab_failures import check_lab_failures
+from swarmpipe.coordinator.leader import save_delays
+from swarmpipe.referee import convictions
 from swarmpipe.referee.convictions import ConvictionStore
+from swarmpipe.runlog.entries import CreditCompensated
+from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.testbed.scenario import CheaterGroup
+from swarmpipe.testbed.simulation.nodes import operate_run
 from tests.testbed.copy_cases import start_copy_case
 
 CHEATERS = [CheaterGroup(strategy="bad_aggregate", stage=1, start_s=6.0)]
@@ -32,3 +40,94 @@ def test_no_step_is_proposed_between_a_verdict_and_its_flag(tmp_path, monkeypatc
         )
         assert stop_time - start_time >= COMMIT_DELAY_S
         assert not [item for item in case.list_events("step_proposed") if start_time < item["time"] < stop_time]
+
+
+FORGERS = [CheaterGroup(strategy="random_update", stage=1, start_s=6.0)]
+
+
+def crash_referee_after_verdict(case, monkeypatch, has_evidence=True):
+    """Let the next step become ready during the upload of evidence, and kill the referee. Return the saved step."""
+    put_evidence = convictions.put_evidence
+
+    async def put_without_reply(*arguments):
+        if has_evidence:
+            await put_evidence(*arguments)
+        await asyncio.Future()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(convictions, "put_evidence", put_without_reply)
+        case.wait_until(lambda: case.list_events("dispute_judged"), lambda: "a verdict", 60.0)
+        case.advance_time(8.0)
+        case.remove_machines(case.world.referees)
+    return case.state.step
+
+
+def get_flag_step(case):
+    case.wait_for_flag(90.0)
+    return case.state.ledger.get_balance(*case.list_cheater_ids()).flag_step
+
+
+def list_violations(case):
+    directories = [machine.directory for machine in (*case.world.coordinators, *case.world.referees)]
+    check_lab_failures(directories, mock.Mock(is_finished=False), findings := Findings())
+    return findings.list_violations()
+
+
+@pytest.mark.parametrize("has_evidence", [True, False])
+def test_ready_step_is_not_saved_after_the_referee_of_its_verdict_has_crashed(tmp_path, monkeypatch, has_evidence):
+    with start_copy_case(tmp_path, 5, 1, FORGERS, audit_rate=1.0) as case:
+        step = crash_referee_after_verdict(case, monkeypatch, has_evidence)
+        case.advance_time(10.0)
+        assert case.state.step == step and bool(case.state.flags) == has_evidence
+        case.restart_machines(case.world.referees)
+        assert get_flag_step(case) == step
+        case.wait_for_steps(2)
+    assert not list_violations(case)
+
+
+def test_saving_continues_if_no_replay_can_replace_the_lost_evidence(tmp_path, monkeypatch):
+    with start_copy_case(tmp_path, 5, 1, FORGERS, audit_rate=1.0) as case:
+        crash_referee_after_verdict(case, monkeypatch, has_evidence=False)
+        monkeypatch.setattr("swarmpipe.referee.verdicts.list_convictions", lambda *_: {})
+        case.remove_machines([machine for machine in case.world.workers if machine.node.cheat])
+        case.restart_machines(case.world.referees)
+        case.wait_for_steps(2)
+        credit = case.state.ledger.get_credit(*case.list_cheater_ids())
+        assert not case.state.flags and credit.held == credit.pending > 0
+
+
+def test_no_step_is_saved_while_a_stored_verdict_is_unreadable(tmp_path, monkeypatch):
+    with start_copy_case(tmp_path, 5, 1, FORGERS, audit_rate=1.0) as case:
+        step = crash_referee_after_verdict(case, monkeypatch)
+        with monkeypatch.context() as patch:
+            for module in (convictions, save_delays):
+                patch.setattr(module, "fetch_verdict", mock.Mock(side_effect=UnavailableError("503")), raising=False)
+            patch.setattr("swarmpipe.referee.verdicts.list_convictions", lambda *_: {})
+            case.restart_machines(case.world.referees)
+            case.advance_time(20.0)
+        assert get_flag_step(case) == step
+
+
+def test_compensation_is_refused_for_a_node_whose_verdict_only_the_store_has(tmp_path, monkeypatch):
+    with start_copy_case(tmp_path, 5, 1, FORGERS, audit_rate=1.0) as case:
+        crash_referee_after_verdict(case, monkeypatch)
+        monkeypatch.setattr("swarmpipe.coordinator.leader.decisions.can_commit", lambda *_: False)
+        case.advance_time(5.0)
+        (node_id,) = case.list_cheater_ids()
+        credit = case.state.sum_compensable_credit(node_id, includes_forfeited=False)
+        entry = CreditCompensated([node_id], False, "outage", 0.0, credit)
+        task = case.world.scheduler.environment.create_task(operate_run(case.world, entry))
+        case.wait_until(task.done, lambda: "the reply")
+        assert credit and task.result() and not case.state.ledger.get_balance(node_id).totals.compensated
+
+
+def test_checker_reports_a_step_between_a_stored_verdict_and_its_flag(tmp_path, monkeypatch):
+    monkeypatch.setattr(save_delays.StoredVerdicts, "read_verdicts", mock.AsyncMock())
+    with start_copy_case(tmp_path, 5, 1, FORGERS, audit_rate=1.0) as case:
+        step = crash_referee_after_verdict(case, monkeypatch)
+        case.advance_time(10.0)
+        monkeypatch.setattr("swarmpipe.referee.verdicts.list_convictions", lambda *_: {})
+        case.restart_machines(case.world.referees)
+        assert get_flag_step(case) == step + 1
+    (violation,) = list_violations(case)
+    assert f"steps [{step + 1}] were saved between the stored verdict" in violation

@@ -34,6 +34,7 @@ class Event(msgspec.Struct, gc=False):
     verifier_id: int = 0
     member_id: int = 0
     flagged_id: int = 0
+    node_ids: list[int] = []
     check_id: str = ""
     task: str = ""
     outcome: str = ""

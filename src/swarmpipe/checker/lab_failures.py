@@ -1,4 +1,4 @@
-"""Finds pay that a failure of the lab bought. It reads the supervisors' events, so it works on a real run."""
+"""Finds pay and saves that a failure of the lab bought. It reads the lab's events, so it works on a real run."""
 
 import heapq
 from collections import defaultdict
@@ -6,16 +6,60 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from swarmpipe.checker.events import Event, iterate_events
-from swarmpipe.checker.findings import Findings, Rule
+from swarmpipe.checker.findings import Findings, Promise, Rule
 from swarmpipe.checker.log_rules import LogRules
 from swarmpipe.protocol.contact import FIRST_WORKER_ID
+
+VERDICT_DELAY_S = 2.0  # A verdict may take this long to reach the leader, including the offset of their clocks.
+
+
+class VerdictOrder:
+    """Finds the steps that the leader proposed and saved between a node's first stored verdict and its log entry."""
+
+    def __init__(self, findings: Findings) -> None:
+        self._findings = findings
+        self._verdict_times: dict[int, float] = {}  # by node id
+        self._stored_ids: set[int] = set()  # A referee has reported that the store has their evidence.
+        self._logged_ids: set[int] = set()
+        self._proposal_times: dict[int, float] = {}  # by unsaved step
+        self._late_steps: defaultdict[int, list[int]] = defaultdict(list)  # by node id
+
+    def follow_event(self, event: Event) -> None:
+        """A referee can crash before it reports stored evidence. The flag then stems from the node's latest replay."""
+        if event.event == "dispute_judged" and event.outcome == "failed":
+            self._add_verdict(event.subject_id, event.time)
+        elif event.event == "convicted" and event.flagged_id:
+            self._add_verdict(event.flagged_id, event.time)
+            self._stored_ids.add(event.flagged_id)
+        elif event.event == "step_proposed":
+            self._proposal_times[event.step] = event.time
+        elif event.event == "step_saved" and (proposal_time := self._proposal_times.pop(event.step, None)):
+            for node_id, verdict_time in self._verdict_times.items():
+                if proposal_time > verdict_time + VERDICT_DELAY_S:
+                    self._late_steps[node_id].append(event.step)
+        elif event.event in ("convicted", "flagged"):
+            for node_id in event.node_ids or [event.flagged_id]:
+                self._logged_ids.add(node_id)
+                self._verdict_times.pop(node_id, None)
+                if steps := self._late_steps.pop(node_id, None):
+                    self._findings.add_violation(
+                        Promise.CREDIT_AND_EXCLUSION,
+                        f"steps {steps} were saved between the stored verdict against node {node_id} and its flag",
+                    )
+
+    def _add_verdict(self, node_id: int, time: float) -> None:
+        if node_id not in self._stored_ids and node_id not in self._logged_ids:
+            self._verdict_times[node_id] = time
+            self._late_steps.pop(node_id, None)
 
 
 def check_lab_failures(directories: Iterable[Path], log: LogRules, findings: Findings) -> None:
     """directories are those of the lab's nodes, and log has followed all entries."""
     disputes: defaultdict[int, dict[tuple[str, str], Event]] = defaultdict(dict)  # By subject, task and check id.
     files = [iterate_events(path) for directory in directories for path in sorted(directory.glob("events*.jsonl"))]
+    order = VerdictOrder(findings)
     for event in heapq.merge(*files, key=lambda event: event.time):
+        order.follow_event(event)
         if event.event in ("audit_verdict", "dispute_judged") and event.task != "ScreenTask":
             _follow_verdict(disputes, event)
         elif event.event in ("convicted", "flagged"):  # Its flag may have been overturned since.

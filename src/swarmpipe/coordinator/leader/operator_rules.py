@@ -1,5 +1,7 @@
 """Which of the operator's requests the leader refuses."""
 
+from collections.abc import Container
+
 from swarmpipe.config.changes import CHANGEABLE_KEYS, apply_changes
 from swarmpipe.config.run import RunConfig
 from swarmpipe.optimization.schedule import get_rate_factor
@@ -71,12 +73,18 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
     return ""
 
 
+def find_conviction_rejection(convicted_ids: Container[int], entry: entries.CreditCompensated) -> str:
+    for node_id in filter(convicted_ids.__contains__, entry.node_ids):
+        return f"a referee has convicted node {node_id}, so nothing is recorded; repeat this command"
+    return ""
+
+
 def _find_compensation_rejection(state: RunState, entry: entries.CreditCompensated) -> str:
     """The command reads the balances earlier, so another command or an answer may have consumed their credit."""
     if not all(map(state.nodes.__contains__, entry.node_ids)):
         return "the entry names an unknown node"
-    if convicted_ids := state.convictions.keys() & entry.node_ids:
-        return f"a referee has convicted node {min(convicted_ids)}, so nothing is recorded; repeat this command"
+    if rejection := find_conviction_rejection(state.convictions, entry):
+        return rejection
     credit = sum(state.sum_compensable_credit(node_id, entry.includes_forfeited) for node_id in entry.node_ids)
     if credit == entry.credit:
         return ""

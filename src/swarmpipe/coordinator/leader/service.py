@@ -15,9 +15,9 @@ from swarmpipe.coordinator.leader.batch_selection import BatchSelector
 from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.entry_size import find_size_rejection, shorten_entry
 from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection, propose_invite_change
-from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
+from swarmpipe.coordinator.leader.operator_rules import find_conviction_rejection, find_operator_rejection
 from swarmpipe.coordinator.leader.retention_service import RetentionService
-from swarmpipe.coordinator.leader.save_delays import SaveDelays
+from swarmpipe.coordinator.leader.save_delays import SaveDelays, StoredVerdicts
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
 from swarmpipe.protocol.encoding import encode
@@ -92,6 +92,7 @@ class LeaderService:
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
         self._delays = SaveDelays(state)
+        self._verdicts = StoredVerdicts(store, state, self._delays, self._add_flag, self._wakeup.set)
         self.retention = RetentionService(
             store, log.replica.archive, state, lambda propose: self._append(lambda _: propose()), events
         )
@@ -112,12 +113,12 @@ class LeaderService:
     async def run(self) -> None:
         tasks = TaskSet()
         tasks.spawn_service(self._append_proposals())
+        tasks.spawn_service(self._verdicts.run())
         tasks.spawn_service(self.retention.run(lambda: self.leader is not None, self._changes))
         await tasks.run()
 
     def list_wait_reasons(self) -> list[str]:
-        node_ids = self._delays.list_awaited_ids(self.leader.pending_flags, time.monotonic()) if self.leader else []
-        return [f"the next step waits for a referee to store its evidence against node {item}" for item in node_ids]
+        return self._verdicts.list_wait_reasons(self.leader.pending_flags, time.monotonic()) if self.leader else []
 
     async def _append_proposals(self) -> None:
         while True:
@@ -216,7 +217,10 @@ class LeaderService:
 
     def _propose_next(self, leader: Leader) -> Proposal | None:
         proposal = leader.propose_entry(time.monotonic(), self._get_unix_time())
-        if proposal and not self._awaits_flags(proposal[0], leader):
+        if self._verdicts.delays_entry(proposal[0] if proposal else None, leader.pending_flags, time.monotonic()):
+            outcomes = leader.pending_audits.propose_entry(time.monotonic())  # A held check can end the delay.
+            proposal = (outcomes, []) if outcomes else None
+        if proposal:
             if isinstance(proposal[0], entries.StepSaved):
                 self._events.emit("step_proposed", step=proposal[0].step)
             if isinstance(proposal[0], entries.NodesFlagged | entries.AuditsRecorded):
@@ -226,11 +230,9 @@ class LeaderService:
         entry = leader.propose_admissions(requests, time.monotonic()) if requests else None
         return (entry, []) if entry else None
 
-    def _awaits_flags(self, entry: entries.Entry, leader: Leader) -> bool:
-        arguments = leader.pending_flags, time.monotonic()
-        if isinstance(entry, entries.StepSaved):
-            return self._delays.delays_step(entry, *arguments)
-        return isinstance(entry, entries.RunFinished) and bool(self._delays.list_awaited_ids(*arguments))
+    def _add_flag(self, flag: entries.Flag) -> None:
+        self._get_leader().pending_flags.setdefault(flag.node_id, flag)
+        self._wakeup.set()
 
     async def _handle_join(self, request: JoinRequest) -> JoinReply:
         """Joins that arrive together share one log entry."""
@@ -275,8 +277,7 @@ class LeaderService:
         node_id = message.flag.node_id
         if node_id not in self._state.nodes:
             raise UnavailableError(f"node {node_id} is not in this coordinator's log")  # it may have been deposed
-        self._get_leader().pending_flags.setdefault(node_id, message.flag)
-        self._wakeup.set()
+        self._add_flag(message.flag)
         if not await self._changes.wait_until(lambda: self._state.is_convicted(node_id), REQUEST_TIMEOUT_S):
             raise UnavailableError(f"the flag of node {node_id} is not in the log yet")
 
@@ -343,6 +344,8 @@ class LeaderService:
         self._get_leader()
         if is_decided():
             return OperateReply(rejection)
+        if isinstance(entry, entries.CreditCompensated):
+            await self._verdicts.read_verdicts()
         if isinstance(entry, entries.RollbackRequested):
             archive, step = self._log.replica.archive, entry.step
             if step > self._state.step:
@@ -362,6 +365,9 @@ class LeaderService:
         state = self._state
         if isinstance(entry, entries.RollbackRequested):
             return "" if is_model_retained(state, entry.step) else UNRETAINED_STEP_REASON.format(step=entry.step)
+        if isinstance(entry, entries.CreditCompensated):
+            convicted_ids = {*self._get_leader().pending_flags, *self._delays.list_awaited_ids((), time.monotonic())}
+            return find_conviction_rejection(convicted_ids, entry)
         if isinstance(entry, entries.RefereeRemoved):
             node_ids = [contact.node_id for contact in list_referees(self._lab.description, state)]
             if entry.node_id not in node_ids:

@@ -52,7 +52,7 @@ class SyntheticSupervisor:
     def on_referee_started(self, running_ids):
         pass
 
-    def get_outcomes(self):
+    def get_outcomes(self, is_for_step=True):
         get_balance = self.stage.state.ledger.get_balance
         self._checks = [item for item in self._checks if item.check_id not in get_balance(item.node_id).open_checks]
         return entries.AuditOutcomes(self._checks)

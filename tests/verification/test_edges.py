@@ -36,6 +36,42 @@ def test_both_ends_are_matched_without_sampling_in_any_order(is_consumed_first, 
     assert list_checked_receipts(harness) == []
 
 
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_receipt_that_conflicts_with_a_saved_update_is_checked(has_failover):
+    harness = Harness(**RARE_SAMPLES)
+    harness.save_step()
+    harness.submit(receipts=[committed := harness.sign_receipt()])
+    harness.save_step()
+    if has_failover:
+        harness.start_scheduler()
+    sent = harness.signers[SUBJECT_ID].sign(replace(committed.read(Receipt), output_root=b"forged"))
+    harness.consume_receipt(sent)
+    checked_receipts = []
+    for _ in range(LIFETIME_STEPS):
+        harness.save_step()
+        checked_receipts += list_checked_receipts(harness)
+    assert sent in checked_receipts
+
+
+@pytest.mark.parametrize("cause", ["committed", "salvaged", "forward", "earlier process"])
+def test_honest_receipt_of_an_update_from_before_a_failover_is_not_checked(cause):
+    """Its signer may have released the evidence."""
+    harness = Harness(**RARE_SAMPLES)
+    harness.save_step()
+    committed = harness.sign_receipt()
+    other = replace(committed.read(Receipt), output_root=b"other", is_backward=cause != "forward")
+    consumed = committed if cause == "committed" else harness.signers[SUBJECT_ID].sign(other)
+    if cause == "earlier process":
+        harness.restart_member()
+    harness.submit(receipts=[committed], sent=consumed if cause == "salvaged" else None)
+    harness.save_step()
+    assert not harness.audits.get_outcomes().commitments
+    harness.start_scheduler()
+    harness.consume_receipt(consumed)
+    harness.save_step(LIFETIME_STEPS)
+    assert not harness.get_credit().open_audit_count
+
+
 @pytest.mark.parametrize("weights_step", [0, 10**6])
 def test_receipt_of_a_node_that_never_submits_is_checked_once_it_is_stale(weights_step):
     harness = Harness(max_staleness=2)

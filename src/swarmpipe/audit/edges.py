@@ -6,23 +6,32 @@ signer must disclose the receipts that it was computed from, so that it cannot c
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from swarmpipe.audit.context import AuditContext
 from swarmpipe.protocol.audit_messages import CheckTask, ReceiptTask, UpdateTask
+from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.hop_rules import validate_sources
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import HopRecord, Receipt, UpdateHeader
 from swarmpipe.runtime.errors import ProtocolError
 
+LOGGED_ID_SIZE = 8  # The log has this prefix of the id of each committed gradient.
+
+# By node id, Commitment.step and start_step, and then by batch id: those prefixes.
+LoggedCommitments = dict[tuple[int, int, int], dict[int, list[bytes]]]
+
 
 class Commitment(NamedTuple):
     step: int  # This is the latest saved step at the admission.
-    receipt_ids: set[bytes]
+    receipt_ids: set[bytes]  # or their prefixes, if it is from the log
     start_step: int = 0  # The submitting process signed every receipt of a later lease.
     sequence: int = -1  # of the latest update with this hop
     gradient: Signed | None = None  # the receipt that its predecessor got, according to that update
+
+    def has_receipt(self, receipt_id: bytes) -> bool:
+        return receipt_id in self.receipt_ids or receipt_id[:LOGGED_ID_SIZE] in self.receipt_ids
 
 
 class ConsumedReceipt(NamedTuple):
@@ -40,13 +49,37 @@ class EdgeTable:
         self._taken: dict[bytes, ConsumedReceipt] = {}  # earlier unmatched receipts, by id
         self._undisclosed: defaultdict[int, list[ConsumedReceipt]] = defaultdict(list)  # by signer
         self._outgoing: defaultdict[int, list[Signed]] = defaultdict(list)  # by the stage that produced them
+        # The next two have only the latest backward receipts of each hop, with the keys of _commitments.
+        self._unlogged_gradients: dict[tuple[int, int], Commitment] = {}
+        self._earlier_gradients = {  # A history that a restore has lost may have leased their batches again.
+            key: item
+            for data in stage.state.stages[stage.stage_index].commitments
+            for key, item in _decode_commitments(data)
+            if item.step > stage.state.backups.lost_step
+        }
+
+    def encode_commitments(self) -> bytes:
+        """Return AuditOutcomes.commitments, from which a later supervisor finds a second gradient for a hop."""
+        groups: LoggedCommitments = defaultdict(dict)
+        for (node_id, batch_id), item in self._unlogged_gradients.items():
+            groups[node_id, item.step, item.start_step][batch_id] = sorted(item.receipt_ids)
+        return encode(groups) if groups else b""
+
+    def handle_recorded(self, commitments: bytes) -> None:
+        """commitments are those of a saved step."""
+        for key, item in _decode_commitments(commitments):
+            if self._unlogged_gradients.get(key) == item:
+                del self._unlogged_gradients[key]
 
     def add_update(self, node_id: int, header: UpdateHeader, records: Sequence[HopRecord], start_step: int) -> None:
         """Record both ends that an admitted update holds."""
         stage_index = self._stage.stage_index
         self._leases.update(self._stage.state.batches.leases)
         for batch_id, record in zip(header.batch_ids, records, strict=True):
-            receipt_ids = {signed.compute_id() for signed in record.list_own_receipts()}
+            own_ids = [signed.compute_id() for signed in record.list_own_receipts()]
+            prefixes = {receipt_id[:LOGGED_ID_SIZE] for receipt_id in own_ids[bool(record.forward) :]}
+            self._unlogged_gradients[node_id, batch_id] = Commitment(self._stage.state.step, prefixes, start_step)
+            receipt_ids = set(own_ids)
             if earlier := self._commitments.get(key := (node_id, batch_id)):
                 receipt_ids |= earlier.receipt_ids
             self._commitments[key] = Commitment(
@@ -78,7 +111,7 @@ class EdgeTable:
         stage, receipt_id = self._stage, signed.compute_id()
         consumed = ConsumedReceipt(signed, receipt, min(receipt.weights_step, stage.state.step))
         is_known = receipt_id in self._unmatched or receipt_id in self._taken
-        is_matched = receipt_id in self._get_commitment(consumed).receipt_ids
+        is_matched = self._get_commitment(consumed).has_receipt(receipt_id)
         if is_known or is_matched or receipt.stage_index >= stage.config.model.stage_count:
             return None
         self._unmatched[receipt_id] = consumed
@@ -115,13 +148,14 @@ class EdgeTable:
         self._leases.update(self._stage.state.batches.leases)
         for receipt_id, consumed in list(self._unmatched.items()):
             is_stale = min(consumed.step, consumed.receipt.version) < step - config.pipeline.max_staleness
-            if receipt_id in self._get_commitment(consumed).receipt_ids:
+            if self._get_commitment(consumed).has_receipt(receipt_id):
                 del self._unmatched[receipt_id]
             elif is_stale or self.is_conflict(consumed):
                 results.append(self._unmatched.pop(receipt_id))
                 self._taken[receipt_id] = consumed
         min_step = step - config.revertible_step_count
         self._commitments = {key: item for key, item in self._commitments.items() if item.step >= min_step}
+        self._earlier_gradients = {key: item for key, item in self._earlier_gradients.items() if item.step >= min_step}
         self._leases = {key: batch_ids for key, batch_ids in self._leases.items() if key >= min_step}
         min_step -= config.pipeline.max_staleness  # A receipt can be that much older than its lease.
         self._taken = {key: item for key, item in self._taken.items() if item.step >= min_step}
@@ -164,4 +198,12 @@ class EdgeTable:
         self._outgoing[self._stage.state.nodes[signed.signer_id].stage_index].append(signed)
 
     def _get_commitment(self, consumed: ConsumedReceipt) -> Commitment:
-        return self._commitments.get((consumed.signed.signer_id, consumed.receipt.batch_id)) or Commitment(-1, set())
+        key = consumed.signed.signer_id, consumed.receipt.batch_id
+        earlier = self._earlier_gradients.get(key) if consumed.receipt.is_backward else None
+        return self._commitments.get(key) or earlier or Commitment(-1, set())
+
+
+def _decode_commitments(data: bytes) -> Iterator[tuple[tuple[int, int], Commitment]]:
+    for (node_id, step, start_step), hops in decode(data, LoggedCommitments).items() if data else ():
+        for batch_id, prefixes in hops.items():
+            yield (node_id, batch_id), Commitment(step, set(prefixes), start_step)

@@ -147,6 +147,7 @@ class AuditOutcomes(Record, frozen=True):
     checks: list[CheckEvent] = []  # In order. Repeating an event changes nothing.
     penalties: list[Penalty] = []
     hop_price: int = PRICE_SCALE  # What a hop of this stage earns, in units of 1 / PRICE_SCALE.
+    commitments: bytes = b""  # Only in a StageRecord: the gradients of newly admitted updates, for audit/edges.py.
 
 
 class OutcomeScore(Record, frozen=True):

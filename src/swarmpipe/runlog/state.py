@@ -53,6 +53,7 @@ class StageState(msgspec.Struct):
     optimizer: OptimizerLineage = msgspec.field(default_factory=OptimizerLineage)
     worker_count: int = 0  # This many nodes have work in the latest step.
     scores: list[entries.OutcomeScore] = []
+    commitments: list[bytes] = []  # AuditOutcomes.commitments of the recent steps, oldest first
 
 
 class Backups(msgspec.Struct):

@@ -249,6 +249,7 @@ class AuditScheduler:
             self._check_unmatched_receipts()
         self._log.changed_ids.update(self._members)
         self._offenses.handle_recorded(record.audits.penalties)
+        self._edges.handle_recorded(record.audits.commitments)
         self.follow_log()
         if self._losses:
             stage.send(REFEREE_ID, PathLosses(list(self._losses)))
@@ -279,13 +280,14 @@ class AuditScheduler:
         is_waiting = any(self._sessions.get_subject(check.node_id) or check.verifier_id for check in checks_to_await)
         return not (is_waiting or any(self._log.iterate_unlogged_events()))
 
-    def get_outcomes(self) -> AuditOutcomes:
+    def get_outcomes(self, is_for_step: bool = True) -> AuditOutcomes:
         """Return what the log lacks. Recording it more than once changes nothing."""
         stage = self._stage
         alarms = self.sampler.list_unlogged_alarms()  # A shortened entry must not have only the pass that caused one.
         events = [*alarms, *stage.state.ledger.omit_known_parts(self._log.iterate_unlogged_events())]
         hop_price = stage.state.get_hop_price(stage.stage_index)
-        return AuditOutcomes(penalties=list(self._offenses.unsaved), hop_price=hop_price, checks=events)
+        commitments = self._edges.encode_commitments() if is_for_step else b""
+        return AuditOutcomes(events, list(self._offenses.unsaved), hop_price, commitments)
 
     def _cancel_replays(self) -> None:
         if self._replays:

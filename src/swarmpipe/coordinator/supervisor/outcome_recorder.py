@@ -34,7 +34,7 @@ class OutcomeRecorder:
         stage, state = self._stage, self._stage.state
         if stage.now < self._scan_time + URGENT_INTERVAL_S:
             return
-        self._scan_time, outcomes = stage.now, self._audits.get_outcomes()
+        self._scan_time, outcomes = stage.now, self._audits.get_outcomes(is_for_step=False)
         hop_counts = self._count_unsaved_hops() if state.phase == "settling" else {}
         if state.has_training_ended:  # Penalties alone cause no entry, since a node could earn them without end.
             is_due = bool(outcomes.checks) or not self._has_logged(hop_counts)

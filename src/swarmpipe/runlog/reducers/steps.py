@@ -53,6 +53,7 @@ def _apply_step(state: RunState, entry: entries.StepSaved, records: Sequence[Sta
         stage.history.append(StepSummary(entry.step, state.next_learning_rate, record.update_root, record.weights_root))
         del stage.history[: -2 * config.membership.snapshot_steps - config.pipeline.max_staleness]
         stage.holders, stage.worker_count, stage.scores = record.holders, len(record.work), record.scores
+        stage.commitments = [*stage.commitments, record.audits.commitments][-config.revertible_step_count :]
         stage.optimizer.apply_record(record)
         for work in record.work:
             batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]

@@ -10,7 +10,7 @@
 
 **Not chosen.** Checking every such receipt would hold the credit of honest nodes. Forward receipts are omitted, because a crash can cause two of them, and only a second gradient is checked across a failover.
 
-**Cost.** 17 bytes of the record for each hop (measured on a made-up stage of 167 replicas with 8 hops each), which is 23 KB for that stage's step.
+**Cost.** 18 bytes of the record for each hop (measured on a made-up stage of 167 replicas with 8 hops each), which is 24 KB for that stage's step.
 
 **Tests.** `test_receipt_that_conflicts_with_a_saved_update_is_checked`, moved unchanged to `tests/verification/test_edges.py`, and the next one there for honest nodes.
 

@@ -15,7 +15,7 @@ def test_tile_passes_although_its_check_opens_after_the_move_and_is_logged_a_ste
     def record_tile(self, round_id, statements):
         tiles.append((self, self._replays, self._members[statements[0].signer_id], statements[0]))
 
-    def omit_checks(self):
+    def omit_checks(self, **_):
         return AuditOutcomes(hop_price=get_outcomes(self).hop_price)
 
     with start_honest_case(tmp_path, run) as case:

@@ -50,13 +50,13 @@ def test_credit_below_the_minimum_carries_over(tmp_path, monkeypatch):
 
 def test_account_of_a_trusted_invite_is_left_out(tmp_path, monkeypatch):
     lab = create_paid_lab(tmp_path, monkeypatch, ["lab", "ada", "ada"], [90, 1, 2])
-    lab.append_entry(entries.InviteCreated(entries.InviteRecord(b"invite", "lab", 9, is_trusted=True)))
+    lab.append_entry(entries.InviteCreated(entries.InviteRecord(lab.state.nodes[100].invite_id, "lab", 9, True)))
     assert lab.pay_budget() == {"ada": (3, "100.00")}
 
 
 def test_spellings_of_an_account_are_one_payee(tmp_path, monkeypatch):
     lab = create_paid_lab(tmp_path, monkeypatch, ["Ada", "ada", "bob", "LAB"], [2, 3, 5, 90])
-    lab.append_entry(entries.InviteCreated(entries.InviteRecord(b"invite", "lab", 9, is_trusted=True)))
+    lab.append_entry(entries.InviteCreated(entries.InviteRecord(lab.state.nodes[100].invite_id, "lab", 9, True)))
     assert lab.pay_budget("10", "--minimum=4") == {"Ada": (5, "5.00"), "bob": (5, "5.00")}
     lab.save_step(lab.create_work(101, [1]))
     assert lab.pay_budget("10") == {"Ada": (1, "10.00")} and not check_credit_rules(lab)
@@ -229,3 +229,33 @@ def test_period_that_only_a_lost_lab_has_paid_covers_the_credit_that_was_pending
     lab.save_work(hop_count=3)
     release_credit(lab)
     assert lab.pay_budget("100", "--last-payout=none", f"--paid-through={paid_step}")["a"][0] == expected_credit
+
+
+def test_trusted_invite_takes_no_pay_from_nodes_that_it_did_not_admit(tmp_path, monkeypatch):
+    lab = create_paid_lab(tmp_path, monkeypatch, ["ada", "bob"], [1, 3])
+    for name in ("ada", "bob"):
+        lab.append_entry(entries.InviteCreated(entries.InviteRecord(name.encode(), name, 9, is_trusted=True)))
+    lab.append_entry(entries.InviteRevoked(b"ada"))
+    lab.append_entry(entries.InviteChanged(101, b"bob"))
+    assert lab.pay_budget() == {"ada": (1, "25.00"), "bob": (3, "75.00")}
+
+
+def test_payout_names_the_credit_that_it_omits(tmp_path, monkeypatch):
+    lab = create_paid_lab(tmp_path, monkeypatch, ["lab", "ada", "bob"], [90, 9, 1])
+    lab.append_entry(entries.InviteCreated(entries.InviteRecord(lab.state.nodes[100].invite_id, "lab", 9, True)))
+    _, *lines = run_command(*lab.get_payout_command("10", "--minimum=2")).splitlines()
+    assert [line.split(":")[1] for line in lines] == [" 1 credits of 'bob'", " 90 credits of 'lab'"]
+    assert "minimum" in lines[0] and "trusted invite" in lines[1]
+
+
+def test_payout_in_another_currency_keeps_the_totals_of_the_first(tmp_path, monkeypatch):
+    lab = create_paid_lab(tmp_path, monkeypatch, "ab", [1, 1])
+    for currency in ("USD", "EUR", "USD"):
+        lab.pay_budget("10", "--currency", currency)
+        lab.save_step(lab.create_work(100, [1]))
+    assert [row["total_amount"] for row in read_csv(lab.payout_path)] == ["15.00", "5.00"]
+
+
+def test_repetition_of_a_complete_payout_says_that_it_is_logged(lab):
+    run_command(*(command := lab.get_payout_command()))
+    assert "is payout 1, which was logged earlier" in get_error(*command) and len(lab.state.ledger.payouts.items) == 1

@@ -248,7 +248,7 @@ def run_unverified(arguments: argparse.Namespace) -> None:
 @suspend_garbage_collection()
 def run_payout(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.log_writer import open_log_writer
-    from swarmpipe.operations.payouts import PayoutRequest, make_payout, reprint_payout
+    from swarmpipe.operations.payouts import PayoutRequest, list_omissions, make_payout, reprint_payout
     from swarmpipe.reports.payout_files import format_amount
     from swarmpipe.reports.statements import Statements
 
@@ -256,7 +256,8 @@ def run_payout(arguments: argparse.Namespace) -> None:
         raise UserError("--budget needs --currency, such as USD")
     with open_log_writer(get_run_location(arguments)) as writer:
         statements, last_payout = Statements(writer.archive), arguments.last_payout
-        payout_count = len((book := statements.state.ledger.payouts).items)
+        book = statements.state.ledger.payouts
+        latest_number = book.items[-1].payout.number if book.items else 0
         if arguments.reprint is not None:
             payout, rows = reprint_payout(statements, arguments.reprint, arguments.output, writer.commit_entries)
         else:
@@ -275,8 +276,11 @@ def run_payout(arguments: argparse.Namespace) -> None:
         f"{payout.currency} to {sum(row.amount > 0 for row in rows):,} accounts, for "
         f"{sum(row.credit for row in rows):,} credits. Wrote {arguments.output}."
     )
-    if payout_count and payout.number <= book.items[-1].payout.number:
+    if payout.number <= latest_number:
         print("This payout was logged earlier. Pay its file only if you have not paid it yet.")
+        return
+    for account, credit, reason in list_omissions(statements.state, rows):
+        print(f"Not paid: {credit:,} credits of {account!r}: {reason}.")
 
 
 @suspend_garbage_collection()

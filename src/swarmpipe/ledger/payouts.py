@@ -1,6 +1,6 @@
 """Divides a budget over the credit that no earlier payout has covered. Money is an integer count of minor units."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -24,7 +24,7 @@ class PayoutRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
     credit: int = 0
     amount: int = 0
     total_credit: int = 0  # covered by this payout and all earlier payments
-    total_amount: int = 0  # since the currency last changed
+    total_amount: int = 0  # of all payouts in this currency
 
 
 class LoggedPayout(msgspec.Struct):
@@ -65,6 +65,11 @@ class PayoutBook(msgspec.Struct):
     def record_loss(self, entry_index: int) -> None:
         """Later payouts may exist, and only the operator's last file can tell."""
         self.min_entry_count, self.is_written, self.has_lost_history = entry_index + 1, True, True
+
+
+def select_latest_payouts(items: Sequence[LoggedPayout]) -> dict[str, LoggedPayout]:
+    """Return by currency the payout that has its totals."""
+    return {item.payout.currency: item for item in items}
 
 
 def divide_budget(

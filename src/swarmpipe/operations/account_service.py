@@ -1,12 +1,13 @@
 """Answers a volunteer's requests about their whole account: its machines, its pay and its public name."""
 
 import functools
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 
 import msgspec
 
 from swarmpipe.coordinator.process import Coordinator
+from swarmpipe.ledger.payouts import select_latest_payouts
 from swarmpipe.operations.payouts import get_payee, read_rows
 from swarmpipe.operations.volunteer_messages import AccountAction, AccountSummary, MachineRow, ManageAccount
 from swarmpipe.protocol.account_names import (
@@ -99,11 +100,15 @@ class AccountService:
     async def _read_payments(self) -> None:
         archive, payouts = self._coordinator.replica.archive, self._coordinator.state.ledger.payouts.items
         if (payout_count := len(payouts)) != self._payout_count:
-            payout, rows = payouts[-1].payout, await archive.run_in_thread(read_rows, archive, payouts[-1])
-            self._payout_count, self._payments = payout_count, {}
-            for row in rows:
-                amount = format_amount(row.total_amount, payout.decimal_count)
-                self._payments[row.account] = row.total_credit, f"{amount} {payout.currency}"
+            credits, amounts = Counter[str](), defaultdict[str, list[str]](list)
+            for currency, logged in select_latest_payouts(payouts).items():
+                for row in await archive.run_in_thread(read_rows, archive, logged):
+                    credits[row.account] = max(credits[row.account], row.total_credit)
+                    amounts[row.account] += [
+                        f"{format_amount(row.total_amount, logged.payout.decimal_count)} {currency}"
+                    ]
+            self._payout_count = payout_count
+            self._payments = {name: (credit, " and ".join(amounts[name])) for name, credit in credits.items()}
 
     def _summarize_account(self, name: str) -> AccountSummary:
         state, replicas = self._coordinator.state, self._list_replicas()

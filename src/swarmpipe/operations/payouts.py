@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-from swarmpipe.ledger.payouts import LoggedPayout, Payout, PayoutRow, divide_budget
+from swarmpipe.ledger.payouts import LoggedPayout, Payout, PayoutRow, divide_budget, select_latest_payouts
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.reports.payout_files import PaidTotals, format_payout, get_decimal_count, parse_amount, read_payout
 from swarmpipe.reports.statements import Period, Statements
@@ -53,6 +53,12 @@ def make_payout(
                 f"repeat that command, or write the file again with --reprint {latest.number}"
             )
         return reprint_payout(statements, latest.number, path, commit_entries)
+    if path.is_file() and book.items and _is_file_of(statements, book.items[-1], path):
+        number = book.items[-1].payout.number
+        raise UserError(
+            f"--output {path} must be a new file for a further payout; it is payout {number}, which was logged "
+            "earlier, so pay it unless you have"
+        )
     if path.exists() or not path.parent.is_dir():
         raise UserError(f"--output {path} must be a new file in an existing directory; nothing was paid")
     if not 0 < budget >= minimum:
@@ -60,7 +66,7 @@ def make_payout(
     if state.step < 0:
         raise UserError("the run has saved no step, so there is no credit to pay")
     paid = _load_paid_totals(statements, request, currency)
-    rows = divide_budget(sum_earned_credit(state), paid.rows, budget, minimum)
+    rows = divide_budget(sum_earned_credit(state)[0], paid.rows, budget, minimum)
     terms = currency, decimal_count, budget, minimum, str(path)
     payout = Payout(paid.number + 1, state.entry_count, state.step, time.time(), *terms)
     parts = _split_rows(rows)
@@ -78,7 +84,7 @@ def reprint_payout(
         latest = f"the latest is {book.items[-1].payout.number}" if book.items else "it has none"
         raise UserError(f"the log has no payout {number}; {latest}")
     rows = read_rows(statements.index.archive, logged)
-    if path.exists() and path.read_bytes() != format_payout(state, logged.payout, rows):
+    if path.exists() and not _is_file_of(statements, logged, path):
         raise UserError(f"--output {path} exists, and is not payout {number}; give a new file with --reprint {number}")
     _write_file(state, logged.payout, rows, path)
     if logged is book.items[-1] and not book.is_written:
@@ -97,21 +103,42 @@ def get_payee(state: RunState, account: str) -> str:
     return state.accounts.resolve_name(spellings[0]) if spellings[1:] else next(iter(spellings), account)
 
 
-def list_lab_accounts(state: RunState) -> set[str]:
-    """Return the accounts of trusted invites. A node that names another account with such an invite is paid."""
-    invites = map(state.invites.read_value, state.invites)
-    return {get_payee(state, invite.account) for invite in invites if invite.is_trusted}
+def list_lab_node_ids(state: RunState) -> set[int]:
+    """Return the nodes that a trusted invite has admitted under its own account. Every other node is paid."""
+    invites = [invite for invite in map(state.invites.read_value, state.invites) if invite.is_trusted]
+    return {
+        node_id
+        for invite in invites
+        for node_id in state.accounts.get_account(invite.account).node_ids
+        if ((node := state.nodes.read_value(node_id)).first_invite_id or node.invite_id) == invite.invite_id
+    }
 
 
-def sum_earned_credit(state: RunState) -> dict[str, int]:
-    """Return the final credit and compensation by payee, without the lab's own."""
-    credits = Counter[str]()
+def sum_earned_credit(state: RunState) -> tuple[Counter[str], Counter[str]]:
+    """Return the final credit and compensation by payee: that which is paid, and that of the lab's own nodes."""
+    credits, lab_credits = Counter[str](), Counter[str]()
     for name in state.accounts.table:
         credit = state.accounts.table.read_value(name).credit
         credits[get_payee(state, name)] += credit.final + credit.compensation
-    for name in list_lab_accounts(state):
-        del credits[name]
-    return credits
+    for node_id in list_lab_node_ids(state):
+        totals = state.ledger.read_balance(node_id).totals
+        lab_credits[get_payee(state, state.nodes.read_value(node_id).account)] += totals.final + totals.compensated
+    return credits - lab_credits, +lab_credits
+
+
+def list_omissions(state: RunState, rows: Sequence[PayoutRow]) -> list[tuple[str, int, str]]:
+    """Return each account, credit and reason that the payout of rows, which was computed from state, leaves unpaid."""
+    (credits, lab_credits), covered = sum_earned_credit(state), Counter({row.account: row.total_credit for row in rows})
+    reasons = {
+        "its share is below the minimum, so it carries over": credits - covered,
+        "a trusted invite of this account admitted these nodes, so they are the lab's own": lab_credits,
+    }
+    return [(name, items[name], reason) for reason, items in reasons.items() for name in sorted(items)]
+
+
+def _is_file_of(statements: Statements, logged: LoggedPayout, path: Path) -> bool:
+    rows = read_rows(statements.index.archive, logged)
+    return path.read_bytes() == format_payout(statements.state, logged.payout, rows)
 
 
 def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: str) -> PaidTotals:
@@ -142,13 +169,16 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
         # The lost lab may have paid later steps, and with them all that was pending when this log lost its entries.
         is_lost = book.has_lost_history and request.paid_through > state.backups.lost_step
         last_step = state.backups.lost_step if is_lost else request.paid_through  # An upgraded log may have skipped it.
-        credits = Counter[str]()
+        credits, lab_node_ids = Counter[str](), list_lab_node_ids(state)
         for row in statements.compute_node_rows(Period(0, last_step)):
-            credits[get_payee(state, row.account)] += row.payable + row.compensation + row.pending * is_lost
-        names = credits.keys() - list_lab_accounts(state)
-        _cover_credit(paid, {name: credits[name] for name in names if credits[name]})
+            if row.node_id not in lab_node_ids:
+                credits[get_payee(state, row.account)] += row.payable + row.compensation + row.pending * is_lost
+        _cover_credit(paid, +credits)
     if paid.currency != currency:
-        paid.rows = {name: PayoutRow(name, total_credit=row.total_credit) for name, row in paid.rows.items()}
+        logged = select_latest_payouts(book.items).get(currency)
+        rows = read_rows(statements.index.archive, logged) if logged else []
+        amounts = Counter({get_payee(state, row.account): row.total_amount for row in rows})
+        paid.rows = {name: PayoutRow(name, 0, 0, row.total_credit, amounts[name]) for name, row in paid.rows.items()}
     return paid
 
 

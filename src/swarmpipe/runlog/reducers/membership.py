@@ -36,7 +36,9 @@ def reduce_accounts(state: RunState, entry: entries.Entry) -> None:
         case entries.InvitesImported():
             _add_invites(state, entry.invites)
         case entries.InviteChanged():
-            state.nodes[entry.node_id] = msgspec.structs.replace(state.nodes[entry.node_id], invite_id=entry.invite_id)
+            node = state.nodes[entry.node_id]
+            invite_ids = {"invite_id": entry.invite_id, "first_invite_id": node.first_invite_id or node.invite_id}
+            state.nodes[entry.node_id] = msgspec.structs.replace(node, **invite_ids)
         case entries.InviteRevoked():
             state.revoked_invite_ids.add(entry.invite_id)
             invite = state.invites.get(entry.invite_id)

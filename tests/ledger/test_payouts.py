@@ -236,7 +236,8 @@ def test_trusted_invite_takes_no_pay_from_nodes_that_it_did_not_admit(tmp_path, 
     for name in ("ada", "bob"):
         lab.append_entry(entries.InviteCreated(entries.InviteRecord(name.encode(), name, 9, is_trusted=True)))
     lab.append_entry(entries.InviteRevoked(b"ada"))
-    lab.append_entry(entries.InviteChanged(101, b"bob"))
+    for invite_id in (b"ordinary", b"bob"):
+        lab.append_entry(entries.InviteChanged(101, invite_id))
     assert lab.pay_budget() == {"ada": (1, "25.00"), "bob": (3, "75.00")}
 
 

@@ -16,6 +16,7 @@ from swarmpipe.coordinator.leader.decisions import MAX_POOL_SIZE, Leader
 from swarmpipe.coordinator.leader.entry_size import find_size_rejection, shorten_entry
 from swarmpipe.coordinator.leader.join_rules import find_rejoin_rejection, propose_invite_change
 from swarmpipe.coordinator.leader.operator_rules import find_conviction_rejection, find_operator_rejection
+from swarmpipe.coordinator.leader.pins import PinTimers
 from swarmpipe.coordinator.leader.retention_service import RetentionService
 from swarmpipe.coordinator.leader.save_delays import SaveDelays, StoredVerdicts
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
@@ -92,6 +93,7 @@ class LeaderService:
         self._wakeup = asyncio.Event()
         self._changes = Notifier()
         self._delays = SaveDelays(state)
+        self._pins = PinTimers(state)
         self._verdicts = StoredVerdicts(store, state, self._delays, self._add_flag, self._wakeup.set)
         self.retention = RetentionService(
             store, log.replica.archive, state, lambda propose: self._append(lambda _: propose()), events
@@ -133,6 +135,7 @@ class LeaderService:
     def handle_entry(self, entry: entries.Entry, records: Sequence[entries.StageRecord]) -> None:
         if isinstance(entry, entries.StepSaved):
             self._recent_saves.append((entry, time.monotonic()))
+        self._pins.handle_entry(entry, time.monotonic())
         if self.leader:
             self.leader.handle_entry(entry, time.monotonic())
         self._refresh_role()
@@ -216,6 +219,8 @@ class LeaderService:
         return await complete_despite_cancellation(self._log.append(propose_shortened))
 
     def _propose_next(self, leader: Leader) -> Proposal | None:
+        if expiry := self._pins.propose_expiry(time.monotonic()):
+            return expiry, []
         proposal = leader.propose_entry(time.monotonic(), self._get_unix_time())
         if self._verdicts.delays_entry(proposal[0] if proposal else None, leader.pending_flags, time.monotonic()):
             outcomes = leader.pending_audits.propose_entry(time.monotonic())  # A held check can end the delay.

@@ -23,13 +23,10 @@ async def test_file_without_any_one_part_does_not_exist(tmp_path, size):
     await store.put("a/b/notes.txt", b"")
     assert await blobs.list_files(store, "a/") == ["a/b"] and await blobs.confirm_file(store, "a/b")
     assert await blobs.list_file_keys(store, "a/b") == part_keys[::-1]
-    await blobs.verify_file(store, "a/b")
     for key in part_keys:
         data = store.objects.pop(key)
         assert not await blobs.list_files(store, "a/") and not await blobs.list_file_keys(store, "a/b")
         assert not await blobs.confirm_file(store, "a/b")
-        with pytest.raises(AbsentObjectError, match=key):
-            await blobs.verify_file(store, "a/b")
         if key != part_keys[0]:
             with pytest.raises(AbsentObjectError, match=key):
                 await blobs.download_file(store, "a/b", tmp_path / "copy")

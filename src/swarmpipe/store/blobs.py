@@ -88,16 +88,6 @@ async def list_file_keys(store: Store, name: str) -> list[str]:
     return (await select_whole_files(store, await store.list_keys(f"{name}/"))).get(name, [])[::-1]
 
 
-async def verify_file(store: Store, name: str) -> None:
-    """Read every part. Raises LostObjectError."""
-    part_count = get_part_count(await require_object(store, get_part_key(name, 0)))
-
-    async def verify_part(index: int) -> None:
-        await require_object(store, get_part_key(name, index))
-
-    await map_concurrently(verify_part, range(1, part_count), MAX_OPEN_REQUESTS)
-
-
 async def put_file(store: Store, name: str, chunks: Iterable[Chunk]) -> None:
     """Store the concatenation of chunks, which are read in a thread."""
     parts = _split_parts(chunks)

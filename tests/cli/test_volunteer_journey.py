@@ -182,3 +182,7 @@ def test_suspended_volunteer_exits_at_the_end_of_the_run(tmp_path, dataset):
         run.wait_for_progress("ada", "suspended")
         run_command("admin", "finish", run.lab)
         assert run.wait_for_exit("ada") == 0 and "the run has finished" in run.read_log("ada")
+
+        run.kill_processes()  # The next login must not wait for the lab.
+        VolunteerFiles(tmp_path / "ada").autostart.write_text(json.dumps({"invite": "unused"}))
+        assert "credit is settled" in run_command("volunteer", "run", "--directory", tmp_path / "ada")

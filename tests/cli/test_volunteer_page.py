@@ -158,3 +158,42 @@ def test_page_refuses_another_origin_host_or_token(run):
         assert request_pause(Authorization=authorization, **headers) == 403
     assert not get_worker(run, "stopped")["is_paused"]
     assert request_pause(Authorization=authorization, Origin=origin) == 200 and get_worker(run, "stopped")["is_paused"]
+
+
+def test_caps_of_the_page_survive_another_tab_a_restart_and_a_refused_join(run):
+    def save_cap(page, label, value, expected="Saved"):
+        page.get_by_label(label).fill(value)
+        with page.expect_response("**/caps"):
+            page.get_by_role("button", name="Save caps").click()
+        expect(page.locator("#caps-result")).to_contain_text(expected)
+
+    def get_caps():
+        options = get_worker(run, "capped")["options"]
+        return [options[name] for name in ("upload_mbps", "monthly_traffic_gb", "max_memory_gb")]
+
+    start_worker(run, "capped", invite := run.create_invite("cleo"))
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=BROWSER_FLAGS)
+        pages, url = [browser.new_page(), browser.new_page()], open_page(run, "capped")
+        for page in pages:
+            page.goto(url)
+            expect(page.get_by_label("Upload")).to_have_value("3")
+        pages[0].get_by_label("Upload").fill("2")
+        save_cap(pages[1], "Monthly traffic", "100")
+        expect(pages[0].get_by_label("Monthly traffic")).to_have_value("100")
+        expect(pages[0].get_by_label("Upload")).to_have_value("2")
+        save_cap(pages[0], "Upload", "2")
+        for label in ("Memory", "Disk"):
+            save_cap(pages[0], label, "0.001", f"{label}: a stage needs about")
+            pages[0].get_by_label(label).fill("")
+        assert get_caps() == [2, 100, None]
+
+        run_command("volunteer", "drain", "--directory", run.directory / "capped")
+        assert run.wait_for_exit("capped") == 0
+        expect(pages[0].locator("#activity")).to_contain_text("Start it with `swarmpipe join INVITE --directory")
+    run.start_worker("capped", run.create_invite("other"), "--no-port-mapping", "--monthly-traffic-gb=none")
+    assert run.wait_for_exit("capped") == 1 and get_caps() == [2, 100, None]
+    run.start_worker("capped", invite, "--no-port-mapping")
+    run.wait_until(lambda: get_worker(run, "capped")["state"] == "waiting")
+    assert get_caps() == [2, 100, None]
+    assert run.stop_process("capped", signal.SIGTERM) == 0

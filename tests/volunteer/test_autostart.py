@@ -9,6 +9,7 @@ from swarmpipe.cli import join
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite, format_invite
 from swarmpipe.volunteer import autostart
+from swarmpipe.volunteer.state_files import VolunteerFiles
 from tests.cli.commands import capture_command, get_error, run_command
 
 INVITE = format_invite(Invite([Contact(1, "127.0.0.1", 1)], bytes(32), bytes(16)))
@@ -91,3 +92,55 @@ def test_launch_agent_runs_at_login_and_after_a_failure(tmp_path, calls_path):
     assert calls_path.read_text().endswith(f"load -w {path}\n")
     service.uninstall()
     assert not path.exists()
+
+
+@pytest.fixture
+def starts(monkeypatch):
+    """The arguments of each worker that would have started."""
+    monkeypatch.setattr(join, "start_worker", (starts := []).append)
+    monkeypatch.setattr("swarmpipe.volunteer.launcher.run_current_build", lambda *_: None, raising=False)
+    return starts
+
+
+def test_each_cap_holds_until_a_command_or_the_page_changes_it(tmp_path, starts):
+    def get_caps(*command):
+        run_command(*command)
+        return starts[-1].upload_mbps, starts[-1].monthly_traffic_gb, starts[-1].hours
+
+    files, command = VolunteerFiles(tmp_path / ".swarmpipe"), ("join", INVITE, "--upload-mbps=6")
+    run_command("volunteer", "install", INVITE, "--monthly-traffic-gb=100")
+    assert get_caps(*command) == (6, 100, None)
+    files.caps.write_text(json.dumps(json.loads(files.caps.read_text()) | {"upload_mbps": 3.0, "hours": "9-17"}))
+    assert get_caps(*command) == get_caps(*command) == (3, 100, "9-17")
+    assert "--upload-mbps=3.0 --monthly-traffic-gb=100.0 --hours=9-17" in run_command(*command)
+    assert get_caps("join", INVITE, "--upload-mbps=8", "--hours=none") == (8, 100, None)
+    run_command("volunteer", "install", INVITE)
+    assert get_caps("volunteer", "run") == (8, 100, None)
+
+
+def test_caps_that_an_earlier_release_left_in_its_options_hold(tmp_path, starts):
+    (files := VolunteerFiles(tmp_path / ".swarmpipe")).create_directory()
+    files.autostart.write_text(json.dumps({"invite": INVITE, "hours": "9-17", "monthly_traffic_gb": 500}))
+    files.settings.write_text(json.dumps({"hours": None, "monthly_traffic_gb": 100}))
+    run_command("join", INVITE)
+    assert (starts[0].hours, starts[0].monthly_traffic_gb) == ("9-17", 100)
+
+
+def test_invite_that_no_lab_confirms_does_not_replace_the_installed_one(tmp_path):
+    run_command("volunteer", "install", INVITE)
+    content = (path := tmp_path / ".swarmpipe/volunteer/autostart.json").read_bytes()
+    for fingerprint, expected in [(bytes(32), "the installed invite stays"), (b"1" * 32, "another run")]:
+        invite = format_invite(Invite([Contact(1, "127.0.0.1", 1)], fingerprint, b"1" * 16))
+        assert expected in get_error("volunteer", "install", invite)
+    assert path.read_bytes() == content
+
+
+def test_moved_directory_trusts_its_own_root(tmp_path, starts):
+    run_command("volunteer", "install", INVITE)
+    files = VolunteerFiles(tmp_path / ".swarmpipe")
+    options = json.loads(files.autostart.read_text()) | {"auto_update": "/earlier/program/root.json"}
+    files.autostart.write_text(json.dumps(options))
+    (tmp_path / ".swarmpipe/program").mkdir()
+    (root_path := tmp_path / ".swarmpipe/program/root.json").touch()
+    run_command("volunteer", "run")
+    assert starts[0].auto_update == str(root_path)

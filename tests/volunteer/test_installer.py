@@ -74,3 +74,20 @@ def test_altered_build_installs_nothing(server):
     result = run_installer(server, "INVITE", "--auto-update")
     assert result.returncode == 1 and "another SHA-256" in result.stderr
     assert not [path for path in server.home.rglob("*") if path.is_file()]
+
+
+def test_command_follows_a_moved_directory(server):
+    assert run_installer(server, "INVITE", "--auto-update").returncode == 0
+    directory = (server.home / ".swarmpipe").rename(server.home / "other disk")
+    (server.home / "link").symlink_to("other disk/program/swarmpipe")
+    for command in (directory / "program/swarmpipe", server.home / "link"):
+        subprocess.run([command, "volunteer", command.name], check=True)
+        assert read_arguments(server) == ["volunteer", command.name]
+
+
+def test_installer_replaces_another_build_of_its_version(server):
+    assert run_installer(server, "INVITE", "--auto-update").returncode == 0
+    server.publish_release("2.0", worker="echo corrected")
+    assert run_installer(server, "INVITE", "--auto-update").returncode == 0
+    (build,) = (server.home / ".swarmpipe/program/builds").iterdir()
+    assert "corrected" in (build / "bin/python3").read_text()

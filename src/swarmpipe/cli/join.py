@@ -5,9 +5,9 @@ import contextlib
 import functools
 import json
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from swarmpipe.cli.arguments import (
     Subparsers,
@@ -23,19 +23,9 @@ if TYPE_CHECKING:
     from swarmpipe.protocol.invite import Invite
     from swarmpipe.volunteer.launcher_input import LauncherInput
     from swarmpipe.volunteer.limits import Limits
-    from swarmpipe.volunteer.runner import VolunteerRunner
+    from swarmpipe.worker.settings import WorkerSettings
 
 INVITE_HELP = "the string from the run's operator, or a file that contains it"
-EDITABLE_CAPS = (
-    "threads",
-    "upload_mbps",
-    "monthly_traffic_gb",
-    "billing_day",
-    "hours",
-    "max_memory_gb",
-    "max_disk_gb",
-    "only_when_idle",
-)
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -93,43 +83,72 @@ def add_machine_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--device", default="cpu", help="cpu, cuda or cuda:N (default: cpu)")
     parser.add_argument("--port", type=parse_index, default=0, help="a forwarded inbound port; none is required")
     parser.add_argument("--listen-host", metavar="HOST", default="", help="(default: all interfaces)")
-    caps = parser.add_argument_group("caps")
+    description = "The directory keeps each cap until you give it another value. `none` removes one."
+    caps = parser.add_argument_group("caps", description, argument_default=argparse.SUPPRESS)
     caps.add_argument(
         "--threads",
         metavar="N",
-        type=parse_count,
+        type=_allow_none(parse_count),
         help="compute threads (default: half of the CPUs that affinity and cgroups allow)",
     )
-    caps.add_argument("--max-memory-gb", metavar="GB", type=parse_positive_number)
-    caps.add_argument("--max-disk-gb", metavar="GB", type=parse_positive_number)
-    caps.add_argument("--upload-mbps", metavar="MBPS", type=parse_positive_number, help="megabits a second")
+    parse_cap = _allow_none(parse_positive_number)
+    caps.add_argument("--max-memory-gb", metavar="GB", type=parse_cap)
+    caps.add_argument("--max-disk-gb", metavar="GB", type=parse_cap)
+    caps.add_argument("--upload-mbps", metavar="MBPS", type=parse_cap, help="megabits a second")
     caps.add_argument(
-        "--monthly-traffic-gb",
-        metavar="GB",
-        type=parse_positive_number,
-        help="upload plus download, spread over the month",
+        "--monthly-traffic-gb", metavar="GB", type=parse_cap, help="upload plus download, spread over the month"
     )
     caps.add_argument(
         "--billing-day",
         metavar="DAY",
         type=int,
         choices=range(1, 32),
-        default=1,
         help="the day on which that month starts (default: 1)",
     )
     caps.add_argument(
-        "--max-connections",
-        metavar="N",
-        type=parse_count,
-        default=512,
-        help="for a router that allows few (default: 512)",
+        "--max-connections", metavar="N", type=parse_count, help="for a router that allows few (default: 512)"
     )
-    caps.add_argument("--hours", metavar="HH:MM-HH:MM", help="work only in this range of local time")
+    caps.add_argument(
+        "--hours", metavar="HH:MM-HH:MM", type=_allow_none(str), help="work only in this range of local time"
+    )
     priority = caps.add_mutually_exclusive_group()
-    priority.add_argument("--only-when-idle", action="store_true", help="drain while other programs use the CPU")
     priority.add_argument(
-        "--dedicated", action="store_true", help="keep normal priority, and work on battery and under memory pressure"
+        "--only-when-idle", action=argparse.BooleanOptionalAction, help="drain while other programs use the CPU"
     )
+    priority.add_argument(
+        "--dedicated",
+        action="store_true",
+        default=False,
+        help="keep normal priority, and work on battery and under memory pressure",
+    )
+
+
+def _allow_none(parse_value: Callable[[str], object]) -> Callable[[str], object]:
+    return lambda text: None if text == "none" else parse_value(text)
+
+
+def merge_saved_caps(arguments: argparse.Namespace) -> dict[str, Any]:
+    """Complete arguments with the directory's caps, and return the caps that the command line names."""
+    from swarmpipe.volunteer.saved_caps import DEFAULT_CAPS, merge_command_caps
+    from swarmpipe.volunteer.state_files import VolunteerFiles
+
+    named_caps = {name: value for name, value in vars(arguments).items() if name in DEFAULT_CAPS}
+    if arguments.dedicated:
+        named_caps["only_when_idle"] = False
+    vars(arguments).update(merge_command_caps(VolunteerFiles(arguments.directory), named_caps))
+    return named_caps
+
+
+def report_saved_caps(arguments: argparse.Namespace, named_caps: Mapping[str, Any]) -> None:
+    from swarmpipe.volunteer.saved_caps import DEFAULT_CAPS
+
+    values = {name: getattr(arguments, name) for name in DEFAULT_CAPS}
+    if words := [
+        f"--{name.replace('_', '-')}={str(value).lower()}"
+        for name, value in values.items()
+        if value != named_caps.get(name, DEFAULT_CAPS[name])
+    ]:
+        print(f"These saved caps apply: {' '.join(words)}. `swarmpipe volunteer open` changes them.", flush=True)
 
 
 def read_invite(text: str) -> "Invite":
@@ -175,41 +194,55 @@ def encode_options(arguments: argparse.Namespace, **extra_options: str) -> bytes
 
 
 def parse_caps(values: Mapping[str, object]) -> dict[str, object]:
-    """Return the options of EDITABLE_CAPS for the values of the page's form. Raises UserError like `join`."""
+    """Return the caps for the edited inputs of the page's form. Raises UserError like `join`."""
+    from swarmpipe.volunteer.saved_caps import DEFAULT_CAPS
+
     parser = argparse.ArgumentParser(exit_on_error=False)
     add_machine_arguments(parser)
-    words = []
-    for name in EDITABLE_CAPS:
-        option, value = f"--{name.replace('_', '-')}", values.get(name)
+    names, words = DEFAULT_CAPS.keys() & values.keys(), []
+    for name in sorted(names):
+        option, value = f"--{name.replace('_', '-')}", values[name]
         if value is True and name == "only_when_idle":
             words.append(option)
-        elif value not in (None, False, ""):
+        elif value is not False and value not in (None, ""):
             words.append(f"{option}={str(value).strip()}")
     try:
-        arguments = parser.parse_args(words)
+        arguments = parser.parse_args(words, argparse.Namespace(**DEFAULT_CAPS))
     except argparse.ArgumentError as error:
         raise UserError(str(error)) from error
     read_limits(arguments)
-    return {name: getattr(arguments, name) for name in EDITABLE_CAPS}
+    return {name: getattr(arguments, name) for name in names}
 
 
 def run_join(arguments: argparse.Namespace) -> int | None:
+    from swarmpipe.volunteer.saved_caps import apply_command_caps
     from swarmpipe.volunteer.state_files import VolunteerFiles
 
-    read_invite(arguments.invite), read_limits(arguments)
-    if not (files := VolunteerFiles(arguments.directory)).directory.is_dir() or not files.is_running():
-        files.caps.unlink(missing_ok=True)  # A command line replaces the changes of the page.
-    return start_worker(arguments)
+    read_invite(arguments.invite)
+    prepare_process(arguments)
+    named_caps = merge_saved_caps(arguments)
+    read_limits(arguments)
+    report_saved_caps(arguments, named_caps)
+    return apply_command_caps(VolunteerFiles(arguments.directory), named_caps, lambda: start_worker(arguments))
+
+
+def prepare_process(arguments: argparse.Namespace) -> None:
+    """With --auto-update, it returns only in the directory's current build."""
+    from swarmpipe.volunteer.yielding import lower_priority
+
+    if not arguments.dedicated:
+        lower_priority()  # before an import starts a thread
+    if arguments.auto_update:
+        from swarmpipe.volunteer.launcher import run_current_build
+
+        run_current_build(arguments.directory, Path(arguments.auto_update))
 
 
 def start_worker(arguments: argparse.Namespace) -> int | None:
     """Return the exit status."""
     from swarmpipe.protocol.invite import format_invite
     from swarmpipe.volunteer.state_files import VolunteerFiles
-    from swarmpipe.volunteer.yielding import lower_priority
 
-    if not arguments.dedicated:
-        lower_priority()  # before an import starts a thread
     if not arguments.auto_update:
         VolunteerFiles(arguments.directory).update_notice.unlink(missing_ok=True)
         run_worker(arguments)
@@ -225,7 +258,7 @@ def run_worker(arguments: argparse.Namespace, launcher: "LauncherInput | None" =
     """Run until a drain or the end of the run, and restart whenever the page changes the caps."""
     from swarmpipe.runtime.signals import run_until_signal
     from swarmpipe.storage.files import write_atomically
-    from swarmpipe.volunteer.runner import release_worker_memory
+    from swarmpipe.volunteer.runner import VolunteerRunner, release_worker_memory
     from swarmpipe.volunteer.state_files import VolunteerFiles, read_options
     from swarmpipe.worker.identity import check_worker_directory
 
@@ -234,7 +267,7 @@ def run_worker(arguments: argparse.Namespace, launcher: "LauncherInput | None" =
     files.create_directory()
     while True:
         vars(arguments).update(read_options(files.caps))
-        runner = _create_runner(arguments, invite)
+        runner = VolunteerRunner(create_settings(arguments, invite), read_limits(arguments))
         if not files.is_running():
             with contextlib.suppress(OSError):  # on a full disk, `volunteer` commands show the previous options
                 write_atomically(files.settings, [encode_options(arguments)])
@@ -246,14 +279,13 @@ def run_worker(arguments: argparse.Namespace, launcher: "LauncherInput | None" =
         release_worker_memory()
 
 
-def _create_runner(arguments: argparse.Namespace, invite: "Invite") -> "VolunteerRunner":
+def create_settings(arguments: argparse.Namespace, invite: "Invite") -> "WorkerSettings":
     from importlib.metadata import version
 
-    from swarmpipe.volunteer.runner import VolunteerRunner
     from swarmpipe.worker.settings import WorkerSettings
 
     limits = read_limits(arguments)
-    settings = WorkerSettings(
+    return WorkerSettings(
         directory=arguments.directory,
         invite=invite,
         listen_host=arguments.listen_host,
@@ -271,10 +303,10 @@ def _create_runner(arguments: argparse.Namespace, invite: "Invite") -> "Voluntee
         stage_index=arguments.stage,
         release=version("swarmpipe"),
     )
-    return VolunteerRunner(settings, limits)
 
 
 def run_doctor(arguments: argparse.Namespace) -> None:
+    merge_saved_caps(arguments)
     invite, limits = arguments.invite and read_invite(arguments.invite), read_limits(arguments)
 
     from swarmpipe.config.defaults import create_config

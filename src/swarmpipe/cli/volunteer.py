@@ -62,6 +62,11 @@ def add_commands(subparsers: Subparsers) -> None:
     join.add_join_arguments(parser)
     parser.set_defaults(run=run_install)
 
+    parser = add_command(commands, "check-install", "refuse what `install` would, and change nothing")
+    join.add_join_arguments(parser)
+    parser.add_argument("--foreground", action="store_true", help="check for `join` instead")
+    parser.set_defaults(run=run_check_install)
+
 
 def run_status(arguments: argparse.Namespace) -> None:
     from swarmpipe.volunteer.state_files import VolunteerFiles, read_optional_text
@@ -76,6 +81,8 @@ def run_status(arguments: argparse.Namespace) -> None:
     print(files.progress.read_text("utf-8", "replace").rstrip() if files.progress.exists() else "state    starting")
     if notice := read_optional_text(files.update_notice):
         print(f"updates  {notice}")
+    if not files.is_running() and (advice := files.describe_start()):
+        print(advice)
 
 
 def run_open(arguments: argparse.Namespace) -> None:
@@ -180,28 +187,46 @@ def run_support_bundle(arguments: argparse.Namespace) -> None:
     print(f"Wrote {path} with {', '.join(names)}. It holds no key or invite, and was not sent anywhere.")
 
 
+def _check_install(arguments: argparse.Namespace, is_foreground: bool) -> dict[str, Any]:
+    """Return the caps that the command line names."""
+    from swarmpipe.runtime.event_loop import run_event_loop
+    from swarmpipe.volunteer.autostart import create_service
+    from swarmpipe.volunteer.builds import read_root
+    from swarmpipe.volunteer.installation import check_installation
+
+    if arguments.forfeit_audits and not is_foreground:
+        raise UserError(
+            "--forfeit-audits would apply at every login; give it once to `swarmpipe join`, and then install"
+        )
+    named_caps = join.merge_saved_caps(arguments)
+    settings = join.create_settings(arguments, join.read_invite(arguments.invite))
+    if arguments.auto_update:
+        read_root(Path(arguments.auto_update))
+    if not is_foreground:
+        create_service(arguments.directory).check_command()
+    run_event_loop(check_installation(settings, join.read_limits(arguments), is_foreground))
+    return named_caps
+
+
+def run_check_install(arguments: argparse.Namespace) -> None:
+    """The installer calls it in a build that it has only unpacked, before it replaces any file."""
+    _check_install(arguments, arguments.foreground)
+
+
 def run_install(arguments: argparse.Namespace) -> None:
     from swarmpipe.protocol.invite import format_invite
     from swarmpipe.storage.files import write_durably
     from swarmpipe.volunteer.autostart import create_service
-    from swarmpipe.volunteer.builds import read_root
+    from swarmpipe.volunteer.saved_caps import save_command_caps
     from swarmpipe.volunteer.state_files import VolunteerFiles
-    from swarmpipe.worker.identity import check_worker_directory
 
-    if arguments.forfeit_audits:
-        raise UserError(
-            "--forfeit-audits would apply at every login; give it once to `swarmpipe join`, and then install"
-        )
-    check_worker_directory(arguments.directory)
+    named_caps = _check_install(arguments, is_foreground=False)
+    join.report_saved_caps(arguments, named_caps)
     invite, files = format_invite(join.read_invite(arguments.invite)), VolunteerFiles(arguments.directory)
-    join.read_limits(arguments)  # refuses invalid caps while there is a terminal
-    if arguments.auto_update:
-        read_root(Path(arguments.auto_update))
     files.create_directory()
-    if files.is_running():
-        raise UserError(f"a worker is running in {arguments.directory}; stop it first with `swarmpipe volunteer drain`")
-    files.caps.unlink(missing_ok=True)
+    save_command_caps(files, named_caps)
     write_durably(files.autostart, [join.encode_options(arguments, invite=invite)], private=True)
+    files.finished.unlink(missing_ok=True)
     location = create_service(arguments.directory).install()
     print(f"The worker is starting, and will start at each login ({location}).")
     print("`swarmpipe volunteer status` shows it, and `swarmpipe volunteer uninstall` removes it.")
@@ -233,9 +258,11 @@ def run_self_test(arguments: argparse.Namespace) -> None:
 
 
 def _create_join_arguments(options: dict[str, Any], directory: Path) -> argparse.Namespace:
+    from swarmpipe.volunteer.saved_caps import DEFAULT_CAPS
+
     parser = argparse.ArgumentParser()
     join.add_join_arguments(parser)  # supplies the defaults of options that are newer than their writer
-    return parser.parse_args([options["invite"]], argparse.Namespace(**options, directory=directory))
+    return parser.parse_args([options["invite"]], argparse.Namespace(**DEFAULT_CAPS | options, directory=directory))
 
 
 def run_installed(arguments: argparse.Namespace) -> int | None:
@@ -243,6 +270,9 @@ def run_installed(arguments: argparse.Namespace) -> int | None:
     from swarmpipe.volunteer.state_files import VolunteerFiles
 
     if arguments.launched:
+        from swarmpipe.volunteer.builds import update_command
+
+        update_command(arguments.directory)
         launcher = LauncherInput()
         join.run_worker(_create_join_arguments(launcher.options, arguments.directory), launcher)
         return None
@@ -251,8 +281,15 @@ def run_installed(arguments: argparse.Namespace) -> int | None:
         options = json.loads(files.autostart.read_bytes())
     except (FileNotFoundError, ValueError) as error:
         raise UserError(f"cannot read {files.autostart}; run `swarmpipe volunteer install` ({error})") from error
+    if files.finished.exists():
+        print("The run has finished, and your credit is settled. `swarmpipe volunteer uninstall` removes the worker.")
+        return None
+    root_path = files.program.absolute() / "root.json"
+    if Path(options.get("auto_update") or "").parts[-2:] == root_path.parts[-2:] and root_path.exists():
+        options["auto_update"] = str(root_path)  # The directory may have moved, and another run's may have its path.
     is_full = files.error_log.exists() and files.error_log.stat().st_size > MAX_ERROR_LOG_BYTES
     # Both stay open until the process exits, since main prints the last error. pythonw.exe has no streams at all.
     sys.stdout = open(os.devnull, "w", encoding="utf-8")  # noqa: SIM115
     sys.stderr = files.error_log.open("w" if is_full else "a", encoding="utf-8", buffering=1)
-    return join.start_worker(_create_join_arguments(options, arguments.directory))
+    join.prepare_process(join_arguments := _create_join_arguments(options, arguments.directory))
+    return join.start_worker(join_arguments)

@@ -2,6 +2,10 @@
 
 import asyncio
 import contextlib
+import hashlib
+import math
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 from aiohttp import web
@@ -14,13 +18,21 @@ from swarmpipe.store.blobs import download_file
 from swarmpipe.store.releases import ReleaseIndex, fetch_latest_index, get_build_key
 
 POLL_INTERVAL_S = 2.0
+VERIFICATION_INTERVAL_S = 60.0
 INDEX_FILE_NAME = "index"
 
 
+def _has_hash(path: Path, build_name: str) -> bool:
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest() == build_name.partition(".")[0]
+    return False
+
+
 class ReleaseMirror:
-    def __init__(self, store: Store, directory: Path) -> None:
+    def __init__(self, store: Store, directory: Path, log_line: Callable[[str], None]) -> None:
         self.error = ""  # of the latest poll
         self._store = store
+        self._log_line = log_line
         self._directory = directory
         self._index: ReleaseIndex | None = None
         with contextlib.suppress(OSError, ProtocolError):
@@ -28,22 +40,33 @@ class ReleaseMirror:
 
     async def poll_store(self) -> None:
         """The copy stays available while the lab is down, as during its upgrade."""
+        verification_time = -math.inf
         while True:
+            delay_s = POLL_INTERVAL_S
             try:
-                index = await fetch_latest_index(self._store, self._index)
-                if index and index != self._index:
+                is_due = time.monotonic() >= verification_time + VERIFICATION_INTERVAL_S
+                index = await fetch_latest_index(self._store, None if is_due else self._index)
+                if index and (is_due or index != self._index):
                     await self._copy_builds(index)
+                    verification_time = time.monotonic()
                 self.error = ""
-            except (UnavailableError, OSError) as error:
+            except (UnavailableError, OSError, ProtocolError) as error:
                 self.error = f"cannot copy the latest release: {error}"
-            await asyncio.sleep(POLL_INTERVAL_S)
+                if isinstance(error, ProtocolError):  # Another download would have the same damage.
+                    delay_s = VERIFICATION_INTERVAL_S
+            await asyncio.sleep(delay_s)
 
     async def _copy_builds(self, index: ReleaseIndex) -> None:
         for name in index.build_names:
-            if not (path := self._directory / name).exists():
+            if not await asyncio.to_thread(_has_hash, path := self._directory / name, name):
+                if path.exists():
+                    self._log_line(f"{path} is damaged; copying it again")
+                    path.unlink()
                 partial_path = self._directory / "partial"
                 if not await download_file(self._store, get_build_key(name), partial_path):
                     raise UnavailableError(f"the store lacks {name}; repeat `swarmpipe admin release`")
+                if not await asyncio.to_thread(_has_hash, partial_path, name):
+                    raise ProtocolError(f"the store's {name} is damaged; publish a higher version")
                 await asyncio.to_thread(sync_file, partial_path)
                 partial_path.replace(path)
         await asyncio.to_thread(write_durably, self._directory / INDEX_FILE_NAME, [encode(index)])

@@ -30,6 +30,10 @@ def get_build_key(name: str) -> str:
 async def fetch_latest_index(store: Store, known: ReleaseIndex | None = None) -> ReleaseIndex | None:
     if not (keys := await store.list_keys(INDEX_PREFIX, get_index_key(known.serial) if known else "")):
         return known
-    if (data := await store.get(keys[-1])) is None:
-        raise UnavailableError(f"the store lacks {keys[-1]}")
+    return await fetch_index(store, keys[-1])
+
+
+async def fetch_index(store: Store, key: str) -> ReleaseIndex:
+    if (data := await store.get(key)) is None:
+        raise UnavailableError(f"the store lacks {key}")
     return decode(data, ReleaseIndex)

@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import plistlib
+import re
 import subprocess
 import sys
 from abc import ABC, abstractmethod
@@ -12,6 +13,7 @@ from pathlib import Path
 
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_durably
+from swarmpipe.volunteer.state_files import read_optional_text
 
 RESTART_DELAY_S = 300
 LAUNCHD_EXIT_TIMEOUT_S = 3600  # from SIGTERM to SIGKILL; a drain of 20b takes up to 6 steps of several minutes
@@ -34,6 +36,16 @@ class Service(ABC):
     @abstractmethod
     def uninstall(self) -> None:
         """Remove the registration. A running worker continues."""
+
+    @abstractmethod
+    def read_registration(self) -> str:
+        """Return a text that contains the registered command, or ""."""
+
+    def check_command(self) -> None:  # noqa: B027
+        """Raise UserError if this system cannot register the command."""
+
+    def starts_build(self, version: str) -> bool:
+        return bool(re.search(rf"builds[/\\]{re.escape(version)}[/\\]", self.read_registration()))
 
 
 class SystemdService(Service):
@@ -60,6 +72,9 @@ class SystemdService(Service):
                 _run_program("systemctl", "--user", "disable", self.name)
             self._get_path().unlink()
 
+    def read_registration(self) -> str:
+        return read_optional_text(self._get_path())
+
     def _get_path(self) -> Path:
         return Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config", f"systemd/user/{self.name}.service")
 
@@ -83,6 +98,9 @@ class LaunchdService(Service):
     def uninstall(self) -> None:
         self._get_path().unlink(missing_ok=True)
 
+    def read_registration(self) -> str:
+        return read_optional_text(self._get_path())
+
     def _get_path(self) -> Path:
         return Path.home() / f"Library/LaunchAgents/{self.name}.plist"
 
@@ -91,10 +109,15 @@ if sys.platform == "win32":
     import winreg
 
     class WindowsService(Service):
-        def install(self) -> str:
-            command = [str(Path(sys.executable).with_name("pythonw.exe")), *self.arguments]  # opens no console
-            if len(command_line := subprocess.list2cmdline(command)) > MAX_WINDOWS_COMMAND_LENGTH:
+        def _get_command(self) -> list[str]:
+            return [str(Path(sys.executable).with_name("pythonw.exe")), *self.arguments]  # opens no console
+
+        def check_command(self) -> None:
+            if len(command_line := subprocess.list2cmdline(self._get_command())) > MAX_WINDOWS_COMMAND_LENGTH:
                 raise UserError(f"{command_line} exceeds {MAX_WINDOWS_COMMAND_LENGTH} characters; shorten --directory")
+
+        def install(self) -> str:
+            command_line = subprocess.list2cmdline(command := self._get_command())
             with winreg.CreateKey(winreg.HKEY_CURRENT_USER, WINDOWS_RUN_KEY) as key:
                 winreg.SetValueEx(key, self.name, 0, winreg.REG_SZ, command_line)
             streams = subprocess.DEVNULL
@@ -109,6 +132,14 @@ if sys.platform == "win32":
                 contextlib.suppress(FileNotFoundError),
             ):
                 winreg.DeleteValue(key, self.name)
+
+        def read_registration(self) -> str:
+            with (
+                contextlib.suppress(FileNotFoundError),
+                winreg.OpenKey(winreg.HKEY_CURRENT_USER, WINDOWS_RUN_KEY) as key,
+            ):
+                return str(winreg.QueryValueEx(key, self.name)[0])
+            return ""
 
 
 def create_service(directory: Path) -> Service:

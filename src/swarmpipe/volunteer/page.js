@@ -4,7 +4,6 @@ const ACCOUNT_INTERVAL_MS = 15000;
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count.toLocaleString("en-US");
 let worker = null;
-let account = null;
 
 function setTexts(texts) {
   for (const [id, text] of Object.entries(texts)) {
@@ -26,16 +25,22 @@ async function callServer(path, body) {
   return response.json();
 }
 
+// An input's default is the saved value that it last showed.
+const isEdited = (input) => (input.type === "checkbox" ? input.checked !== input.defaultChecked : input.value !== input.defaultValue);
+const readInput = (input) => (input.type === "checkbox" ? input.checked : input.value);
+
 function fillForm(form, values) {
   for (const input of form.querySelectorAll("input")) {
-    if (input.type === "checkbox") input.checked = Boolean(values[input.name]);
-    else input.value = values[input.name] ?? "";
+    if (isEdited(input)) continue;
+    const value = values[input.name];
+    if (input.type === "checkbox") input.checked = input.defaultChecked = Boolean(value);
+    else if (input.value !== String(value ?? "")) input.value = input.defaultValue = value ?? "";
   }
   form.querySelector("button").disabled = false;
 }
 
 function showWorker(status) {
-  if (!worker) fillForm(getElement("caps"), status.options);
+  fillForm(getElement("caps"), status.options);
   worker = status;
   const cap = status.options.monthly_traffic_gb;
   const details = [
@@ -47,7 +52,7 @@ function showWorker(status) {
   ];
   setTexts({
     state: status.state.replace("_", " "),
-    activity: status.is_running ? (status.activity === status.state ? "" : status.activity) : `Last state: ${status.activity}`,
+    activity: status.is_running ? (status.activity === status.state ? "" : status.activity) : `Last state: ${status.activity}. ${status.start_advice}`,
     details: details.filter(Boolean).join(" · "),
     "update-notice": status.update_notice && `Updates: ${status.update_notice}`,
     pause: status.is_paused ? "Resume" : "Pause",
@@ -76,8 +81,7 @@ function createMachineRow({ node_id: nodeId, state, release, credit, is_counted:
 
 async function loadAccount(action = {}) {
   const summary = await callServer("account", action);
-  if (!account) fillForm(getElement("listing"), summary);
-  account = summary;
+  fillForm(getElement("listing"), summary);
   const { final, pending, held, compensation } = summary.credit;
   setTexts({
     "account-name": summary.account,
@@ -106,9 +110,13 @@ async function pollForever(errorId, intervalMs, load) {
 function handleForm(id, successText, saveValues) {
   getElement(id).addEventListener("submit", (event) => {
     event.preventDefault();
-    const inputs = [...event.target.querySelectorAll("input")];
-    const values = inputs.map((input) => [input.name, input.type === "checkbox" ? input.checked : input.value]);
-    reportAction(`${id}-result`, successText, () => saveValues(Object.fromEntries(values)));
+    // Only the edited inputs are sent, since another tab or a command may have changed the others.
+    const inputs = [...event.target.querySelectorAll("input")].filter(isEdited);
+    const values = Object.fromEntries(inputs.map((input) => [input.name, readInput(input)]));
+    reportAction(`${id}-result`, successText, async () => {
+      await saveValues(values);
+      for (const input of inputs) input[input.type === "checkbox" ? "defaultChecked" : "defaultValue"] = values[input.name];
+    });
   });
 }
 

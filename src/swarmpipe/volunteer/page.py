@@ -20,8 +20,8 @@ from swarmpipe.operations.volunteer_messages import AccountAction, AccountSummar
 from swarmpipe.protocol.session_messages import Label
 from swarmpipe.protocol.work import Count
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
-from swarmpipe.storage.files import write_durably
 from swarmpipe.volunteer.account import manage_account
+from swarmpipe.volunteer.saved_caps import save_page_caps
 from swarmpipe.volunteer.state_files import VolunteerFiles
 
 HOST = "127.0.0.1"
@@ -76,9 +76,7 @@ async def serve_page(directory: Path, port: int, parse_caps: CapParser) -> Async
         return await send_worker(request)
 
     async def set_caps(request: web.Request) -> web.Response:
-        caps = parse_caps(msgspec.json.decode(await request.read(), type=dict[str, Any]))
-        if not caps.items() <= files.describe_worker()["options"].items():  # A change makes the worker drain.
-            write_durably(files.caps, [msgspec.json.encode(caps)])
+        save_page_caps(files, parse_caps(msgspec.json.decode(await request.read(), type=dict[str, Any])))
         return await send_worker(request)
 
     async def send_account(request: web.Request) -> web.Response:

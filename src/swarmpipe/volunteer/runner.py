@@ -11,11 +11,11 @@ from datetime import datetime
 
 import msgspec
 import psutil
-from wakepy import keep
 
-from swarmpipe.planning.requirements import count_storable_passes, estimate_download_bytes
+from swarmpipe.config.run import RunConfig
+from swarmpipe.planning.requirements import count_storable_passes, estimate_download_bytes, estimate_requirements
 from swarmpipe.protocol.session_messages import Credit
-from swarmpipe.protocol.versions import UPGRADE_ADVICE
+from swarmpipe.protocol.versions import DOWNGRADE_ADVICE, UPGRADE_ADVICE
 from swarmpipe.runtime.buffer_pool import POOL
 from swarmpipe.runtime.clock import get_local_time
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -25,15 +25,15 @@ from swarmpipe.storage.files import write_atomically
 from swarmpipe.transport.certificates import Credentials
 from swarmpipe.volunteer.limits import Limits, Suspension
 from swarmpipe.volunteer.progress import ProgressDisplay, describe_activity, describe_progress
+from swarmpipe.volunteer.sleep_guard import SleepGuard
 from swarmpipe.volunteer.state_files import (
     TrafficMeter,
     VolunteerFiles,
     WorkerStatus,
-    measure_directory,
     read_optional_text,
     write_despite_full_disk,
 )
-from swarmpipe.volunteer.suitability import check_resources, request_offer
+from swarmpipe.volunteer.suitability import request_offer, require_resources
 from swarmpipe.volunteer.yielding import LoadGuard, MachineSample, OwnerGuard, read_other_cpu_seconds
 from swarmpipe.worker.audit.evidence_files import has_stored_bundles
 from swarmpipe.worker.process import Worker, WorkerProgress
@@ -104,12 +104,14 @@ class VolunteerRunner:
                             await self._poll_for_end()
                         await asyncio.sleep(POLL_INTERVAL_S)
                     elif await self._check_admission():
-                        with keep.running(on_fail="pass"):  # A server has no idle sleep to prevent.
-                            await self._run_worker()
+                        await self._run_worker()
                         release_worker_memory()
                 is_complete = self._is_drained or self._is_run_finished or self._is_outdated
                 if self._has_unanswered_audits() and not (is_complete or self._is_traffic_spent()):
                     await self._run_worker(is_audit_only=True)
+                if self._is_run_finished and self.credit and not (self.credit.held or self.credit.pending):
+                    with contextlib.suppress(OSError):  # a full disk
+                        self.files.finished.touch()
             except UserError as error:  # A worker that starts at login has no terminal.
                 failure, self._is_outdated = f": {escape_text(str(error))}", UPGRADE_ADVICE in str(error)
                 raise
@@ -178,10 +180,17 @@ class VolunteerRunner:
             await asyncio.sleep(OFFER_RETRY_DELAY_S)
             return False
         assert offer.config is not None, "an offer without a rejection has the configuration"
-        for finding in check_resources(offer.config, self.settings.directory, self.settings.device, self.limits):
-            if finding.level == "fail":
-                raise UserError(f"this machine cannot hold a stage: {finding.subject}: {finding.text}")
+        require_resources(offer.config, self.settings, self.limits)
+        self._record_run(offer.config)
         return True
+
+    def _record_run(self, config: RunConfig) -> None:
+        """Call it when the run has answered."""
+        needs = estimate_requirements(config, config.model.arithmetic)
+        min_caps = {"max_memory_gb": needs.memory_bytes / 1e9, "max_disk_gb": needs.disk_bytes / 1e9}
+        self.files.finished.unlink(missing_ok=True)
+        with contextlib.suppress(OSError):  # a full disk
+            write_atomically(self.files.min_caps, [msgspec.json.encode(min_caps)])
 
     async def _run_worker(self, is_audit_only: bool = False) -> None:
         worker = Worker(dataclasses.replace(self.settings, is_audit_only=is_audit_only))
@@ -190,7 +199,8 @@ class VolunteerRunner:
         worker.set_paused(is_paused := self.files.pause_request.exists())
         worker_task = asyncio.create_task(worker.run())
         accounting_task = asyncio.create_task(self._account_periodically(worker))
-        departure, is_joining = None, not is_audit_only
+        departure, is_joining, is_run_recorded = None, not is_audit_only, False
+        sleep_guard = SleepGuard()
         try:
             while not (await asyncio.wait([worker_task], timeout=POLL_INTERVAL_S))[0]:
                 self.files.check_location()
@@ -199,6 +209,8 @@ class VolunteerRunner:
                 if is_paused != self.files.pause_request.exists():
                     worker.set_paused(is_paused := not is_paused)
                 self.progress = worker.get_progress()
+                if not is_audit_only:
+                    sleep_guard.update_inhibitor(self.progress, is_paused, time.monotonic())
                 is_joining &= self.progress.step < 0
                 if is_paused:  # A paused session earns nothing that would repay its download.
                     self._join_bytes = 0
@@ -216,6 +228,9 @@ class VolunteerRunner:
                         "drain", "it then exits" if self._is_exit_requested() else "it then restarts"
                     )
                 if worker.replica:
+                    if self.progress.node_id and not is_run_recorded:
+                        self._record_run(worker.replica.context.config)
+                        is_run_recorded = True
                     self._may_have_audits = self.progress.open_audit_count > 0
                     if self.limits.disk_bytes is not None:
                         config = worker.replica.context.config
@@ -243,6 +258,7 @@ class VolunteerRunner:
                 self._publish_progress(self.progress.condition, activity)
         finally:
             accounting_task.cancel()
+            sleep_guard.release_inhibitor()
             self._join_bytes, self._is_drained = 0, departure == "drain" and self._is_drain_requested()
             worker.leave(drain=False)
             try:
@@ -265,7 +281,7 @@ class VolunteerRunner:
                 self.credit = await worker.get_credit()
             await asyncio.to_thread(self._traffic.save)
             if self.limits.disk_bytes is not None:
-                self._disk_bytes = await asyncio.to_thread(measure_directory, self.settings.directory)
+                self._disk_bytes = await asyncio.to_thread(self.files.measure_data)
             if self._usage_error and measure_private_memory() > (self.limits.memory_bytes or math.inf):
                 release_worker_memory()  # The last job of the previous worker can outlast it.
             await asyncio.sleep(ACCOUNTING_INTERVAL_S)
@@ -273,8 +289,12 @@ class VolunteerRunner:
     def _find_suspension(self) -> Suspension | None:
         return max(self._list_suspensions(), key=lambda suspension: suspension.departure == "stop", default=None)
 
+    def _get_month_traffic(self, local_time: datetime) -> int:
+        update_traffic = TrafficMeter(self.files.update_traffic, self.limits.billing_day)
+        return self._traffic.get_byte_count(local_time) + update_traffic.get_byte_count(local_time)
+
     def _is_traffic_spent(self) -> bool:
-        return self.limits.is_traffic_spent(self._traffic.get_byte_count(self._get_local_time()))
+        return self.limits.is_traffic_spent(self._get_month_traffic(self._get_local_time()))
 
     def _is_audit_only(self) -> bool:
         return {suspension.serves_audits for suspension in self._list_suspensions()} == {True}
@@ -282,7 +302,7 @@ class VolunteerRunner:
     def _list_suspensions(self) -> list[Suspension]:
         local_time = self._get_local_time()
         cap_suspension = self.limits.find_suspension(
-            local_time, self._traffic.get_byte_count(local_time), self._join_bytes / max(1, self._counted_bytes)
+            local_time, self._get_month_traffic(local_time), self._join_bytes / max(1, self._counted_bytes)
         )
         owner_suspension = (
             None if self.limits.is_dedicated else self._guard.find_suspension(MachineSample.read(), time.monotonic())
@@ -314,7 +334,7 @@ class VolunteerRunner:
         return text
 
     def _record_progress(self, state: str, activity: str) -> list[str]:
-        traffic_bytes = self._traffic.get_byte_count(self._get_local_time())
+        traffic_bytes = self._get_month_traffic(self._get_local_time())
         lines = describe_progress(activity, self.progress, self.credit, traffic_bytes)
         progress = self.progress or WorkerProgress(condition=state)
         status = WorkerStatus(
@@ -329,6 +349,7 @@ class VolunteerRunner:
             open_audit_count=progress.open_audit_count,
             credit=msgspec.structs.asdict(self.credit) if self.credit else None,
             month_traffic_bytes=traffic_bytes,
+            is_ahead_of_lab=DOWNGRADE_ADVICE in progress.detail,
         )
         with contextlib.suppress(OSError):  # a full disk
             text = "\n".join([*lines, f"updated  {time.strftime('%Y-%m-%d %H:%M:%S')}"])

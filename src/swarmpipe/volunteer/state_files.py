@@ -12,11 +12,12 @@ import msgspec
 
 from swarmpipe import START_UNIX_TIME
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.files import check_format_version, lock_directory, open_shared, write_durably
+from swarmpipe.storage.files import LOCK_FILE_NAME, check_format_version, lock_directory, open_shared, write_durably
 from swarmpipe.volunteer.limits import get_billing_period
 
 TRAFFIC_FORMAT_VERSION = 1
 LOCK_RETRY_DELAY_S = 0.13
+LAUNCHER_EXIT_TIMEOUT_S = 2.0  # after its worker has drained
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -33,19 +34,25 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     open_audit_count: int = 0
     credit: dict[str, Any] | None = None  # the fields of Credit
     month_traffic_bytes: int = 0
+    is_ahead_of_lab: bool = False  # This release refuses the lab's wire version.
 
 
 class VolunteerFiles:
     def __init__(self, worker_directory: Path) -> None:
         self.directory = worker_directory / "volunteer"  # locked while `join` runs
+        self.program = worker_directory / "program"  # the builds; locked while a launcher runs
         self.pause_request = self.directory / "pause"
         self.drain_request = self.directory / "drain"
         self.audits_closed = self.directory / "audits_closed"  # exists if the latest worker ended without open audits
         self.progress = self.directory / "progress.txt"
         self.status = self.directory / "status.json"  # a WorkerStatus
-        self.caps = self.directory / "caps.json"  # the options that `volunteer open` has changed since
+        self.caps = self.directory / "caps.json"  # overrides the options of any command; see saved_caps.py
+        self.command_caps = self.directory / "command_caps.json"  # the caps that the latest command line named
+        self.min_caps = self.directory / "min_caps.json"  # the lowest memory and disk caps that hold a stage
+        self.finished = self.directory / "finished"  # exists once the run has ended and the credit is settled
         self.update_notice = self.directory / "updates.txt"
         self.traffic = self.directory / "traffic.json"
+        self.update_traffic = self.directory / "update_traffic.json"  # The launcher writes it.
         self.settings = self.directory / "settings.json"  # the options of the latest `join`, without its invite
         self.autostart = self.directory / "autostart.json"  # the options and invite of `volunteer install`
         self.error_log = self.directory / "errors.log"  # of `volunteer run`
@@ -64,6 +71,30 @@ class VolunteerFiles:
             time.sleep(LOCK_RETRY_DELAY_S)
             self._lock = lock_directory(self.directory)
         return self._lock
+
+    def check_stopped(self) -> None:
+        """Raise UserError if a worker runs, or a launcher that is about to start one."""
+        deadline = time.monotonic() + LAUNCHER_EXIT_TIMEOUT_S
+        while any(_is_locked(path) for path in (self.directory, self.program) if (path / LOCK_FILE_NAME).exists()):
+            if time.monotonic() > deadline:
+                raise UserError(
+                    f"{self.directory.parent} is in use by another process: a worker is running; "
+                    "stop it first with `swarmpipe volunteer drain`"
+                )
+            time.sleep(LOCK_RETRY_DELAY_S)
+
+    def measure_data(self) -> int:
+        """Return the bytes that count against the disk cap. Builds do not, since an update would then stop the work."""
+        return measure_directory(self.directory.parent, excluded_directory=self.program)
+
+    def describe_start(self) -> str:
+        """Return how to start the worker, while it is stopped."""
+        option = f'--directory "{self.directory.parent.absolute()}"'
+        if self.finished.exists():
+            return ""
+        if self.autostart.exists():
+            return f"It starts at your next login, or now with `swarmpipe volunteer run {option}`."
+        return f"Start it with `swarmpipe join INVITE {option}`."
 
     def check_location(self) -> None:
         """Raise UserError unless the path still names the directory that this process has locked."""
@@ -100,21 +131,26 @@ class VolunteerFiles:
             "is_paused": self.pause_request.exists(),
             "updated_unix_time": self.progress.stat().st_mtime if self.progress.exists() else None,
             "update_notice": read_optional_text(self.update_notice),
+            "start_advice": "" if is_running else self.describe_start(),
             "options": read_options(self.settings) | read_options(self.caps),
         }
 
     def is_running(self) -> bool:
         if not self.directory.is_dir():
             raise UserError(f"no worker has run in {self.directory.parent}; give the --directory that `join` has")
-        try:
-            lock_directory(self.directory).close()
-        except UserError:
-            return True
-        return False
+        return _is_locked(self.directory)
+
+
+def _is_locked(directory: Path) -> bool:
+    try:
+        lock_directory(directory).close()
+    except UserError:
+        return True
+    return False
 
 
 def read_optional_text(path: Path) -> str:
-    with contextlib.suppress(FileNotFoundError), open_shared(path) as file:
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError), open_shared(path) as file:
         return file.read().decode(errors="replace").strip()
     return ""
 
@@ -151,7 +187,8 @@ class TrafficMeter:
         self._path = path
         self._billing_day = billing_day
         try:
-            self._record = msgspec.json.decode(path.read_bytes() if path.exists() else b"{}", type=_TrafficRecord)
+            text = read_optional_text(path) if path.exists() else "{}"
+            self._record = msgspec.json.decode(text, type=_TrafficRecord)
         except msgspec.DecodeError as error:
             raise UserError(f"{path} is damaged ({error}); delete it to count this month's traffic from 0") from error
         check_format_version(path, self._record.format_version, TRAFFIC_FORMAT_VERSION)
@@ -170,10 +207,11 @@ class TrafficMeter:
             write_despite_full_disk(self._path, msgspec.json.encode(self._record), write_durably)
 
 
-def measure_directory(directory: Path) -> int:
+def measure_directory(directory: Path, excluded_directory: Path | None = None) -> int:
     """Return the size of the files under directory, which may be deleted meanwhile."""
     byte_count = 0
-    for parent, _, names in os.walk(directory):
+    for parent, directory_names, names in os.walk(directory):
+        directory_names[:] = [name for name in directory_names if Path(parent, name) != excluded_directory]
         for name in names:
             with contextlib.suppress(FileNotFoundError):
                 byte_count += os.stat(os.path.join(parent, name)).st_size

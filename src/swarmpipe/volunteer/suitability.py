@@ -42,7 +42,7 @@ from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.endpoint import select_listen_port
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.volunteer.limits import Limits
-from swarmpipe.volunteer.state_files import measure_directory
+from swarmpipe.volunteer.state_files import VolunteerFiles
 from swarmpipe.worker.identity import create_join_request, prepare_identity
 from swarmpipe.worker.settings import WorkerSettings
 
@@ -76,14 +76,19 @@ async def request_offer(
     return offer
 
 
-async def probe_run(settings: WorkerSettings) -> tuple[RunConfig | None, list[Finding]]:
-    """Listen where the worker would, and have a coordinator dial back and check the directory's key."""
+async def open_probe_server(settings: WorkerSettings) -> asyncio.Server:
+    """Listen where the worker would."""
     listen_host, listen_port = settings.listen_host, settings.listen_port
     try:
         listen_port = select_listen_port(listen_host, listen_port)
-        server = await asyncio.start_server(lambda _, writer: writer.close(), listen_host, listen_port)
+        return await asyncio.start_server(lambda _, writer: writer.close(), listen_host, listen_port)
     except (OSError, OverflowError) as error:
         raise UserError(f"cannot listen on {listen_host}:{listen_port}: {error}") from error
+
+
+async def probe_run(settings: WorkerSettings) -> tuple[RunConfig | None, list[Finding]]:
+    """Have a coordinator dial back and check the directory's key."""
+    server = await open_probe_server(settings)
     with contextlib.closing(server):
         try:
             join_request = create_join_request(settings, (await prepare_identity(settings, None)).seed)
@@ -117,7 +122,7 @@ def check_resources(config: RunConfig, directory: Path, device: str, limits: Lim
     needs = estimate_requirements(config, config.model.arithmetic)
     memory = read_memory()
     existing_directory = next(path for path in (directory, *directory.absolute().parents) if path.exists())
-    free_disk_bytes = shutil.disk_usage(existing_directory).free + measure_directory(directory)
+    free_disk_bytes = shutil.disk_usage(existing_directory).free + VolunteerFiles(directory).measure_data()
     memory_finding = _compare_need("memory", needs.memory_bytes, memory.total_bytes, limits.memory_bytes)
     if memory_finding.level == "ok" and needs.memory_bytes > memory.available_bytes:
         text = f"{memory_finding.text}, but only {format_bytes(memory.available_bytes)} is free; close other programs"
@@ -130,6 +135,12 @@ def check_resources(config: RunConfig, directory: Path, device: str, limits: Lim
     except OSError as error:
         return [memory_finding, Finding("fail", "disk", f"cannot write to {existing_directory}: {error.strerror}")]
     return [memory_finding, _compare_need("disk", needs.disk_bytes, free_disk_bytes, limits.disk_bytes)]
+
+
+def require_resources(config: RunConfig, settings: WorkerSettings, limits: Limits) -> None:
+    for finding in check_resources(config, settings.directory, settings.device, limits):
+        if finding.level == "fail":
+            raise UserError(f"this machine cannot hold a stage: {finding.subject}: {finding.text}")
 
 
 def check_speed(config: RunConfig, rate: float, thread_count: int, device: str) -> Finding:

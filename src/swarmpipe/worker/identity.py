@@ -81,6 +81,10 @@ def create_join_request(settings: WorkerSettings, seed: bytes) -> JoinRequest:
     return sign_join_request(JoinRequest(settings.invite.token, signer.public_key, *options), signer)
 
 
+def get_join_digest(request: JoinRequest, invite: Invite) -> bytes:
+    return hash_bytes(encode((request, invite.coordinators)))
+
+
 async def prepare_identity(settings: WorkerSettings, link: Link | None) -> Identity:
     """Return the identity with which the directory would join the invite's run. It writes nothing."""
     check_worker_directory(settings.directory)
@@ -110,7 +114,7 @@ async def open_identity(
     identity.incarnation += 1
     route, was_admitted = (invite, link, report_error, identity.is_admitted, identity.min_rank), identity.is_admitted
     request = create_join_request(settings, identity.seed)
-    join_digest = hash_bytes(encode((request, invite.coordinators)))
+    join_digest = get_join_digest(request, invite)
     try:
         if not identity.is_admitted:
             write_durably(path, [msgspec.json.encode(identity)], private=True)

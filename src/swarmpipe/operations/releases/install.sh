@@ -33,8 +33,6 @@ download_build() {
         [ "${pair%=*}" != "$platform" ] || digest=${pair#*=}
     done
     [ -n "$digest" ] || exit_with_error "release $version has no build for $platform; tell the run's operator"
-    partial=$(mktemp -d "$program/builds/partial-XXXXXX")
-    trap 'rm -rf "$partial"' EXIT
     echo "Downloading swarmpipe $version for $platform"
     source_url=$url/$digest.swarmpipe-$version-$platform.tar.gz
     curl -fsSL --retry 3 -o "$partial/archive" "$source_url" || exit_with_error "cannot download $source_url"
@@ -42,19 +40,26 @@ download_build() {
     [ "${actual%% *}" = "$digest" ] || exit_with_error "the download has another SHA-256 than the release; nothing was installed"
     mkdir "$partial/build"
     tar -xzf "$partial/archive" -C "$partial/build"
-    rm -rf "$build"
-    mv "$partial/build" "$build"
-    rm -rf "$partial"
 }
 
-write_command() {
-    cat >"$program/swarmpipe" <<EOF
-#!/bin/sh
-directory=$(quote_word "$directory")
-export SWARMPIPE_DIRECTORY="\${SWARMPIPE_DIRECTORY:-\$directory}"
-exec "\$directory/program/builds/\$(cat "\$directory/program/current")/bin/python3" -I -m swarmpipe "\$@"
-EOF
-    chmod +x "$program/swarmpipe"
+delete_partial() {
+    rm -rf "$partial"
+    # rmdir removes only what is empty, as after a refused first installation.
+    rmdir "$program/builds" "$program" 2>/dev/null || true
+    [ -z "$is_new_directory" ] || rmdir "$directory" 2>/dev/null || true
+}
+
+# Each file is complete and durable before it gets its name.
+install_build() {
+    printf %s @ROOT@ >"$partial/root.json"
+    printf %s "$version" >"$partial/current"
+    printf %s @COMMAND@ >"$partial/swarmpipe"
+    chmod +x "$partial/swarmpipe"
+    sync -f "$partial" 2>/dev/null || sync
+    [ ! -e "$build" ] || mv "$build" "$partial/replaced"
+    mv "$partial/build" "$build"
+    mv -f "$partial/root.json" "$partial/current" "$partial/swarmpipe" "$program"
+    rm -rf "$partial"
     if [ ! -e "$HOME/.local/bin/swarmpipe" ]; then
         { mkdir -p "$HOME/.local/bin" && ln -sf "$program/swarmpipe" "$HOME/.local/bin/swarmpipe"; } 2>/dev/null || true
     fi
@@ -71,6 +76,7 @@ main() {
         case $word in
             --directory=*) directory=${word#*=} ;;
             --directory) ;;
+            -h | --help) exit_with_error "usage: sh install.sh INVITE [--auto-update | --no-auto-update] [--foreground] [the options of swarmpipe join]" ;;
             --auto-update) updates=yes ;;
             --no-auto-update) updates=no ;;
             --foreground) is_foreground=yes ;;
@@ -80,18 +86,19 @@ main() {
     done
     [ -n "$updates" ] || ask_for_consent
 
+    is_new_directory=$([ -e "$directory" ] || echo yes)
     (umask 077 && mkdir -p "$directory/program/builds")
-    directory=$(cd "$directory" && pwd)
+    directory=$(CDPATH='' cd "$directory" && pwd)
     program=$directory/program
     build=$program/builds/$version
-    # A running worker may be using this build.
-    [ -x "$build/bin/python3" ] || download_build
-    "$build/bin/python3" -I -m swarmpipe volunteer self-test --directory "$directory" >/dev/null ||
+    partial=$(mktemp -d "$program/builds/partial-XXXXXX")
+    trap delete_partial EXIT
+    trap 'exit 1' HUP INT TERM
+    download_build
+    "$partial/build/bin/python3" -I -m swarmpipe volunteer self-test --directory "$directory" >/dev/null ||
         exit_with_error "the build does not work on this machine"
-    : >"$build/installed"
-    printf %s @ROOT@ >"$program/root.json"
-    printf %s "$version" >"$program/current"
-    write_command
+    "$partial/build/bin/python3" -I -m swarmpipe volunteer check-install ${is_foreground:+--foreground} --directory "$directory" "$@"
+    install_build
     [ "$updates" = no ] || set -- "$@" --auto-update "$program/root.json"
 
     echo "Installed. To see and control the worker: $(quote_word "$program/swarmpipe") volunteer open"

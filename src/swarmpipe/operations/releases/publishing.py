@@ -17,7 +17,7 @@ from swarmpipe.protocol.releases import TERMS_FIELD, ReleaseTerms, parse_version
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.store.base import MAX_OBJECT_BYTES, Store
 from swarmpipe.store.blobs import put_file
-from swarmpipe.store.releases import ReleaseIndex, fetch_latest_index, get_build_key, get_index_key
+from swarmpipe.store.releases import INDEX_PREFIX, ReleaseIndex, fetch_index, get_build_key, get_index_key
 
 MAX_CLOCK_ERROR_S = 600
 
@@ -54,13 +54,18 @@ def read_release(directory: Path) -> tuple[ReleaseIndex, ReleaseTerms]:
     return ReleaseIndex(serial, terms.version, small_files, list(builds)), terms
 
 
+def check_build_names(published: ReleaseIndex, index: ReleaseIndex) -> None:
+    """Raise UserError if workers could end up with different builds of one version."""
+    hashed_names = {name.partition(".")[2]: name for name in published.build_names}
+    if any(hashed_names.get(name.partition(".")[2], name) != name for name in index.build_names):
+        raise UserError(f"another build of version {index.version} was published; give this one a higher version")
+
+
 def check_succession(published: ReleaseIndex, index: ReleaseIndex, is_confirmed: bool) -> None:
     """Raise UserError if the installed workers would refuse index, or end up with different builds of one version."""
     if index.serial <= published.serial and index != published:
         raise UserError(f"this release was signed before the published one of {published.version}; sign it again")
-    hashed_names = {name.partition(".")[2]: name for name in published.build_names}
-    if any(hashed_names.get(name.partition(".")[2], name) != name for name in index.build_names):
-        raise UserError(f"another build of version {index.version} is published; give this one a higher version")
+    check_build_names(published, index)
     if is_confirmed:
         return
     roots = {name: data for name, data in published.small_files.items() if name.endswith(".root.json")}
@@ -78,8 +83,10 @@ def check_succession(published: ReleaseIndex, index: ReleaseIndex, is_confirmed:
 
 async def publish_release(store: Store, directory: Path, index: ReleaseIndex, is_confirmed: bool) -> None:
     """It is safe to repeat."""
-    if published := await fetch_latest_index(store):
-        check_succession(published, index, is_confirmed)
+    if keys := await store.list_keys(INDEX_PREFIX):
+        check_succession(await fetch_index(store, keys[-1]), index, is_confirmed)
+    for key in keys[:-1]:  # Workers may still run a withdrawn build.
+        check_build_names(await fetch_index(store, key), index)
     for name in index.build_names:
         with (directory / name).open("rb") as file:
             await put_file(store, get_build_key(name), iter(functools.partial(file.read, MAX_OBJECT_BYTES), b""))

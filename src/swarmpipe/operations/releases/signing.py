@@ -27,7 +27,7 @@ from tuf.api.metadata import (
 )
 
 from swarmpipe.config.lab import check_secure_url
-from swarmpipe.protocol.releases import BUILD_NAME_PATTERN, TERMS_FIELD, URL_FIELD, ReleaseTerms
+from swarmpipe.protocol.releases import BUILD_NAME_PATTERN, COMMAND_SCRIPT, TERMS_FIELD, URL_FIELD, ReleaseTerms
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import create_directory, write_durably
 
@@ -124,6 +124,7 @@ def _sign_metadata(signed: Signed, *signers: CryptoSigner) -> bytes:
 def _render_installers(terms: ReleaseTerms, digests: dict[str, str], root_json: str) -> dict[str, bytes]:
     digest_list = " ".join(f"{platform}={digest}" for platform, digest in digests.items())
     values = {"VERSION": terms.version, "URL": terms.url, "DIGESTS": digest_list, "ROOT": root_json}
+    values["COMMAND"] = COMMAND_SCRIPT
     installers = {}
     for name, quote in [("install.sh", shlex.quote), ("install.ps1", lambda text: "'" + text.replace("'", "''") + "'")]:
         text = files(__package__).joinpath(name).read_text("utf-8")

@@ -34,7 +34,7 @@ SUPERVISOR_NAMES = {"Register", "GetCredit"}
 VOLUNTEER_NAMES = {"JoinRequest", "DescribeRun", "GetNodeAccount", "FileAppeal", "ManageAccount"}
 # By receiver: what an ordinary worker may send, among others; what an excluded one may send; and an anonymous sender.
 EXPECTED_NAMES = {
-    "coordinator": ("GetSources", SUPERVISOR_NAMES, VOLUNTEER_NAMES | {"RequestIncarnation"}),
+    "coordinator": ("GetSources", SUPERVISOR_NAMES, VOLUNTEER_NAMES | {"RequestIncarnation", "AnnounceAuthority"}),
     "supervisor": ("GetSources", SUPERVISOR_NAMES, {"RequestIncarnation"}),
     "referee": ("FetchChunks", set(), set()),
     "relay": ("RequestIntroduction", {"KeepAttached", "ProbeReachability"}, set()),

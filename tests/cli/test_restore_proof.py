@@ -4,12 +4,16 @@ import asyncio
 import collections
 import concurrent.futures
 import contextlib
+import dataclasses
 import shutil
+from unittest import mock
 
+import msgspec
 import pytest
 
 from swarmpipe.operations import fencing, restore, store_copy
 from swarmpipe.operations.runs import locate_run
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
@@ -21,6 +25,7 @@ from swarmpipe.store import locations
 from swarmpipe.store.base import DamagedObjectError
 from swarmpipe.store.original import mark_original
 from swarmpipe.transport.certificates import CertificateAuthority
+from swarmpipe.transport.endpoint import Endpoint
 from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.stored_lab import StoredLab, read_state, use_store
 from tests.cli.test_restore import add_backup_and_later_step, is_fenced
@@ -113,8 +118,32 @@ def test_successor_with_a_lower_generation_fences_the_returning_lab(lab, monkeyp
 
     monkeypatch.setattr(fencing, "probe_authorities", probe_authorities)
     monkeypatch.setattr(fencing, "SUCCESSOR_POLL_INTERVAL_S", None)  # A second poll fails the test.
-    run_event_loop(fencing.watch_successors(directory, store))
+    run_event_loop(fencing.watch_successors(directory, store, mock.Mock()))
     assert run_event_loop(read_generation(store)) == 1
+
+
+@pytest.mark.parametrize("is_endorsed", [False, True])
+def test_new_lab_at_other_addresses_fences_the_old_lab_when_it_returns(lab, is_endorsed):
+    old = LabDirectory.open(lab.lab.rename(lab.root / "unreachable") / "coordinator-0")
+    lab.path.write_text(lab.path.read_text().replace("127.0.0.1", "127.0.0.2"))
+    run_command(*lab.get_restore_command("--yes", "--authority", old.path))
+    new, store = LabDirectory.open(lab.root / "new/coordinator-0"), MemoryStore()
+    assert new.description.former_coordinators == old.description.coordinators
+    if not is_endorsed:  # The lab that answers at the old address is the new lab's successor.
+        mark_original(new.path / "store")
+        run_command(*lab.get_restore_command(source=lab.root / "new", name="third"))
+        old = LabDirectory.open(lab.root / "third/coordinator-0")
+
+    async def run_labs():
+        watcher = asyncio.create_task(fencing.watch_successors(old, store, endpoint := Endpoint(old.credentials)))
+        contact = Contact(1, "127.0.0.1", await endpoint.listen("127.0.0.1", 0))
+        description = msgspec.structs.replace(new.description, former_coordinators=[contact])
+        await fencing.announce_succession(dataclasses.replace(new, description=description))
+        watcher.cancel()
+        await endpoint.close()
+
+    run_event_loop(run_labs())
+    assert run_event_loop(read_generation(store)) == (1 if is_endorsed else None)
 
 
 @pytest.mark.parametrize("is_put_back", [False, True])

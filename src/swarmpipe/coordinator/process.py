@@ -234,6 +234,7 @@ class Coordinator:
         except DivergedLogError as error:
             if peer.role == "admin":  # A file that the operator has misplaced must not stop the lab.
                 return Page([], rejection=f"the operator's cache is no copy of the live log: {error}")
+            await self.log.record_missing_position(message.position)
             raise
         if peer.role == "referee":
             self.log.witness_ids.add(peer.node_id)

@@ -4,21 +4,31 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import Callable, Iterable
+from typing import Annotated
+
+import msgspec
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.lab_directories import Address, LabDirectory, format_address
 from swarmpipe.runlog.lab_records import put_lab_record
 from swarmpipe.runlog.stored_log import write_marker
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.store.base import Store
 from swarmpipe.store.directory import STORE_DIRECTORY_NAME
 from swarmpipe.store.original import mark_original
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority, call_anonymously
-from swarmpipe.transport.certificates import compute_fingerprint, read_rank
+from swarmpipe.transport.certificates import compute_fingerprint, list_fingerprints, read_rank
+from swarmpipe.transport.endpoint import Connection, Endpoint
 
 SUCCESSOR_POLL_INTERVAL_S = 10.0
 CLAIM_RETRY_DELAY_S = 0.2
+
+
+class AnnounceAuthority(msgspec.Struct, frozen=True):
+    """The reply is None, once the receiver is fenced or has found that this authority does not succeed its own."""
+
+    pem: Annotated[bytes, msgspec.Meta(max_length=1 << 16)]
 
 
 async def probe_authorities(contacts: Iterable[Contact], authority_pems: Iterable[bytes]) -> dict[str, bytes]:
@@ -47,8 +57,39 @@ async def claim_store(lab: LabDirectory, store: Store, find_missing_witness: Cal
         await asyncio.sleep(CLAIM_RETRY_DELAY_S)
 
 
-async def watch_successors(lab: LabDirectory, store: Store) -> None:
-    """Only this lab's own authority can have endorsed a successor, so the answer is proof of a restore."""
+async def announce_succession(lab: LabDirectory) -> None:
+    """Show this lab's authority at the addresses of its unfenced predecessors, until each has fenced itself."""
+    message = AnnounceAuthority(lab.credentials.authority_pem)
+    first_fingerprint = list_fingerprints(message.pem)[-1]
+
+    async def announce_until_fenced(contact: Contact) -> None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                route = contact.host, contact.port, first_fingerprint
+                await call_anonymously(*route, message, type(None), REQUEST_TIMEOUT_S)
+                return
+            await asyncio.sleep(SUCCESSOR_POLL_INTERVAL_S)
+
+    await asyncio.gather(*map(announce_until_fenced, lab.description.former_coordinators))
+
+
+def _serve_announcements(lab: LabDirectory, store: Store, endpoint: Endpoint) -> None:
+    """Anyone may send one, since only this lab's own authority can have endorsed a successor."""
+
+    async def handle_announcement(connection: Connection, message: AnnounceAuthority) -> None:
+        try:
+            predecessor_fingerprints = list_fingerprints(message.pem)[1:]
+        except Exception as error:  # A stranger's certificate can raise any error of the parser.
+            raise ProtocolError(f"the announced authority is no valid certificate: {error}") from error
+        if compute_fingerprint(lab.credentials.authority_pem) in predecessor_fingerprints:
+            await write_marker(store, lab.description.generation + 1)  # The endorsement does not cover its generation.
+
+    endpoint.register(AnnounceAuthority, handle_announcement, ["anonymous"])
+
+
+async def watch_successors(lab: LabDirectory, store: Store, endpoint: Endpoint) -> None:
+    """Fence store once a successor announces itself, or answers at an address of this lab."""
+    _serve_announcements(lab, store, endpoint)
     own_pem = lab.credentials.authority_pem
     while True:
         for pem in (await probe_authorities(lab.description.coordinators, [own_pem])).values():

@@ -19,7 +19,7 @@ from swarmpipe.dashboard.server import PASSWORD_FILE_NAME, serve_dashboard
 from swarmpipe.dashboard.status import MachineCosts
 from swarmpipe.dashboard.webhook import AlertNotifier
 from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
-from swarmpipe.operations.fencing import claim_store, watch_successors
+from swarmpipe.operations.fencing import announce_succession, claim_store, watch_successors
 from swarmpipe.operations.portal_service import PortalService
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
@@ -92,7 +92,8 @@ async def run_coordinator(
     coordinator.on_start += [
         _log_exported_dates,
         lambda _: claim_store(lab, coordinator.store, coordinator.log.find_missing_witness),
-        lambda _: watch_successors(lab, coordinator.store),
+        lambda _: watch_successors(lab, coordinator.store, coordinator.endpoint),
+        lambda _: announce_succession(lab),
     ]
     service = OperatorService(coordinator)
     service.status.machine_costs = estimate_costs(lab.description.config)

@@ -5,7 +5,7 @@ import secrets
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
@@ -122,6 +122,7 @@ def write_lab(
     predecessor: CertificateAuthority | None = None,
     key_generation: int = 0,
     generation: int = 0,
+    former_coordinators: Sequence[Contact] = (),
 ) -> None:
     """Write the keys and descriptions of every process, but no weights."""
     create_lab_directories(
@@ -137,6 +138,7 @@ def write_lab(
         generation,
         run_file.store,
         run_file.settings,
+        former_coordinators,
     )
     contacts = LabDirectory.open(directory / "admin").description.coordinators
     if len(contacts) > 1:

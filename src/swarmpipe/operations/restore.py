@@ -295,7 +295,11 @@ class _Restore:
         assert isinstance(creation, RunCreated)
         key_generation = get_next_key_generation(state.max_key_generation)
         run_file = dataclasses.replace(self._run_file, config=creation.config)
-        write_lab(run_file, self._directory, self._predecessor.authority, key_generation, generation)
+        descriptions = [item.description for item in self._search.sources if item.description]
+        contacts = [contact for item in descriptions for contact in item.former_coordinators]
+        contacts += [contact for item in descriptions if self._fence_error for contact in item.coordinators]
+        authority = self._predecessor.authority
+        write_lab(run_file, self._directory, authority, key_generation, generation, list(dict.fromkeys(contacts)))
         for name, data in self._source.files.items():
             if Path(name).match(DATE_FILE_PATTERN) and decode_json(data, PeriodClosed).first_step <= state.step:
                 for node_directory in self._directory.glob("coordinator-*"):
@@ -317,9 +321,10 @@ class _Restore:
                 "held with `swarmpipe admin compensate`; `swarmpipe ledger unverified` lists it."
             )
         if self._fence_error:
+            limit = "" if "authority" in self._consequences else ", unless the new lab reaches it at a known address"
             lines.append(
-                f"The old lab is not fenced ({self._fence_error}). Stop its coordinators for good. One that returns "
-                "can go on saving under its own run id."
+                f"The old lab is not fenced ({self._fence_error}). Stop its coordinators for good. If it returns, it "
+                f"can go on saving under its own run id{limit}."
             )
         else:
             lines.append("The old lab is fenced, and saves nothing more. Stop its processes.")

@@ -25,13 +25,19 @@ class AttemptMismatchError(ProtocolError):
     """Valid statements belong to different attempts of a batch. The fault is that of whoever combines them."""
 
 
+def is_same_batch(receipt: Receipt, other: Receipt | Grant) -> bool:
+    """Return whether both name the same batch, with the same tokens, in the same run."""
+    is_same_run = receipt.run_id == other.run_id
+    return is_same_run and receipt.batch_id == other.batch_id and receipt.token_digest == other.token_digest
+
+
 def extend_path(path: bytes, node_id: int) -> bytes:
     return path + pack_ids([node_id])
 
 
 def sign_path_link(signer: Signer, tag_key: bytes, ticket: Ticket, path: bytes, signatures: bytes) -> bytes:
     """Return signatures, extended by the signer's signature and tag. path ends in the signer and its successor."""
-    signed = signer.sign(PathLink(ticket.batch_id, ticket.lease_step, path, signatures))
+    signed = signer.sign(PathLink(ticket.batch_id, ticket.lease_step, path, signatures, ticket.run_id))
     return signatures + signed.signature + blake3(signed.body, key=tag_key).digest(TAG_SIZE)
 
 
@@ -45,7 +51,8 @@ def verify_path_link(
     node_ids, start = unpack_ids(path), index * LINK_SIZE
     if len(signatures) != (len(node_ids) - 1) * LINK_SIZE:
         raise ProtocolError(f"the path of batch {ticket.batch_id} does not have one signature for each sender")
-    body = encode(PathLink(ticket.batch_id, ticket.lease_step, pack_ids(node_ids[: index + 2]), signatures[:start]))
+    link_path = pack_ids(node_ids[: index + 2])
+    body = encode(PathLink(ticket.batch_id, ticket.lease_step, link_path, signatures[:start], ticket.run_id))
     signature, tag = signatures[start : start + SIGNATURE_SIZE], signatures[start + SIGNATURE_SIZE : start + LINK_SIZE]
     if not (tag_key and hmac.compare_digest(tag, blake3(body, key=tag_key).digest(TAG_SIZE))):
         Signed(node_ids[index], body, signature).verify(PathLink, public_key)
@@ -82,9 +89,9 @@ def validate_forward_receipt(receipt: Receipt, signer_id: int, stage_index: int,
 
 def verify_ticket(ticket: Ticket, receipt: Receipt, grant_public_key: bytes) -> None:
     """Check that the batch and the tokens of a valid forward receipt were leased to the first node of its path."""
-    if receipt.batch_id != ticket.batch_id or receipt.version > ticket.lease_step:
+    if (receipt.batch_id, receipt.run_id) != (ticket.batch_id, ticket.run_id) or receipt.version > ticket.lease_step:
         raise ProtocolError(f"the receipt of batch {receipt.batch_id} does not match its ticket")
-    lease = Lease(ticket.batch_id, ticket.lease_step, unpack_ids(receipt.path)[0], receipt.token_digest)
+    lease = Lease(ticket.batch_id, ticket.lease_step, unpack_ids(receipt.path)[0], receipt.token_digest, ticket.run_id)
     Signed(0, encode(lease), ticket.signature).verify(Lease, grant_public_key)
 
 
@@ -99,7 +106,7 @@ def get_assigned_id(grant: Grant, stage_index: int) -> int | None:
 
 def validate_backward_receipt(receipt: Receipt, signer_id: int, grant: Grant, stage_index: int) -> None:
     """Check a gradient's receipt, which the replica of stage_index that grant names must have signed."""
-    if not receipt.is_backward or (receipt.batch_id, receipt.token_digest) != (grant.batch_id, grant.token_digest):
+    if not receipt.is_backward or not is_same_batch(receipt, grant):
         raise ProtocolError(f"the gradient of batch {receipt.batch_id} has the grant of batch {grant.batch_id}")
     if receipt.stage_index != stage_index:
         raise ProtocolError(f"the gradient of batch {receipt.batch_id} is of stage {receipt.stage_index}")
@@ -119,14 +126,8 @@ def validate_sources(receipt: Receipt, signer_id: int, sources: Sequence[Signed]
         raise ProtocolError(f"{name} does not name the source of each input")
     for signed, (root, offset) in zip(sources, inputs, strict=True):
         source, index = signed.read(Receipt), receipt.stage_index + offset
-        expected = receipt.batch_id, receipt.token_digest, index, offset > 0, root
-        if (
-            source.batch_id,
-            source.token_digest,
-            source.stage_index,
-            source.is_backward,
-            source.output_root,
-        ) != expected:
+        output = source.stage_index, source.is_backward, source.output_root
+        if not is_same_batch(source, receipt) or output != (index, offset > 0, root):
             raise ProtocolError(f"{name} has another input than stage {index} signed")
         neighbour_ids = {*path[index : index + 1], *(path[stage_count:] if source.is_backward else ())} - {signer_id}
         if signed.signer_id not in neighbour_ids or not receipt.path.startswith(source.path):
@@ -137,11 +138,7 @@ def validate_sources(receipt: Receipt, signer_id: int, sources: Sequence[Signed]
 
 def validate_attempt(grant: Grant, forward: Receipt, gradient: Receipt | None = None) -> None:
     """Check that grant continues a forward receipt, and that gradient was computed from that receipt's output."""
-    if (
-        (forward.batch_id, forward.token_digest) != (grant.batch_id, grant.token_digest)
-        or not grant.path.startswith(forward.path)
-        or grant.version > forward.version
-    ):
+    if not is_same_batch(forward, grant) or not grant.path.startswith(forward.path) or grant.version > forward.version:
         raise AttemptMismatchError(f"the grant of batch {grant.batch_id} belongs to another attempt")
     if gradient is not None and gradient.input_root != forward.output_root:
         raise AttemptMismatchError(f"the gradient of batch {grant.batch_id} belongs to another activation")

@@ -32,7 +32,7 @@ class RunSecret:
         return int.from_bytes(self.derive(purpose, *values)[:6], "little") / 2**48
 
     def sign_ticket(self, lease: Lease) -> Ticket:
-        return Ticket(lease.batch_id, lease.lease_step, self.grant_signer.sign(lease).signature)
+        return Ticket(lease.batch_id, lease.lease_step, self.grant_signer.sign(lease).signature, lease.run_id)
 
     def derive_tag_key(self, node_id: int) -> bytes:
         """Return the key of the tags on a worker's PathLinks, which only that worker and the lab know."""

@@ -32,6 +32,8 @@ class Lease(Statement, frozen=True):
     lease_step: Count
     holder_id: Count
     token_digest: Digest
+    # Backups.statement_run_id. Every statement of the microbatch repeats it, so none is valid after a lossy restore.
+    run_id: Digest = b""
 
 
 class Ticket(msgspec.Struct, frozen=True, array_like=True):
@@ -40,6 +42,7 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True):
     batch_id: Count
     lease_step: Count
     signature: Signature
+    run_id: Digest = b""
 
 
 class WiringPermit(Statement, frozen=True):
@@ -74,6 +77,7 @@ class Receipt(Statement, frozen=True):
     loss: float = 0.0  # only on the last stage
     # These are the ids of the neighbours' receipts whose outputs are input_root and gradient_root.
     source_ids: Annotated[list[Digest], msgspec.Meta(max_length=2)] = []
+    run_id: Digest = b""
 
 
 class PathLink(Statement, frozen=True):
@@ -83,6 +87,7 @@ class PathLink(Statement, frozen=True):
     lease_step: Count
     path: Path
     earlier_signatures: PathSignatures
+    run_id: Digest = b""
 
 
 class Grant(Statement, frozen=True):
@@ -94,6 +99,7 @@ class Grant(Statement, frozen=True):
     token_digest: Digest
     substitute_stages: list[Count] = []  # in the order of path
     tag: Digest = b""  # a keyed hash, which a supervisor checks 20 times faster than the signature
+    run_id: Digest = b""
 
 
 class HopRecord(msgspec.Struct, frozen=True, array_like=True):

@@ -57,6 +57,7 @@ class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
     generation: int = 0  # of this lab. The marker of a higher one in the store fences it.
     first_key_generation: int = 0  # of the keys that this lab started with; no former lab has retired it
     settings: LabSettings = msgspec.field(default_factory=LabSettings)  # until the log has some
+    former_coordinators: list[Contact] = []  # of the labs that the restore of this one could not fence
 
     @property
     def referees(self) -> list[Contact]:
@@ -155,6 +156,7 @@ def create_lab_directories(
     generation: int = 0,
     store: str = "",
     settings: LabSettings | None = None,
+    former_coordinators: Sequence[Contact] = (),
 ) -> None:
     """Write the directory of each process, and admin, under output_directory, each with only the secrets it needs."""
     referee_contacts = [Contact(REFEREE_IDS[index], *address) for index, address in enumerate(referees)]
@@ -170,6 +172,7 @@ def create_lab_directories(
         generation=generation,
         store=store,
         settings=settings or LabSettings(),
+        former_coordinators=list(former_coordinators),
     )
     authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}", predecessor, generation)
     run_secret = secrets.token_bytes(32)

@@ -32,8 +32,8 @@ def validate_hop(context: TaskContext, batch_id: int, record: HopRecord) -> Link
     def verify_own_receipt(signed: Signed, is_backward: bool) -> Receipt:
         require(signed.signer_id == node_id, f"has a receipt of node {signed.signer_id} in place of its own")
         receipt = context.verify_statement(signed, Receipt)
-        names = (receipt.batch_id, receipt.token_digest, receipt.is_backward)
-        require(names == (batch_id, token_digest, is_backward), "has a receipt of another batch or direction")
+        is_expected = hop_rules.is_same_batch(receipt, grant) and receipt.batch_id == batch_id
+        require(is_expected and receipt.is_backward == is_backward, "has a receipt of another batch or direction")
         require(receipt.version <= receipt.weights_step, "has a version newer than its weights")
         sources = filter(None, (record.upstream, record.downstream if is_backward else None))
         hop_rules.validate_sources(receipt, node_id, list(sources), context.config.model.stage_count)

@@ -83,6 +83,7 @@ class Hop:
     backward: Pass | None = None
     path_signatures: bytes = b""  # those that came with the activation
     sent: Pass | None = None  # After a salvage, this is the backward pass whose gradient the predecessor got.
+    run_id: bytes = b""  # of its ticket
 
     def get_record(self) -> HopRecord:
         assert self.grant is not None and self.backward is not None

@@ -70,7 +70,8 @@ class GrantTable:
         self._unreported_ids.add(ticket.batch_id)
         if self.get_probe_index(ticket) is not None:
             return ClaimReply(is_probe=True)
-        return ClaimReply(stage.secret.sign_grant(Grant(ticket.batch_id, receipt.version, path, receipt.token_digest)))
+        grant = Grant(ticket.batch_id, receipt.version, path, receipt.token_digest, run_id=ticket.run_id)
+        return ClaimReply(stage.secret.sign_grant(grant))
 
     def handle_repair(self, node_id: int, claim: ClaimRepair) -> ClaimReply:
         """Add node_id to a grant as this stage's substitute, if nobody else can still accumulate the batch."""

@@ -433,7 +433,7 @@ class SupervisorService:
 
     async def _read_batches(self, node_id: int, batch_ids: list[int], lease_step: int) -> list[tuple[Ticket, bytes]]:
         """Omit the batches that cannot be read now. The log reissues them."""
-        config = self._state.get_config(lease_step)
+        config, run_id = self._state.get_config(lease_step), self._state.backups.statement_run_id
 
         def read_batch(batch_id: int, probe_index: int | None) -> tuple[Ticket, bytes]:
             if probe_index is None:
@@ -442,7 +442,7 @@ class SupervisorService:
                 size = config.pipeline.microbatch_size
                 tokens = self._mixture.first.read_heldout(config, "scoring", size, start=probe_index * size)
             data = encode_tokens(config, tokens)
-            return self._secret.sign_ticket(Lease(batch_id, lease_step, node_id, hash_bytes(data))), data
+            return self._secret.sign_ticket(Lease(batch_id, lease_step, node_id, hash_bytes(data), run_id)), data
 
         reads: dict[int, list[Callable[[], tuple[Ticket, bytes]]]] = {}
         for batch_id in batch_ids:

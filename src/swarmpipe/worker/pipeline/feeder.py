@@ -114,9 +114,8 @@ class Feeder:
         while self._can_start():
             ticket, tokens = self._leases.popleft()
             if ticket.lease_step >= state.replica.saved_step - 1 and state.replica.will_be_fresh(ticket.lease_step):
-                hop = Hop(
-                    ticket.batch_id, tokens, hash_bytes(tokens), ticket.lease_step, pack_ids([state.replica.node_id])
-                )
+                path = pack_ids([state.replica.node_id])
+                hop = Hop(ticket.batch_id, tokens, hash_bytes(tokens), ticket.lease_step, path, run_id=ticket.run_id)
                 self._hops.start_hop(OpenHop(hop, ticket, state.now))
                 interval_s = self._get_release_interval_s()
                 self._release_time = max(self._release_time + interval_s, state.now - interval_s)

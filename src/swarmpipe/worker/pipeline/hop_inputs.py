@@ -63,7 +63,9 @@ def read_forward(replica: ReplicaView, contacts: list[Contact], public_key: byte
 def read_first_segment(replica: ReplicaView, contacts: list[Contact], message: ForwardSegment) -> Hop:
     """Apply the rules to the receipt that the segment announces."""
     identity = message.ticket.batch_id, replica.layout.stage_index - 1, False, message.version, message.path
-    receipt = Receipt(*identity, hash_bytes(message.tokens), message.version, b"", b"", b"", b"")
+    receipt = Receipt(
+        *identity, hash_bytes(message.tokens), message.version, b"", b"", b"", b"", run_id=message.ticket.run_id
+    )
     return _create_hop(replica, contacts, message, receipt, contacts[0].node_id)
 
 
@@ -88,7 +90,7 @@ def _create_hop(
     if unpack_ids(receipt.path)[:-3:-1] != tuple(contact.node_id for contact in contacts):
         raise ProtocolError(f"the path of batch {receipt.batch_id} does not end in its senders")
     path = hop_rules.extend_path(receipt.path, replica.node_id)
-    return Hop(receipt.batch_id, message.tokens, token_digest, receipt.version, path)
+    return Hop(receipt.batch_id, message.tokens, token_digest, receipt.version, path, run_id=receipt.run_id)
 
 
 def read_gradient(replica: ReplicaView, message: Backward, receipt: Receipt) -> tuple[Grant, Blob]:

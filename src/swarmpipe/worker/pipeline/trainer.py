@@ -417,6 +417,7 @@ class Trainer:
             blob.root if blob else b"",
             loss,
             [encode_receipt(signed).root for signed in hop.list_sources()],
+            hop.run_id,
         )
         return Pass(receipt, self._sign_statement(receipt), list(dict.fromkeys(weights)), blob)
 

@@ -164,7 +164,7 @@ class _Restore:
             consequences["running_lab"] = f"This run's coordinator at {address} runs; a restore ends its lab for good."
         elif not descriptions:
             consequences["running_lab"] = "The lab's addresses are unknown. If it runs, a restore ends it for good."
-        if doubt := predecessor.describe_doubt(search.get_latest_generation()):
+        if doubt := predecessor.describe_doubt(self._source.generation):  # The invites of later labs are lost.
             consequences["authority"] = doubt
         if self._loss_reason and not self._request.is_outdated and (search.request_errors or running_pems):
             cause = search.request_errors[0] if search.request_errors else "a coordinator answers, but its store not"
@@ -321,7 +321,8 @@ class _Restore:
                 "held with `swarmpipe admin compensate`; `swarmpipe ledger unverified` lists it."
             )
         if self._fence_error:
-            limit = "" if "authority" in self._consequences else ", unless the new lab reaches it at a known address"
+            is_endorsed = not self._predecessor.describe_doubt(self._search.get_latest_generation())
+            limit = ", unless the new lab reaches it at a known address" * is_endorsed
             lines.append(
                 f"The old lab is not fenced ({self._fence_error}). Stop its coordinators for good. If it returns, it "
                 f"can go on saving under its own run id{limit}."

@@ -109,6 +109,8 @@ class EdgeTable:
     def add_consumed(self, signed: Signed, receipt: Receipt) -> ConsumedReceipt | None:
         """Record a receipt that a neighbour of its signer used. Return it if it is new and so far unmatched."""
         stage, receipt_id = self._stage, signed.compute_id()
+        if receipt.run_id != stage.state.backups.statement_run_id:  # It is as void as one with an invalid signature.
+            return None
         consumed = ConsumedReceipt(signed, receipt, min(receipt.weights_step, stage.state.step))
         is_known = receipt_id in self._unmatched or receipt_id in self._taken
         is_matched = self._get_commitment(consumed).has_receipt(receipt_id)

@@ -108,6 +108,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [cheap-faults](cheap-faults.md): what a flag or a departure costs
 - [one-restore](one-restore.md): a restore as a failover with new keys, and backups as copies of the store
 - [backup-verification](backup-verification.md): what a backup reads back before it replaces its predecessor, and the cost
+- [restore-needs-proof](restore-needs-proof.md): when a restore may call itself lossless, and what `--yes` confirms
 - [run-lifecycle](run-lifecycle.md): divergence, rollback, restore and the end of a run
 - [run-updates](run-updates.md): changing a live run's settings, data, release and keys
 

@@ -209,8 +209,8 @@ def test_restore_that_lost_a_payout_needs_its_file(tmp_path, monkeypatch, is_res
     assert lab.pay_budget() == {} and not check_credit_rules(lab)
 
 
-@pytest.mark.parametrize("is_none", [False, True])
-def test_last_payout_that_a_later_file_beside_it_disproves_is_refused(tmp_path, monkeypatch, is_none):
+@pytest.mark.parametrize("last_payout", ["earlier file", "none", "not asked for"])
+def test_last_payout_that_a_later_file_beside_it_disproves_is_refused(tmp_path, monkeypatch, last_payout):
     monkeypatch.setattr("time.time", lambda: 1e9)
     lost_lab, paths = create_paid_lab(tmp_path / "lost", monkeypatch, "ab", [1, 1]), []
     for _ in range(2):
@@ -218,9 +218,10 @@ def test_last_payout_that_a_later_file_beside_it_disproves_is_refused(tmp_path, 
         paths.append(lost_lab.payout_path)
         lost_lab.save_step(lost_lab.create_work(100, [1]))
     lab = create_paid_lab(tmp_path / "restored", monkeypatch, "ab", [1, 1])
-    lab.append_entry(create_restore(is_complete=False))
-    options = ("none", "--output", paths[0].with_name("next.csv")) if is_none else (paths[0],)
-    assert f"{paths[1]} is payout 2" in get_error(*lab.get_payout_command(), "--last-payout", *options)
+    lab.append_entry(create_restore(is_complete=last_payout == "not asked for"))
+    output = f"--output={paths[0].with_name('next.csv')}"
+    options = {"earlier file": [f"--last-payout={paths[0]}"], "none": ["--last-payout=none", output]}
+    assert f"{paths[1]} is payout 2" in get_error(*lab.get_payout_command(), *options.get(last_payout, [output]))
     assert lab.pay_budget("4", "--last-payout", paths[1]) == {}
 
 

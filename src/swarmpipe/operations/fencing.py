@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
 
+from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.lab_directories import Address, LabDirectory, format_address
 from swarmpipe.runlog.lab_records import put_lab_record
@@ -46,13 +47,14 @@ async def probe_authorities(contacts: Iterable[Contact], authority_pems: Iterabl
     return pems
 
 
-async def claim_store(lab: LabDirectory, store: Store, find_missing_witness: Callable[[], str]) -> None:
-    """Leave the proof, which a restore needs, that this lab uses store. A store that may be an old copy gets none."""
+async def claim_store(coordinator: Coordinator) -> None:
+    """Leave the proof, which a restore needs, that this lab uses its store. A possibly old copy gets none."""
+    lab = coordinator.lab
     while True:
         with contextlib.suppress(UnavailableError, OSError):
             if lab.description.store:
-                return await put_lab_record(store, lab)
-            if not find_missing_witness():
+                return await put_lab_record(coordinator.store, lab)
+            if not coordinator.log.find_missing_witness():
                 return await asyncio.to_thread(mark_original, lab.path / STORE_DIRECTORY_NAME)
         await asyncio.sleep(CLAIM_RETRY_DELAY_S)
 

@@ -91,7 +91,7 @@ async def run_coordinator(
     coordinator = Coordinator(settings)
     coordinator.on_start += [
         _log_exported_dates,
-        lambda _: claim_store(lab, coordinator.store, coordinator.log.find_missing_witness),
+        claim_store,
         lambda _: watch_successors(lab, coordinator.store, coordinator.endpoint),
         lambda _: announce_succession(lab),
     ]

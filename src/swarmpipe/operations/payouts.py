@@ -166,9 +166,8 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
         given.rows = {get_payee(state, name): row for name, row in given.rows.items()}
         _cover_credit(given, {name: row.total_credit for name, row in paid.rows.items()})
         paid = given
-    if book.has_lost_history:
-        known_paths = [request.output_path, path, *(Path(item.payout.output_path) for item in book.items)]
-        _check_no_later_file(state, paid.number, {item.parent for item in known_paths if isinstance(item, Path)})
+    known_paths = [request.output_path, path, *(Path(item.payout.output_path) for item in book.items)]
+    _check_no_later_file(state, paid.number, {item.parent for item in known_paths if isinstance(item, Path)})
     if isinstance(request.paid_through, int):
         # The lost lab may have paid later steps, and with them all that was pending when this log lost its entries.
         is_lost = book.has_lost_history and request.paid_through > state.backups.lost_step
@@ -187,15 +186,19 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
 
 
 def _check_no_later_file(state: RunState, number: int, directories: set[Path]) -> None:
-    """Raise UserError if a file in directories disproves that payout number, or none, was the run's last one."""
+    """Raise UserError if a file in directories disproves that payout number, or none, was the run's last one.
+
+    That reveals a wrong --last-payout, and also a lab that cannot tell that its log is old.
+    """
     numbers: dict[Path, int] = {}
     for path in (path for directory in directories for path in directory.glob("*.[cC][sS][vV]") if path.is_file()):
-        with contextlib.suppress(UserError, OSError):
-            numbers[path] = read_payout(state, path).number
+        with contextlib.suppress(UserError, OSError), path.open("rb") as file:
+            if b"checksum" in file.readline():  # An export of the ledger can be large.
+                numbers[path] = read_payout(state, path).number
     if numbers and numbers[latest_path := max(sorted(numbers), key=numbers.__getitem__)] > number:
         raise UserError(
-            f"{latest_path} is payout {numbers[latest_path]} of this run, which --last-payout does not cover; give "
-            "that file, or delete it if it was never paid"
+            f"{latest_path} is payout {numbers[latest_path]} of this run, which the log lacks; give it as "
+            "--last-payout, or delete it if it was never paid"
         )
 
 

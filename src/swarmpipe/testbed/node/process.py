@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.native.kernels import INSTRUCTION_SETS, restrict_kernels
+from swarmpipe.operations.fencing import claim_store
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.protocol.session_messages import Heartbeat
@@ -68,7 +69,7 @@ async def run_node(directory: Path, plan: Plan, launch: NodeLaunch) -> None:
                 node_link,
             )
             OperatorService(process)
-            process.on_start.append(RunViewService(process).register_handler)
+            process.on_start += [RunViewService(process).register_handler, claim_store]
         elif node.role == "supervisor":
             process = SupervisorHost(
                 CoordinatorSettings(

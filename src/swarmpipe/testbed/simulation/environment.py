@@ -183,7 +183,11 @@ def _create_replacements(world: World, generator: SeededRandom) -> dict[object, 
         secrets: generator,
         gc: SimpleNamespace(collect=int, set_threshold=id, isenabled=bool, disable=int),
         threading: SimpleNamespace(
-            Thread=create_thread, Lock=threading.Lock, RLock=threading.RLock, Condition=threading.Condition
+            Thread=create_thread,
+            Lock=threading.Lock,
+            RLock=threading.RLock,
+            Condition=threading.Condition,
+            local=threading.local,
         ),
         queue: SimpleNamespace(PriorityQueue=functools.partial(BlockingQueue, scheduler)),
         open_log: lambda settings, lab: ModelLogClient(world.log, world.get_machine().node.index),

@@ -13,16 +13,17 @@ import psutil
 import pytest
 from playwright.sync_api import expect
 
+from swarmpipe.portal import releases
 from tests.cli.commands import run_command
 from tests.cli.deployment import Deployment
 from tests.cli.volunteer_builds import copy_build, create_build
 from tests.ledger.paying_lab import read_csv
-from tests.portal.provider import open_browser, serve_provider, sign_up, start_portal
+from tests.portal.provider import open_browser, serve_provider, set_secret, sign_up, start_portal
 
 pytestmark = pytest.mark.swarm
 
 SETTINGS = "step_interval_s = 2.0\nholding_steps = 3\nsnapshot_steps = 2\naudit_rate = 0.2\n"
-SYSTEM_PROGRAMS = "cat chmod curl gzip ln mkdir mktemp mv rm sed sh sha256sum tar tr uname"
+SYSTEM_PROGRAMS = "cat chmod curl dirname gzip ln mkdir mktemp mv readlink rm rmdir sed sh sha256sum sync tar tr uname"
 OPTIONS = "--auto-update --no-port-mapping --listen-host=127.0.0.1 --threads=1 --upload-mbps=3 --dedicated"
 CROSS_SITE_SCRIPT = """([url, token]) => {
   const options = { method: "POST", body: '{"is_paused": true}', headers: { Authorization: `Bearer ${token}` } };
@@ -70,6 +71,12 @@ def get_ledger_row(run, account):
     rows = map(json.loads, run_command("ledger", "export", run.lab, "--format=jsonl").splitlines())
     (row,) = [row for row in rows if row["account"] == account]
     return row
+
+
+def compromise_portal():
+    """An honest portal would replace the altered copy before the worker sees it."""
+    set_secret()
+    releases._has_hash = lambda path, _: path.exists()
 
 
 def publish_tampered_release(run, build, key, machine):
@@ -125,7 +132,8 @@ def check_page(run, machine, portal_url, row):
 
 
 @pytest.mark.timeout(900)
-def test_stranger_signs_up_installs_updates_and_is_paid(tmp_path, dataset):
+def test_stranger_signs_up_installs_updates_and_is_paid(tmp_path, dataset, monkeypatch):
+    monkeypatch.setattr("tests.portal.provider.set_secret", compromise_portal)
     first_build = create_build(tmp_path / "builds", "7.0")
     second_build, key = copy_build(first_build, "7.1"), tmp_path / "key"
     with serve_provider() as issuer, Deployment(tmp_path, dataset, settings=SETTINGS) as run:

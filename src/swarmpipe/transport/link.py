@@ -3,6 +3,8 @@
 import asyncio
 from typing import Protocol
 
+from swarmpipe.transport.sockets import read_retransmitted_bytes
+
 # A 1,500-byte packet carries 1,448 bytes after the IPv4 header, the TCP header and its timestamp option.
 SEGMENT_BYTES = 1448
 PACKET_HEADER_BYTES = 52
@@ -20,13 +22,29 @@ def get_acknowledgement_size(byte_count: int) -> int:
 
 
 class WireCounter:
-    """Estimates the IP bytes of a node's sockets in both directions, without retransmissions."""
+    """Estimates the IP bytes of a node's sockets in both directions."""
 
     def __init__(self) -> None:
         self.byte_count = 0
+        self._retransmitted_bytes: dict[asyncio.BaseTransport, int] = {}  # the counted part, for each open socket
 
-    def count_socket(self) -> None:
+    def count_socket(self, transport: asyncio.BaseTransport) -> None:
+        self._retransmitted_bytes[transport] = 0
         self.byte_count += SOCKET_PACKET_COUNT * PACKET_HEADER_BYTES
+
+    def release_socket(self, transport: asyncio.BaseTransport | None) -> None:
+        if transport in self._retransmitted_bytes:
+            self._count_socket_retransmissions(transport)
+            del self._retransmitted_bytes[transport]
+
+    def count_retransmissions(self) -> None:
+        for transport in self._retransmitted_bytes:
+            self._count_socket_retransmissions(transport)
+
+    def _count_socket_retransmissions(self, transport: asyncio.BaseTransport) -> None:
+        if (new_bytes := read_retransmitted_bytes(transport) - self._retransmitted_bytes[transport]) > 0:
+            self._retransmitted_bytes[transport] += new_bytes
+            self.byte_count += get_wire_size(new_bytes)
 
     def count_transfer(self, byte_count: int) -> None:
         """Count one read or write, with TCP's acknowledgement of every second packet."""

@@ -102,7 +102,7 @@ class Subflow(asyncio.Protocol):
             return
         self._group.subflows.add(self)
         configure_transport(self.transport, SEGMENT_BYTES, 0)
-        self._group.wire_counter.count_socket()
+        self._group.wire_counter.count_socket(transport)
         self._write_bytes(self._preamble)
 
     def data_received(self, data: bytes) -> None:
@@ -141,6 +141,7 @@ class Subflow(asyncio.Protocol):
         self._group.set_writable(self, self.is_confirmed and self is not self._group.probe_subflow)
 
     def connection_lost(self, error: Exception | None) -> None:
+        self._group.wire_counter.release_socket(self.transport)
         self._group.input_queue.submit_job(lambda _: self._group.remove_subflow(self), b"", None)
 
 

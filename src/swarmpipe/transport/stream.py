@@ -164,6 +164,7 @@ class Stream(asyncio.Protocol):
         self.is_closed = True
         self.is_writable = False
         self.input_queue.discard_jobs()
+        self.wire_counter.release_socket(self._transport)
         if self._link_stream is not None:
             self._link_stream.close()
         elif self._transport is not None:
@@ -193,7 +194,7 @@ class Stream(asyncio.Protocol):
         self.local_host: str = transport.get_extra_info("sockname")[0]
         self.local_port: int = transport.get_extra_info("sockname")[1]
         self.input_queue.peer_key = self.input_queue.peer_key or get_network(self.remote_host)
-        self.wire_counter.count_socket()
+        self.wire_counter.count_socket(transport)
         configure_transport(transport)
         label = b"" if self._link is None else self._link.label
         transport.write(encode_hello(self._session_id, label))

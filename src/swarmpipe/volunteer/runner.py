@@ -315,6 +315,7 @@ class VolunteerRunner:
 
     def _count_traffic(self, worker: Worker) -> None:
         if worker.node_id:
+            worker.endpoint.wire_counter.count_retransmissions()
             byte_count = worker.endpoint.wire_counter.byte_count
             self._traffic.add_bytes(self._get_local_time(), byte_count - self._counted_bytes)
             self._counted_bytes = byte_count

@@ -8,7 +8,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
 from tests.ledger.paying_lab import PayingLab
-from tests.ledger.run_log import check_credit_rules, open_check
+from tests.ledger.run_log import check_credit_rules, close_check, open_check
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_update_check, start_tile_replay
 from tests.verification.test_dispute_failover import lose_accusation
@@ -156,8 +156,8 @@ def test_contribution_from_the_round_of_the_flag_gets_no_check_after_the_overtur
 @pytest.mark.parametrize("has_other_replicas", [True, False])
 def test_overturned_node_gets_no_work_while_admission_would_refuse_what_depends_on_it(has_other_replicas):
     harness = Harness(**RARE_SAMPLES)
-    for node_id in () if has_other_replicas else harness.members.keys() - {SUBJECT_ID}:
-        harness.remove_member(node_id)
+    for node_id, member in harness.members.items():
+        member.is_accepting = has_other_replicas or node_id == SUBJECT_ID
     overturn_new_flag(harness)
     harness.restart_member()
     for _ in range(harness.stage.config.pipeline.max_staleness + 1):
@@ -207,3 +207,26 @@ def test_supervisor_logs_which_checks_are_disputed():
         apply_entry(harness.stage.state, entry)
     (transfer,) = harness.stage.state.ledger.entry_transfers
     assert transfer.sequences == sequences[1:]
+
+
+def test_supervisor_logs_a_pass_that_waited_for_the_next_step_at_its_subjects_flag():
+    harness = Harness(audit_rate=1.0)
+    harness.submit(hop_count=3)
+    auditor_ids = harness.report_all("passed")
+    apply_entry(harness.stage.state, entries.NodesFlagged([entries.Flag(SUBJECT_ID, "tile", b"", check_id=b"check")]))
+    harness.audits.follow_log()
+    harness.record_outcomes()
+    assert [harness.get_credit(node_id).pending for node_id in auditor_ids] == [3, 3]
+    assert not harness.audits.get_outcomes().checks
+
+
+@pytest.mark.parametrize(("check_id", "expected_credit"), [(b"check", 2), (b"", 0)])
+def test_pass_after_its_subjects_flag_pays_its_auditor_once(tmp_path, monkeypatch, check_id, expected_credit):
+    lab = PayingLab(tmp_path, monkeypatch)
+    lab.save_step(lab.create_work(100, [2], sampled_sequences=[1]), checks=[open_check(100, 1)])
+    lab.append_entry(entries.NodesFlagged([entries.Flag(100, "tile", bytes(32), check_id=check_id)]))
+    for _ in range(2):
+        lab.record_checks(close_check(100, 1, auditor_ids=[102], audit_amount=200))
+    lab.finish_run()
+    assert (lab.get_amounts(100), lab.get_amounts(102)) == ((0, 0, 2), (expected_credit, 0, 0))
+    assert not check_credit_rules(lab)

@@ -71,6 +71,7 @@ class NodeHistory(msgspec.Struct, array_like=True):
     voidable_credit: int = 0
     disputed_ids: set[bytes] = set()  # of the open checks with a failed replay
     waived_sequences: set[int] = set()  # of the undisputed checks that the flag closed, which an overturn waives
+    unpaid_ids: set[bytes] = set()  # of the checks that the flag closed, whose auditors a pass still pays
 
     def list_open_sequences(self) -> list[int]:
         return [self.checked_sequences[key] for key in self.open_steps]
@@ -177,6 +178,7 @@ class CreditRules:
                 map(node.checked_sequences.__getitem__, disputed_ids), [flag.update_sequence]
             )
             node.waived_sequences, node.disputed_ids = set(node.list_open_sequences()) - node.disputed_sequences, set()
+            node.unpaid_ids = set(node.open_steps if flag.check_id else ())
             node.flag_step, node.open_steps, node.imported_held_credit = self._step, {}, 0
             if not flag.evidence_id:
                 self._report(f"the flag of node {flag.node_id} names no evidence")
@@ -294,6 +296,10 @@ class CreditRules:
             node.last_step = self._step
             if isinstance(event, entries.CheckClosed) and event.check_id in node.open_steps:
                 self._close_check(step, node, event)
+            elif isinstance(event, entries.CheckClosed):
+                if event.outcome == "passed" and event.check_id in node.unpaid_ids:
+                    node.unpaid_ids.remove(event.check_id)
+                    self._pay_auditors(event)
             elif isinstance(event, entries.CheckProgress) and event.check_id in node.open_steps:
                 (node.disputed_ids.add if event.is_disputed else node.disputed_ids.discard)(event.check_id)
             elif isinstance(event, entries.CheckOpened) and event.check_id not in node.checked_sequences:
@@ -313,10 +319,13 @@ class CreditRules:
         elif closed.outcome == "passed":
             node.sampled_sequences.discard(sequence)
             node.passed_sequences.add(sequence)
-            for auditor_id in self._host_ids.keys() & closed.auditor_ids:  # the referee is not paid
-                self._nodes[auditor_id].audit_amount += closed.audit_amount
-                if self._host_ids[auditor_id] == self._host_ids.get(closed.node_id):
-                    self._report(f"a check of node {closed.node_id} was passed by node {auditor_id} on the same host")
+            self._pay_auditors(closed)
+
+    def _pay_auditors(self, closed: entries.CheckClosed) -> None:
+        for auditor_id in self._host_ids.keys() & closed.auditor_ids:  # the referee is not paid
+            self._nodes[auditor_id].audit_amount += closed.audit_amount
+            if self._host_ids[auditor_id] == self._host_ids.get(closed.node_id):
+                self._report(f"a check of node {closed.node_id} was passed by node {auditor_id} on the same host")
 
     def _check_forfeit(self, closed: entries.CheckClosed) -> None:
         with contextlib.suppress(ProtocolError):

@@ -105,6 +105,7 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     overturn_entry_count: int = 0  # The log's length after the latest overturn.
     postponed_checks: dict[bytes, CheckOpened] = {}  # By check id.
     raised_rate_step: int = -2  # The highest AuditRateRaised.last_step.
+    unpaid_check_ids: list[bytes] = []  # The latest flag has closed these checks. A pass still pays their auditors.
 
     @property
     def stake(self) -> int:
@@ -253,6 +254,9 @@ class Ledger(msgspec.Struct):
                     check.state, check.is_held, check.is_disputed = event.state, event.is_held, event.is_disputed
                 case CheckClosed() if event.check_id in balance.open_checks:
                     self._close_check(step, balance, event)
+                case CheckClosed(outcome="passed") if event.check_id in balance.unpaid_check_ids:
+                    balance.unpaid_check_ids.remove(event.check_id)
+                    self._pay_auditors(step, event)
                 case CheckPostponed(opened) if balance.accepts_check(opened.check_id):
                     balance.postponed_checks[opened.check_id] = opened
                 case AuditRateRaised():
@@ -275,6 +279,7 @@ class Ledger(msgspec.Struct):
                 balance.disputed_sequences.append(check.opened.sequence)
             balance.closed_checks[check_id] = step, check.opened.sequence
             self._count_check(check.opened, -1)
+        balance.unpaid_check_ids = list(balance.open_checks) if flag.check_id else []
         balance.open_checks, balance.postponed_checks, balance.totals.is_flagged = {}, {}, True
         self._index_subject(flag.node_id, balance)
         self._apply_transfers(step, balance, balance.escrow.apply_flag())
@@ -406,11 +411,14 @@ class Ledger(msgspec.Struct):
                 balance.pass_count, balance.last_pass_step = balance.pass_count + 1, step
                 balance.escrow.confirm_update(sequence)
                 self.entry_passes.append((closed.node_id, sequence))
-            for auditor_id in closed.auditor_ids:
-                if auditor_id >= FIRST_WORKER_ID and not self.is_importing:
-                    auditor = self._restart_holding(step, auditor_id)
-                    transfers = auditor.escrow.earn_audit(closed.audit_amount, auditor.resolved_sequence)
-                    self._apply_transfers(step, auditor, transfers)
+            self._pay_auditors(step, closed)
+
+    def _pay_auditors(self, step: int, closed: CheckClosed) -> None:
+        for auditor_id in closed.auditor_ids:
+            if auditor_id >= FIRST_WORKER_ID and not self.is_importing:
+                auditor = self._restart_holding(step, auditor_id)
+                transfers = auditor.escrow.earn_audit(closed.audit_amount, auditor.resolved_sequence)
+                self._apply_transfers(step, auditor, transfers)
 
     def _apply_work(self, step: int, stage_index: int, price: int, work: NodeWork) -> None:
         balance = self._restart_holding(step, work.node_id) if work.updates else self._open_balance(work.node_id)

@@ -101,7 +101,7 @@ class CheckProgress(Record, frozen=True, tag=1):
 
 
 class CheckClosed(Record, frozen=True, tag=2):
-    """Counts only while its check is open. A failed check has no such record: the flag closes it."""
+    """Counts once. A failed check has no such record: the flag closes it. After a flag, a pass only pays auditors."""
 
     check_id: bytes
     node_id: int

@@ -313,7 +313,7 @@ class CheckLog:
             if postponed := {key: opened for key, opened in postponed.items() if self._can_postpone(opened)}:
                 self._postponed[node_id] = postponed
             results = self._results.pop(node_id, {})
-            if unlogged := {key: item for key, item in results.items() if not self._is_closed_in_log(node_id, key)}:
+            if unlogged := {key: item for key, item in results.items() if self._is_result_due(item[1])}:
                 self._results[node_id] = unlogged
             if len(unlogged) < len(results):
                 self.changed_ids.add(node_id)
@@ -369,7 +369,7 @@ class CheckLog:
             yield from map(CheckPostponed, postponed.values())
         for results in self._results.values():
             for check, closed in results.values():
-                if not self.find_logged(check):
+                if self.stage.state.ledger.get_balance(check.node_id).accepts_check(check.task_id):
                     yield check.opened
                 yield closed
         for check in list(self.unlogged_checks):
@@ -420,6 +420,12 @@ class CheckLog:
         balance = self.stage.state.ledger.get_balance(opened.node_id)
         is_known = opened.check_id in balance.postponed_checks or self._has_result(opened.node_id, opened.check_id)
         return balance.accepts_check(opened.check_id) and not is_known
+
+    def _is_result_due(self, closed: CheckClosed) -> bool:
+        """A pass pays its auditors even if its subject's flag has closed the check meanwhile."""
+        unpaid_ids = self.stage.state.ledger.get_balance(closed.node_id).unpaid_check_ids
+        is_unpaid = closed.outcome == "passed" and closed.check_id in unpaid_ids
+        return is_unpaid or not self._is_closed_in_log(closed.node_id, closed.check_id)
 
     def _has_result(self, node_id: int, check_id: bytes) -> bool:
         return check_id in self._results.get(node_id, ()) or self._is_closed_in_log(node_id, check_id)

@@ -303,7 +303,7 @@ class AuditScheduler:
         min_version = max(state.min_version, state.step - state.config.pipeline.max_staleness)
         node_ids = set(filter(members.__contains__, state.ledger.list_overturned_ids(min_version)))
         other_ids = members.keys() - node_ids - self._table.excluded_ids if node_ids else ()
-        self._overturned_ids = node_ids if any(not members[key].is_audit_only for key in other_ids) else set()
+        self._overturned_ids = node_ids if any(members[key].is_accepting for key in other_ids) else set()
 
     def _count_unsaved_hops(self, node_id: int) -> int:
         stage, batch_ids = self._stage, set[int]()

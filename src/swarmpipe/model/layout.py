@@ -204,19 +204,23 @@ def count_parameters(config: RunConfig) -> int:
 
 
 def create_initial_weights(layout: StageLayout) -> Floats:
-    """Return uniform random weights, bit-identical on every CPU.
+    weights = np.empty(layout.parameter_count, np.float32)
+    for tile in layout.tiles:
+        weights[tile.start : tile.stop] = create_initial_tile(layout, tile)
+    return weights
+
+
+def create_initial_tile(layout: StageLayout, tile: Tile) -> Floats:
+    """Return flat, uniform random weights, bit-identical on every CPU.
 
     Each value is a 16-bit integer from the BLAKE3 output stream of (seed, matrix name), times a per-matrix scale.
     """
-    weights = np.empty(layout.parameter_count, np.float32)
-    for tile in layout.tiles:
-        matrix = layout.matrices[tile.matrix_index]
-        stream = blake3(f"swarmpipe initial weights v1 {layout.config.model.seed} {matrix.name}".encode())
-        integers = np.frombuffer(stream.digest(2 * tile.size, seek=2 * (tile.start - matrix.start)), "<i2")
-        values = weights[tile.start : tile.stop]
-        np.add(integers, np.float32(0.5), out=values)
-        values *= np.float32(_get_initial_rms(layout.config, tile, matrix) * math.sqrt(3) / 2**15)
-    return weights
+    matrix = layout.matrices[tile.matrix_index]
+    stream = blake3(f"swarmpipe initial weights v1 {layout.config.model.seed} {matrix.name}".encode())
+    integers = np.frombuffer(stream.digest(2 * tile.size, seek=2 * (tile.start - matrix.start)), "<i2")
+    values: Floats = integers + np.float32(0.5)
+    values *= np.float32(_get_initial_rms(layout.config, tile, matrix) * math.sqrt(3) / 2**15)
+    return values
 
 
 def _count_rows(layout: StageLayout) -> int:

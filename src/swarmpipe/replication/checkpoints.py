@@ -14,7 +14,7 @@ from typing import Literal
 
 import numpy as np
 
-from swarmpipe.model.layout import StageLayout, create_initial_weights
+from swarmpipe.model.layout import StageLayout, create_initial_tile
 from swarmpipe.optimization.published import compute_saved_tile, depends_on_block_size
 from swarmpipe.protocol.blobs import Blob, Chunk, get_digest, hash_bytes
 from swarmpipe.protocol.session_messages import StepSummary
@@ -170,7 +170,9 @@ class Checkpoints:
         return saved if saved.root == history[-1].weights_root else None
 
     def create_initial_step(self, saved: SavedWeights) -> None:
-        saved.reset(0, create_initial_weights(self.layout))
+        """No stage is ever whole in memory, since a referee starts all of its stages at once."""
+        layout, tiles = self.layout, self.layout.tiles
+        saved.load_snapshot(0, ComputedChunks(len(tiles), lambda i: view_bytes(create_initial_tile(layout, tiles[i]))))
         self.put_snapshot(saved)
 
     def _compute_tiles(self, history: Sequence[StepSummary], tile_roots: bytes) -> ComputedChunks:

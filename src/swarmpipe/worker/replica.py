@@ -257,13 +257,13 @@ class Replica:
         return not has_sync_failed and excess_count < interval_count
 
     async def _follow_view(self) -> None:
-        """Rebase whenever this replica holds the viewed step and the view has changed."""
+        """Rebase whenever this replica has the viewed step on its disk, from which it answers checks."""
         context = self.context
         while True:
             await context.changes.wait_until(
                 lambda: (
                     (context.view is not self._applied_view or self.base_step < 0)
-                    and self.saved.step >= context.saved_step >= 0
+                    and self.saver.follower.durable_step >= context.saved_step >= 0
                 )
             )
             try:
@@ -282,7 +282,6 @@ class Replica:
         context.changes.notify()
         self.refresh_acceptance()
         if not was_able:
-            await context.changes.wait_until(lambda: self.saver.follower.durable_step >= step, RETRY_DELAY_S)
             context.session.request_heartbeat()
         self.auditor.remove_former_stages()
 
@@ -330,7 +329,7 @@ class Replica:
         """An update enters the local weights only after its admission, so every term of an offset has been sampled."""
 
         def load_weights() -> None:
-            is_rebase_due = self.saved.step >= self.context.saved_step > self.base_step
+            is_rebase_due = self.saver.follower.durable_step >= self.context.saved_step > self.base_step
             if not (is_rebase_due or self.base_step < 0):  # or a later load does it
                 self.trainer.load_local_weights()
 

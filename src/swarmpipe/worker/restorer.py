@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import itertools
 
 from swarmpipe.protocol.session_messages import (
     RestoreWeights,
     StepStored,
     StorageChallenge,
     StorageProof,
+    TilesMissing,
 )
 from swarmpipe.protocol.weights_tree import create_proof, hash_weight_tile
 from swarmpipe.replication.checkpoints import Checkpoints
@@ -56,20 +58,22 @@ class Restorer:
         return create_proof(challenge, snapshot.digests, snapshot.chunks[challenge.tile_index])
 
     async def _store_weights(self, request: RestoreWeights) -> None:
-        context = self._context
-        try:
-            is_stored = await context.compute.run_beside("saving", self._copy_local_weights, request)
-            is_retry = False
-            while not is_stored and request.may_download:
-                try:
-                    await self._download_weights(request, is_retry)
+        """A failure is repeated until the step is saved, since the round may have no other replica to wait for."""
+        context, is_stored, disk_delay_s = self._context, False, RETRY_DELAY_S
+        for attempt_index in itertools.count():
+            try:
+                is_stored = await context.compute.run_beside("saving", self._copy_local_weights, request)
+                if not is_stored and request.may_download:
+                    await self._download_weights(request, attempt_index > 0)
                     is_stored = True
-                except UnavailableError:  # the referee may still be rebuilding the step
-                    is_retry = True
-                    await asyncio.sleep(RETRY_DELAY_S)
-        except OSError as error:
-            context.events.emit("store_failed", step=request.step, reason=str(error))
-            return
+                break
+            except UnavailableError:  # the referee may still be rebuilding the step
+                await asyncio.sleep(RETRY_DELAY_S)
+            except OSError as error:
+                context.events.emit("store_failed", step=request.step, reason=str(error))
+                context.session.send(TilesMissing(request.round_id, []))
+                await asyncio.sleep(disk_delay_s)
+                disk_delay_s = min(2 * disk_delay_s, context.view.step_interval_s)
         if is_stored:
             self.round_id, self._weights_root = request.round_id, request.weights_root
             context.events.emit("step_stored", step=request.step, weights_root=request.weights_root)

@@ -2,7 +2,9 @@
 
 import msgspec
 
-from swarmpipe.coordinator.supervisor.holders import HolderTally
+from swarmpipe.config.membership import MIN_HOLDER_COUNT
+from swarmpipe.coordinator.sessions import Member
+from swarmpipe.coordinator.supervisor.holders import HolderTally, count_hosts
 from swarmpipe.coordinator.supervisor.round import Round, Storing
 from swarmpipe.coordinator.supervisor.round_plan import SLOW_LINK_RATE
 from swarmpipe.protocol.hosts import select_independent
@@ -27,6 +29,21 @@ class RollbackRound(Round):
         tiles = [TileRecord()] * len(self.stage.layout.tiles)
         return msgspec.structs.replace(super().create_record(audits), tiles=tiles)
 
+    def describe_wait(self) -> str:
+        if (host_count := count_hosts(self._list_usable_replicas())) >= MIN_HOLDER_COUNT:
+            return super().describe_wait()
+        return f"only {host_count} hosts have the disk space for step {self.step}, and a save needs {MIN_HOLDER_COUNT}"
+
+    def _advance_storing(self, phase: Storing) -> None:
+        for node_id in self._select_seeds(usable := self._list_usable_replicas()):
+            self.resend_documents(node_id)
+        if count_hosts(usable) < MIN_HOLDER_COUNT:
+            others = (member for node_id, member in self._members.items() if node_id not in self.replicas)
+            joiners = [member for member in others if member.is_reachable and not member.is_audit_only]
+            if count_hosts([*usable, *joiners]) >= MIN_HOLDER_COUNT:
+                return self._fail_round(f"step {self.step} needs the replicas that have joined since its round began")
+        return super()._advance_storing(phase)
+
     def _start_phases(self, expected_s: float) -> None:
         stage = self.stage
         self._weights_root = stage.state.imposed_roots[stage.stage_index]
@@ -35,8 +52,23 @@ class RollbackRound(Round):
         candidate = Candidate(stage.stage_index, self.step, rate, b"", self._weights_root, source_step)
         tally = HolderTally(stage, self._offenses, self.round_id, 0, self.replicas, candidate)
         self.phase = Storing(tally, stage.now + self._timeout_s)
-        members = stage.random.sample(list(self.replicas.values()), len(self.replicas))
-        one_per_host = select_independent(members, lambda member: member.host_key, SEED_COUNT)
-        self._seed_ids = {member.node_id for member in list(dict.fromkeys([*one_per_host, *members]))[:SEED_COUNT]}
+        self._seed_ids: set[int] = set()
+        self._select_seeds(list(self.replicas.values()))
         for node_id in self.replicas:
             self.resend_documents(node_id)
+
+    def _select_seeds(self, usable: list[Member]) -> list[int]:
+        """Keep SEED_COUNT seeds among usable, on different hosts if possible. Return the new ones."""
+        seeds = [member for member in usable if member.node_id in self._seed_ids]
+        if len(seeds) >= min(SEED_COUNT, len(usable)):
+            return []
+        members = [*seeds, *self.stage.random.sample(usable, len(usable))]
+        one_per_host = select_independent(members, lambda member: member.host_key, SEED_COUNT)
+        selected = list(dict.fromkeys([*seeds, *one_per_host, *members]))[:SEED_COUNT]
+        self._seed_ids.update(new_ids := [member.node_id for member in selected if member not in seeds])
+        return new_ids
+
+    def _list_usable_replicas(self) -> list[Member]:
+        """Omit those whose disks have refused the weights, until they have stored them."""
+        awaited_ids = self.phase.tally.awaited_ids if isinstance(self.phase, Storing) else self.replicas.keys()
+        return [member for node_id, member in self.replicas.items() if node_id in awaited_ids]

@@ -157,6 +157,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [traffic-caps](traffic-caps.md): how a worker spends a monthly cap
 - [installs-and-updates](installs-and-updates.md): builds, the offline key, and a launcher that outlasts wire versions
 - [machine-limit](machine-limit.md): which machines count against an account
+- [verified-installation](verified-installation.md): builds by their signed hash, an installer that asks first, and whose caps win
 - [volunteer-page](volunteer-page.md): a page that other sites cannot drive, changing caps, and what idle means
 - [volunteer-platforms](volunteer-platforms.md): the worker on Windows and macOS
 - [worker-identity](worker-identity.md): one process for each identity

@@ -14,4 +14,4 @@
 
 **Tests.** `tests/cli/test_installation_lifecycle.py` (`run_refused_commands`), and `test_installer_replaces_another_build_of_its_version`.
 
-**What remains.** A machine whose root was already replaced gets no update of its own run; that run's installer repairs it. `install.ps1` has the same change, and was not run.
+**What remains.** A machine whose root was already replaced gets no update of its own run; that run's installer repairs it. `install.ps1` has the same change, which ran only under PowerShell on Linux, with a stub build.

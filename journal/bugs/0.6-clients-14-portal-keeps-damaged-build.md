@@ -10,6 +10,6 @@
 
 **Cost.** It hashes about 50 MB for each platform every minute, in a thread.
 
-**Tests.** `tests/portal/test_release_mirror.py`.
+**Tests.** `tests/portal/test_release_mirror.py`. `test_launch.py` had relied on the bug to give a worker an altered build; its portal now skips the check.
 
 **What remains.** While the lab is down, a damaged copy stays. Installers and workers refuse it.

@@ -6,7 +6,7 @@
 
 **Cause.** tuf's fetcher decodes the body.
 
-**Fix.** `ReleaseFetcher` reads the stored bytes with `urllib`, as `curl` does. `install.ps1` uses `WebClient` for the same reason, and was not run.
+**Fix.** `ReleaseFetcher` reads the stored bytes with `urllib`, as `curl` does. `install.ps1` uses `WebClient` for the same reason, which has not run on Windows.
 
 **Cost.** One connection for each request.
 

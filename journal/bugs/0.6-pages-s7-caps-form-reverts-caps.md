@@ -7,6 +7,7 @@
 **Cause.** The forms were filled once, and sent every input.
 
 **Fix.** Each poll refreshes the inputs that are not being edited. A form sends only the edited ones, and the server merges them into the saved caps. The public name works in the same way.
+Under load, its test also showed that the restart for new caps could discard a drain request. Only the first start of a process discards one now.
 
 **Cost.** None.
 

@@ -265,6 +265,7 @@ def run_worker(arguments: argparse.Namespace, launcher: "LauncherInput | None" =
     invite, files = read_invite(arguments.invite), VolunteerFiles(arguments.directory)
     check_worker_directory(arguments.directory)
     files.create_directory()
+    is_first_start = launcher is None
     while True:
         vars(arguments).update(read_options(files.caps))
         runner = VolunteerRunner(create_settings(arguments, invite), read_limits(arguments))
@@ -273,7 +274,8 @@ def run_worker(arguments: argparse.Namespace, launcher: "LauncherInput | None" =
                 write_atomically(files.settings, [encode_options(arguments)])
         if launcher:
             launcher.set_handlers(runner.request_update, runner.request_drain)
-        serve = functools.partial(runner.run, discards_earlier_drain=launcher is None)
+        serve = functools.partial(runner.run, discards_earlier_drain=is_first_start)
+        is_first_start = False  # A drain request that arrives between two runners is for this process.
         if run_until_signal(serve, runner.request_drain) or not runner.has_new_caps():
             return
         release_worker_memory()

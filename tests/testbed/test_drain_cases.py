@@ -8,6 +8,7 @@ from swarmpipe.coordinator.leader import service
 from swarmpipe.coordinator.supervisor.saver import StageSaver
 from swarmpipe.runlog.entries import FinishRequested, PauseChanged, SettingsChanged
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.timeouts import MAX_BACKOFF_S
 from swarmpipe.worker import process
 from swarmpipe.worker.replica import Replica
 from tests.testbed.honest_cases import start_honest_case
@@ -193,6 +194,19 @@ def test_step_in_progress_at_a_pause_is_saved_after_a_failover(tmp_path, coordin
         case.advance_time(25.0)
         assert case.oracle.step == step + 1
         assert {machine.worker.get_progress().unsaved_hop_count for machine in case.world.workers} == {0}
+
+
+def test_last_step_of_a_pause_waits_for_a_worker_with_the_longest_backoff(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        case.wait_for_steps(3)
+        case.operate_run(PauseChanged(True))
+        case.world.kill_machine(coordinator := case.world.coordinators[0], is_silent=False)
+        case.advance_time(30.0)
+        case.world.start_machine(coordinator)
+        step = case.oracle.step
+        case.advance_time(2 * MAX_BACKOFF_S + 1.0)
+        assert case.oracle.step == step
+        case.wait_for_steps(1)
 
 
 @pytest.mark.parametrize("commands", [(PauseChanged(True), FinishRequested()), (FinishRequested(), PauseChanged(True))])

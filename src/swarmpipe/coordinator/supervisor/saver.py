@@ -29,10 +29,9 @@ from swarmpipe.protocol.referee_messages import CandidateStatus
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import StagePrepared, StageStatus
-from swarmpipe.runtime.timeouts import MAX_BACKOFF_S, RESEND_INTERVAL_S
+from swarmpipe.runtime.timeouts import RESEND_INTERVAL_S
 
 REDO_DELAY_S = 0.2
-MAX_RETURN_S = 2 * MAX_BACKOFF_S  # of a worker after an outage: its backoff with the largest jitter
 FIRST_CUTOFF_WAIT_STEPS = 20
 MIN_LATE_INTERVAL_STEPS = 0.5  # The cutoff after a late one leaves the replicas this long for new updates.
 ADVANCE_COUNT = 16  # of a round, while each replica sends one message; advancing it reads all replicas and tiles
@@ -91,7 +90,7 @@ class StageSaver:
         if self.round and self._waits_for_minority(self.round):
             self._abandon_round("its contributors are late, and as many other replicas have updates by now")
         if stage.state.stop_reason and not self._members:  # The members return with the updates that the pause held.
-            self.cutoff_time = stage.now + MAX_RETURN_S + stage.config.membership.heartbeat_timeout_s
+            self.cutoff_time = stage.now + stage.config.membership.heartbeat_timeout_s
         can_start = self.round is None and self._is_cutoff_due() and not self._find_pause_reason()
         if can_start and not self.custody.awaits_holders(self._list_replicas(), self._scheduled_time):
             self._start_round()

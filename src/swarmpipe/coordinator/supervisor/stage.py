@@ -28,6 +28,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import StageStatus
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.timeouts import MAX_BACKOFF_S
 
 STATUS_INTERVAL_S = 1.0
 MIN_STATUS_INTERVAL_S = 0.1
@@ -81,7 +82,7 @@ class Supervisor:
         self._expected_count = 0.9 * len(inherited.replicas) if inherited else float("inf")
         self._settle_time = stage.now + (stage.config.membership.heartbeat_timeout_s if stage.state.step >= 0 else 0.0)
         if stage.state.pause_entry_count:  # No later step can save the updates of a worker that registers too late.
-            self.saver.cutoff_time = self._settle_time + stage.state.step_interval_s
+            self.saver.cutoff_time = self._settle_time + max(stage.state.step_interval_s, 2 * MAX_BACKOFF_S)
 
     def handle(self, node_id: int, message: Any) -> messages.ClaimReply | bool | None:
         """Handle one of MEMBER_MESSAGE_TYPES."""

@@ -35,6 +35,8 @@ With one store, both are facts: the store has every acknowledged entry, and a ma
 
 ## Limits
 
+These were the limits of 0.6.0. [A later design](restore-needs-proof.md) narrows or removes them.
+
 An old image of a whole store looks like the latest one, unless a cache beside it has more entries. The operator must then give `--outdated`.
 
 Signed statements do not name the run id. After a loss, a cheater could offer an honest node's receipt from the lost history, if the new one leases the same batch along the same path

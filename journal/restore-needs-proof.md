@@ -29,3 +29,14 @@ A restore is lossless, and reports a fence, only if one store passes both tests.
 - **Damage needs a confirmation like the others.** Only the copy finds it, and the command without `--yes` stops before the copy, so the two commands refused each other for ever. A refusal of damage now counts as showing it.
 - **Everything that the new lab lacks is damage.** An upgraded backup never had its earlier steps. What no copy lists is reported, but needs no confirmation.
 - **The run file's values were at hand.** The restore loaded the file with the log's values in place of the changeable ones, so the first comparison found no difference.
+
+## Cost
+
+Measured on a busy machine, old and new alternately, three times each: a stopped lab, from directory to directory, in memory.
+
+| Restore, s | 0.6.0 | Now |
+|---|---|---|
+| Two steps of `tiny` | 0.14 to 0.16 | 0.31 to 0.46 |
+| With 2,000 more entries | 3.3 to 3.9 | 4.7 to 6.0 |
+
+The first difference is mostly imports. The second is in the two calls of `verify_store`, which took 1.6 s each, against 0.4 s for the former test of the latest step. The copy is unchanged.

@@ -13,7 +13,7 @@ from swarmpipe.operations.restore_sources import (
     is_same_url,
     open_source,
 )
-from swarmpipe.operations.store_copy import find_missing_step
+from swarmpipe.operations.store_check import find_missing_step
 from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.lab_records import fetch_missing_positions
 from swarmpipe.runlog.replica import update_archive

@@ -106,6 +106,21 @@ async def verify_store(
     return result
 
 
+async def find_missing_step(stores: Sequence[Store], archive: Archive, state: RunState) -> str:
+    """Return why no store has some stage of the latest step, or "". It reads no part, so it finds no damage."""
+    for stage_index in range(len(state.stages)) if state.step >= 0 else ():
+        errors = []
+        for store in stores:
+            try:
+                await list_step_keys(store, archive, create_layout(state.config, stage_index), state.step)
+                break
+            except MissingStepError as error:
+                errors.append(str(error))
+        else:
+            return errors[0]
+    return ""
+
+
 async def list_needed_keys(store: Store, archive: Archive, state: RunState, released_keys: set[str]) -> set[str]:
     """Return those of released_keys that a retained step needs, because store has lost one of its own files."""
     remainder, keys = TrackedStore(store), set[str]()

@@ -8,13 +8,10 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from swarmpipe.model.layout import create_layout
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.log_position import LogPosition
-from swarmpipe.replication.stored_steps import MissingStepError, list_step_keys
 from swarmpipe.runlog.replica import READ_LIMIT
-from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import GENERATION_PREFIX, LOG_PREFIX, put_entry
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import map_concurrently
@@ -120,18 +117,3 @@ async def copy_log(archive: Archive, target: Store, generation: int, start: int)
             items.append((position, entry))
             position = position.add_entry(entry)
         await map_concurrently(lambda item: retry_request(put_entry, target, generation, *item), items)
-
-
-async def find_missing_step(stores: Sequence[Store], archive: Archive, state: RunState) -> str:
-    """Return why no store has some stage of the latest step, or ""."""
-    for stage_index in range(len(state.stages)) if state.step >= 0 else ():
-        errors = []
-        for store in stores:
-            try:
-                await list_step_keys(store, archive, create_layout(state.config, stage_index), state.step)
-                break
-            except MissingStepError as error:
-                errors.append(str(error))
-        else:
-            return errors[0]
-    return ""

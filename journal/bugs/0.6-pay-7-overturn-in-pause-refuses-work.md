@@ -6,7 +6,7 @@
 
 **Cause.** A node's passes up to its overturned flag's step get no check, so admission refuses whatever depends on one. The node was wired while leases of that step were still fresh.
 
-**Fix.** It gets no work until those leases are stale. A stage whose other replicas are all absent or paused keeps it at work, since only further steps make them stale.
+**Fix.** It gets no work until those leases are stale. A stage whose other replicas are all absent or accept no work keeps it at work, since only further steps make them stale.
 
 **Not chosen.** Admitting such work would save passes that nobody may check. Telling new passes from old ones needs a mark in every lease, receipt and header.
 
@@ -14,4 +14,4 @@
 
 **Test.** `test_overturned_node_gets_no_work_while_admission_would_refuse_what_depends_on_it` in `tests/coordinator/test_overturn.py`.
 
-**What remains.** By reading: if every replica of a stage is flagged after the same step and then overturned, none of their work is admitted, as before. A new worker or a rollback ends that.
+**What remains.** If every replica of a stage is flagged after the same step and then overturned, none of their work is admitted and no step is saved, as in 0.6.0 (simulated; `tests/known_bugs/test_overturned_stage.py`). A rollback to the latest step ends that. An automatic step without work would too, but no such step may be saved. Admitting only batches that were leased after the overturn would not, by reading, because refused updates fill every replica's limit first.

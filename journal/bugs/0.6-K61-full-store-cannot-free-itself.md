@@ -12,4 +12,7 @@
 
 **Test.** `test_full_store_frees_itself_once_fewer_steps_are_retained` in `tests/testbed/test_store_repair.py`, and `tests/store/test_retention_support.py`.
 
+On real processes, a lone coordinator's store on a disk of 12 MB filled at step 51, and saving resumed after `retained_steps` was lowered from 500 to 16.
+The simulated test at first depended on which step had the best loss, since an early one keeps the steps before it. It now leaves the best steps out.
+
 **What remains.** If another program takes the reserve, or a bucket refuses even a log entry, somebody must free a little space first.

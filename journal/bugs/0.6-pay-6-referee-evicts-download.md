@@ -6,7 +6,7 @@
 
 **Cause.** Each new snapshot evicted the old segment from the referee's cache. An attempt also fetched every update again, and the partial snapshots of two steps deleted each other.
 
-**Fix.** A download pins its segment until 15 minutes after its latest attempt, skips the files that the cache has, and has a partial file for each step. A load from the store pins its segments while it runs. Pinning the steps of all open checks, as suggested, would keep a segment for good for each subject that leaves again.
+**Fix.** A download pins its segment until 15 minutes after its latest attempt, skips the files that the cache has, and has a partial file for each step. A load from the store pins its segments while it runs. Pinning the steps of all open checks, as suggested, would keep a segment for good for each subject that leaves again. The reproduction's worker now works again after 16 steps and 10 MB.
 
 **Cost.** A downloaded segment can stay one snapshot interval longer.
 

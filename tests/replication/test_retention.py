@@ -290,6 +290,7 @@ def test_object_that_cannot_be_deleted_keeps_no_other(run, monkeypatch):
     async def delete_unless_locked(key):
         if key.startswith("steps/000/0000000001/"):
             raise UnavailableError("the object is locked")
+        await asyncio.sleep(0)
         del run.store.objects[key]
 
     monkeypatch.setattr(run.store, "delete", delete_unless_locked)

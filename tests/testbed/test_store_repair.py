@@ -31,6 +31,13 @@ def directories(monkeypatch):
     return record_instances(monkeypatch, ObjectDirectory)
 
 
+@pytest.fixture
+def no_best_steps(monkeypatch):
+    """An early best step would keep the steps before it, which a test that counts steps cannot predict."""
+    monkeypatch.setattr("swarmpipe.replication.retention.list_best_recent_losses", lambda _: [])
+    monkeypatch.setattr("swarmpipe.replication.retention.find_lowest_loss", lambda *_: None)
+
+
 def pause_after_step_10(case):
     """Return the key of the latest snapshot of stage 0, and that of the update after it."""
     case.wait_until(lambda: case.state.step >= 10, lambda: "step 10")
@@ -98,6 +105,7 @@ def test_no_step_is_saved_while_no_copy_can_repair_the_store(tmp_path, directori
         case.wait_until(lambda: case.state.step > step + 2, lambda: "further steps", 120.0)
 
 
+@pytest.mark.usefixtures("no_best_steps")
 def test_failing_release_is_reported_and_repeated_without_a_further_step(tmp_path, directories, monkeypatch):
     async def refuse_deletion(store, key):
         raise UnavailableError("AccessDenied")
@@ -120,6 +128,7 @@ def test_failing_release_is_reported_and_repeated_without_a_further_step(tmp_pat
         assert count_stored_steps(directories[0]) < 36
 
 
+@pytest.mark.usefixtures("no_best_steps")
 def test_full_store_frees_itself_once_fewer_steps_are_retained(tmp_path, directories, monkeypatch):
     write_file = ObjectDirectory._write_file
 

@@ -8,6 +8,7 @@ from swarmpipe.protocol import session_messages as messages
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Receipt, WiringPermit
 from swarmpipe.runlog.messages import ReplicaStatus, StageStatus
+from tests.coordinator.scripted_stage import ScriptedStage
 from tests.worker.pipeline_network import Network
 
 SENDER_IDS, RECEIVER_IDS = [100, 101, 102], [200, 201, 202, 203]
@@ -45,6 +46,21 @@ def test_suspensions_never_unwire_more_than_half_of_a_stage(stage):
     for node_id in RECEIVER_IDS:
         stage.offenses.suspend_node("receiving", node_id, "")
     assert len(stage.list_successor_ids()) == 2
+
+
+def test_nodes_of_suspended_accounts_are_unwired_even_if_they_are_most_of_a_stage(stage):
+    state = stage.context.state
+    for node_id in (101, 102, 201, 202, 203):
+        state.penalties.suspend_account(state.nodes[node_id].account, state.step + 1)
+    assert stage.list_successor_ids() == [200]
+    assert stage.messages[101].successors == stage.messages[102].successors == []
+
+
+def test_placement_does_not_count_on_a_node_of_a_suspended_account():
+    stage = ScriptedStage()
+    stage.save_steps(1)
+    stage.state.penalties.suspend_account(stage.state.nodes[100].account, stage.state.step + 1)
+    assert stage.supervisor.roster.get_condition(stage.supervisor.members[100]) == "suspended"
 
 
 def test_failing_pair_is_separated_without_a_suspension(stage):

@@ -12,6 +12,7 @@ from swarmpipe.referee import convictions
 from swarmpipe.referee.convictions import ConvictionStore
 from swarmpipe.runlog.entries import CreditCompensated
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.checked_blobs import DamagedFileError
 from swarmpipe.testbed.scenario import CheaterGroup
 from swarmpipe.testbed.simulation.nodes import operate_run
 from tests.testbed.copy_cases import start_copy_case
@@ -106,6 +107,29 @@ def test_no_step_is_saved_while_a_stored_verdict_is_unreadable(tmp_path, monkeyp
             case.restart_machines(case.world.referees)
             case.advance_time(20.0)
         assert get_flag_step(case) == step
+
+
+def test_referee_keeps_a_verdict_that_the_store_refuses_although_its_subject_leaves(tmp_path, monkeypatch):
+    with start_copy_case(tmp_path, 5, 1, FORGERS, audit_rate=1.0) as case:
+        with monkeypatch.context() as patch:
+            patch.setattr(convictions, "put_verdict", mock.Mock(side_effect=UnavailableError("503")))
+            case.wait_until(lambda: case.list_events("evidence_write_failed"), lambda: "the failure", 60.0)
+            case.remove_machines([machine for machine in case.world.workers if machine.node.cheat])
+            case.advance_time(1.0)
+            step = case.state.step
+            case.advance_time(15.0)
+        assert get_flag_step(case) == step
+
+
+def test_verdict_on_damaged_inputs_is_replayed_again(tmp_path, monkeypatch):
+    with start_copy_case(tmp_path, 5, 1, FORGERS, audit_rate=1.0) as case:
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                "swarmpipe.referee.verdicts.create_header", mock.Mock(side_effect=DamagedFileError("weights"))
+            )
+            case.wait_until(lambda: case.list_events("evidence_write_failed"), lambda: "the failure", 60.0)
+            case.wait_for_steps(2)
+        case.wait_for_flag(90.0)
 
 
 def test_compensation_is_refused_for_a_node_whose_verdict_only_the_store_has(tmp_path, monkeypatch):

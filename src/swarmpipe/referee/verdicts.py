@@ -30,8 +30,10 @@ from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier
-from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S, RESEND_INTERVAL_S
+from swarmpipe.storage.archive import DamagedArchiveError
 from swarmpipe.storage.checked_blobs import DamagedFileError
+from swarmpipe.store.base import LostObjectError
 from swarmpipe.verification.evidence import create_header
 from swarmpipe.verification.materials import (
     ExecutorCache,
@@ -49,6 +51,7 @@ T = TypeVar("T")
 
 TASK_SLOT_COUNT = 16  # for each kind of task, which mostly waits for its subject's uplink
 MAX_WAITING_COUNT = 1024
+PERMANENT_ERRORS = (DamagedArchiveError, DamagedFileError, LostObjectError, OSError)  # of storing one replay's evidence
 
 
 class UsedKeys(Mapping[int, bytes]):
@@ -227,12 +230,15 @@ class VerdictService:
         fields = {"task": type(task).__name__, "check_id": check_id, "outcome": verdict.outcome}
         self._events.emit("dispute_judged", subject_id=task.node_id, **fields)
         materials = dataclasses.replace(materials, layout=replayer.layout)
-        try:
-            flags = [await self._store_flag(draft, assignment, materials, replayer.steps) for draft in drafts]
-        except (UnavailableError, OSError) as error:  # No flag is without evidence, so the supervisor retries.
-            self._events.emit("evidence_write_failed", subject_id=task.node_id, reason=str(error))
-            return Verdict("deferred", reason=f"the evidence is not stored: {error}"[:MAX_REASON_LENGTH]), []
-        return verdict, [flag for flag in flags if flag]
+        while True:  # Saves wait for this verdict, and its subject may not serve another replay.
+            try:
+                flags = [await self._store_flag(draft, assignment, materials, replayer.steps) for draft in drafts]
+                return verdict, [flag for flag in flags if flag]
+            except (UnavailableError, OSError) as error:
+                self._events.emit("evidence_write_failed", subject_id=task.node_id, reason=str(error))
+                if isinstance(error, PERMANENT_ERRORS):  # No flag is without evidence, so the supervisor retries.
+                    return Verdict("deferred", reason=f"the evidence is not stored: {error}"[:MAX_REASON_LENGTH]), []
+            await asyncio.sleep(RESEND_INTERVAL_S)
 
     async def _store_flag(
         self, draft: Flag, assignment: AuditAssignment, materials: Materials, steps: Mapping[int, TileReader]

@@ -135,7 +135,8 @@ class Roster:
         return self.get_condition(member) == "working"
 
     def get_condition(self, member: Member) -> str:
-        if member.is_isolated or member.node_id in self._audits.excluded_ids:
+        is_excluded = member.node_id in self._audits.excluded_ids or self._stage.state.is_suspended(member.node_id)
+        if member.is_isolated or is_excluded:
             return "suspended"
         if member.is_silent or member.node_id in self._stage.state.drain_end_steps:
             return "idle"

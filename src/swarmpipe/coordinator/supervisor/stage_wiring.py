@@ -183,6 +183,11 @@ def _get_relative_capacities(status: StageStatus | None, node_ids: Collection[in
 
 
 def list_unwired_ids(state: RunState, offenses: OffenseTracker, node_ids: Collection[int]) -> set[int]:
-    """More penalties than MAX_BARRED_SHARE indicate false reports, and applying them all would stall the run."""
+    """More penalties than MAX_BARRED_SHARE indicate false reports, and applying them all would stall the run.
+
+    The suspension of an account follows from a verdict, so it always applies.
+    """
     barred_ids = offenses.list_barred_ids((key for key in node_ids if key in state.nodes), "wire")
-    return set(sorted(barred_ids)[: int(MAX_BARRED_SHARE * len(node_ids))])
+    suspended_ids = set(filter(state.is_suspended, barred_ids))
+    max_count = int(MAX_BARRED_SHARE * (len(node_ids) - len(suspended_ids)))
+    return suspended_ids.union(sorted(barred_ids - suspended_ids)[:max_count])

@@ -39,9 +39,9 @@ def site(tmp_path_factory):
         deployment.check_logs("client-secret")
 
 
-def describe_invite(text):
+def describe_invite(text, is_admitted=False):
     invite = parse_invite(text)
-    contact, request = invite.coordinators[0], DescribeRun(invite.token)
+    contact, request = invite.coordinators[0], DescribeRun(invite.token, is_admitted=is_admitted)
     call = call_anonymously(contact.host, contact.port, invite.authority_fingerprint, request, RunOffer, 10)
     return asyncio.run(call)[0]
 
@@ -84,7 +84,9 @@ def test_identity_has_one_account_until_the_operator_revokes_it(site):
         assert command == f"curl -fsSL {site.url}releases/install.sh | sh -s -- {invites[0]}"
         assert "signed up before" in pages[1].inner_text("main")
     assert accounts[0] == accounts[1] != accounts[2] and len(set(invites)) == 3
-    assert [describe_invite(invite).account for invite in invites] == accounts
+    assert [describe_invite(invite).account for invite in invites[1:]] == accounts[1:]
+    assert "reported as lost" in describe_invite(invites[0]).rejection
+    assert describe_invite(invites[0], is_admitted=True).account == accounts[0]
     row = list_signups(site)["ada"]
     assert (row["account"], row["email"], row["public_name"]) == (accounts[0], "ada@example.org", "'=Ada")
     assert row["terms_hash"] == hash_terms(TERMS).hex() and list_signups(site)["bob"]["email"] == ""

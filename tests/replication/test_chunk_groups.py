@@ -30,6 +30,7 @@ def test_damage_after_verification_is_detected(tmp_path, is_reopened):
         file.seek(-len(CHUNKS[-1]) - 1, 2)
         file.write(b"\xff")
     assert bytes(chunks[0]) == CHUNKS[0]
-    with pytest.raises(DamagedFileError):
+    with pytest.raises(DamagedFileError) as error:
         chunks[CHUNK_COUNT - 2]
+    assert tmp_path.name not in str(error.value)  # A peer gets this text.
     assert not directory.contains(BLOB.root)

@@ -81,15 +81,18 @@ def test_new_nodes_earn_under_the_first_spelling_and_share_its_limit(tmp_path, s
     assert not find_rejoin_rejection(log.state, entry.nodes[0], JoinRequest(b"token", bytes(32), spelling))
 
 
-def test_revocation_covers_every_stored_spelling(spelling):
+def test_revocation_covers_every_stored_spelling_with_one_entry(tmp_path, spelling):
     invites = [entries.InviteRecord(bytes([i]) * 32, name, 1) for i, name in enumerate([NAME, *SPELLINGS, "Zoe"])]
-    revoked_ids = []
+    log = RunLog(tmp_path, ["a", "b"])
+    log.append_entry(entries.InvitesImported(invites))
+    entry_count = log.state.entry_count
 
     async def query_roster(request, _):
         return Roster([InviteUsage(invite, 0, False) for invite in invites[request.first_index :]], None, [], None)
 
     async def commit_entry(entry):
-        revoked_ids.append(entry.invite_id)
+        log.append_entry(entry)
 
     asyncio.run(revoke_invites(SimpleNamespace(query=query_roster, commit_entry=commit_entry), None, spelling))
-    assert revoked_ids == [invite.invite_id for invite in invites[:-1]]
+    assert log.state.revoked_invite_ids == {invite.invite_id for invite in invites[:-1]}
+    assert log.state.entry_count == entry_count + 1

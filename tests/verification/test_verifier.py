@@ -258,6 +258,17 @@ def test_data_that_is_not_served_never_convicts(tmp_path, fault, expected_outcom
     assert verdict.outcome == expected_outcome
 
 
+def test_verdict_omits_the_path_of_a_failed_file(swarm):
+    update, materials = swarm.create_updates()[1], swarm.create_materials(1)
+
+    async def open_step(step):
+        raise OSError(28, "No space left on device", "/home/ada/weights")
+
+    materials.replayer.open_step = open_step
+    verdict = asyncio.run(verify_task(UpdateTask(1, update.signed_header), SEED, materials))
+    assert verdict.outcome == "deferred" and "No space" in verdict.reason and "/home" not in verdict.reason
+
+
 @pytest.mark.parametrize(
     ("error", "expected_outcome"),
     [(MissingWeightsError("pruned"), "missing_step"), (OSError("disk full"), "deferred"), (None, "deferred")],

@@ -48,7 +48,7 @@ def add_commands(subparsers: Subparsers) -> None:
     add_run_arguments(parser)
     selector = parser.add_mutually_exclusive_group(required=True)
     selector.add_argument("--id", help="as `invite list` prints it")
-    selector.add_argument("--account", metavar="NAME", help="revoke all of its invites")
+    selector.add_argument("--account", metavar="NAME", help="revoke all of its invites, and refuse its signups")
     parser.set_defaults(run=run_revoke)
 
 
@@ -105,4 +105,4 @@ def run_revoke(arguments: argparse.Namespace) -> None:
 
     live = get_run_location(arguments).require_live()
     invite_ids = live.execute(lambda client: revoke_invites(client, arguments.id, arguments.account))
-    print(f"Revoked {', '.join(invite_ids)}.")
+    print(f"Revoked {', '.join(invite_ids) or 'the signup, which had no invite yet'}.")

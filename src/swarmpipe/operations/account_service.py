@@ -1,6 +1,5 @@
 """Answers a volunteer's requests about their whole account: its machines, its pay and its public name."""
 
-import functools
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 
@@ -45,9 +44,13 @@ class AccountService:
 
     async def _handle_request(self, connection: Connection, request: ManageAccount) -> AccountSummary:
         coordinator, state = self._coordinator, await self._read_state()
+
+        def propose() -> entries.Proposal | None:
+            """A revocation or a flag may precede the entry, so each proposal checks the sender again."""
+            return self._propose_action(*authorize_request(coordinator.state, request)[:2])
+
         try:
-            account, action = _authenticate_request(state, request)
-            propose = functools.partial(self._propose_action, account, action)
+            account, action, may_read = authorize_request(state, request)
             if propose():
                 contacts, index = coordinator.lab.description.coordinators, state.leader_index
                 if connection.peer.role == "anonymous" and index != coordinator.index and index in range(len(contacts)):
@@ -60,6 +63,8 @@ class AccountService:
                 await complete_despite_cancellation(coordinator.log.append(propose))
         except UserError as error:
             return AccountSummary(rejection=str(error))
+        if not may_read:
+            return AccountSummary()
         await self._payment_read.request_call()
         return self._summarize_account(account)
 
@@ -89,7 +94,7 @@ class AccountService:
             raise UserError(f"a public name has at most {MAX_ACCOUNT_LENGTH} printable characters")
         if name and self._name_counts[canonicalize_account_name(account)] >= MAX_NAME_COUNT:
             raise UserError(
-                f"account {account!r} has chosen {MAX_NAME_COUNT} public names; ask the operator for another"
+                f"account {account!r} has chosen {MAX_NAME_COUNT} public names, so it can only hide this one"
             )
         return entries.PublicNameChanged(account, name), []
 
@@ -148,16 +153,33 @@ def _describe_absence(state: RunState, node_id: int) -> str:
     return "removed" if node_id in state.removed_node_ids else "revoked" if state.is_revoked(node_id) else "offline"
 
 
-def _authenticate_request(state: RunState, request: ManageAccount) -> tuple[str, AccountAction]:
-    """Return the account that request may act for. A retired node may have changed owner, so it can change nothing."""
+def authorize_request(state: RunState, request: ManageAccount) -> tuple[str, AccountAction, bool]:
+    """Return the account, the action, and whether the sender may read the account. Raises UserError for a refusal.
+
+    An excluded invite or key may have changed owner. It can only hide the name of an account without a valid invite.
+    """
     if request.token:
-        invite = state.invites.get(hash_bytes(request.token))
-        if invite is None or invite.invite_id in state.revoked_invite_ids:
-            raise UserError("the invite is unknown or was revoked; ask the operator for a new one")
-        return invite.account, request.statement.read(AccountAction)
-    if (node := state.nodes.get(request.statement.signer_id)) is None:
-        raise UnavailableError(f"node {request.statement.signer_id} is not in this coordinator's log")
-    action = request.statement.verify(AccountAction, node.public_key)
-    if state.is_retired(node.node_id) and action not in (AccountAction(), AccountAction(node.node_id)):
-        raise UserError(f"node {node.node_id} was removed or revoked; use another machine of the account, or --invite")
-    return node.account, action
+        rejection = state.get_invite_rejection(invite_id := hash_bytes(request.token))
+        if (invite := state.invites.get(invite_id)) is None:
+            raise UserError(rejection)
+        account, action, is_trusted = invite.account, request.statement.read(AccountAction), invite.is_trusted
+        may_read, changes_nothing = not rejection, action == AccountAction() and not rejection
+    else:
+        if (node := state.nodes.get(node_id := request.statement.signer_id)) is None:
+            raise UnavailableError(f"node {node_id} is not in this coordinator's log")
+        account, action = node.account, request.statement.verify(AccountAction, node.public_key)
+        is_trusted, may_read, rejection = state.is_trusted(node_id), True, ""
+        if state.is_retired(node_id) or state.is_convicted(node_id):
+            cause = "flagged" if state.is_convicted(node_id) else "removed or revoked"
+            rejection = f"node {node_id} was {cause}; use another machine of the account, or --invite"
+        is_repetition = action == AccountAction(node_id) and node_id in state.removed_node_ids
+        changes_nothing = action == AccountAction() or is_repetition
+    if changes_nothing:
+        rejection = ""
+    elif action != AccountAction(public_name=""):
+        rejection = rejection or ("" if is_trusted else state.get_account_rejection(account))
+    elif all(map(state.get_invite_rejection, state.accounts.list_invite_ids(account))):
+        rejection = ""
+    if rejection:
+        raise UserError(rejection)
+    return account, action, may_read

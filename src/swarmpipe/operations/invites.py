@@ -8,7 +8,7 @@ from swarmpipe.protocol.account_names import canonicalize_account_name, clean_ac
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite, format_invite
-from swarmpipe.runlog.entries import InviteCreated, InviteRecord, InviteRevoked
+from swarmpipe.runlog.entries import AccountRevoked, InviteCreated, InviteRecord, InviteRevoked
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import escape_text, format_table
@@ -47,8 +47,8 @@ async def list_invites(client: AdminClient) -> str:
         (
             _format_id(usage),
             escape_text(usage.invite.account),
-            "no limit" if usage.invite.is_trusted else f"{usage.node_count} of {usage.invite.max_node_count}",
-            "revoked" if usage.is_revoked else "trusted" if usage.invite.is_trusted else "active",
+            f"{usage.node_count} of {usage.invite.max_node_count}",
+            _describe_state(usage),
         )
         for usage in await fetch_usages(client)
     ]
@@ -60,12 +60,12 @@ async def revoke_invites(client: AdminClient, invite_id: str | None, account: st
     usages = await fetch_usages(client)
     key = None if account is None else canonicalize_account_name(account)
     matches = [u for u in usages if _format_id(u) == invite_id or canonicalize_account_name(u.invite.account) == key]
-    if not matches:
-        selector = f"id={invite_id!r}" if account is None else f"{account=}"
-        raise UserError(f"no invite has {selector}; `swarmpipe invite list` shows them")
-    for usage in matches:
-        if not usage.is_revoked:
-            await client.commit_entry(InviteRevoked(usage.invite.invite_id))
+    if account is not None:
+        await client.commit_entry(AccountRevoked(matches[0].invite.account if matches else parse_account(account)))
+    elif matches:
+        await client.commit_entry(InviteRevoked(matches[0].invite.invite_id))
+    else:
+        raise UserError(f"no invite has id={invite_id!r}; `swarmpipe invite list` shows them")
     return [_format_id(usage) for usage in matches]
 
 
@@ -74,6 +74,12 @@ async def fetch_usages(client: AdminClient) -> list[InviteUsage]:
     while page := (await client.query(GetRoster(len(usages)), Roster)).invites:
         usages += page
     return usages
+
+
+def _describe_state(usage: InviteUsage) -> str:
+    if usage.is_revoked:
+        return "revoked"
+    return "replaced" if usage.is_replaced else "trusted" if usage.invite.is_trusted else "active"
 
 
 def _format_id(usage: InviteUsage) -> str:

@@ -26,6 +26,7 @@ class InviteUsage(Message, frozen=True):
     invite: InviteRecord
     node_count: int  # unflagged nodes of its account
     is_revoked: bool
+    is_replaced: bool = False
 
 
 class Roster(Message, frozen=True):

@@ -141,8 +141,8 @@ class OperatorService:
         ):
             invite = state.invites.read_value(invite_id)
             invite = replace(invite, account=state.accounts.resolve_name(invite.account))
-            node_count = len(state.list_active_ids(invite.account))
-            invites.append(InviteUsage(invite, node_count, invite_id in state.revoked_invite_ids))
+            node_count, is_revoked = len(state.list_active_ids(invite.account)), invite_id in state.revoked_invite_ids
+            invites.append(InviteUsage(invite, node_count, is_revoked, invite_id in state.replaced_invite_ids))
         node_id, retirement = request.node_id, None
         if generation := state.key_generations.get(node_id):
             retirement = KeysRetired(node_id, generation, state.kept_keys[node_id])
@@ -154,6 +154,8 @@ class OperatorService:
             return RunOffer(rejection="the invite is unknown; ask the operator for a new one")
         if invite.invite_id in state.revoked_invite_ids:
             return RunOffer(rejection="the invite was revoked; ask the operator for a new one")
+        if rejection := "" if request.is_admitted else state.get_invite_rejection(invite_id):
+            return RunOffer(rejection=rejection)
         if rejection := "" if invite.is_trusted or request.is_admitted else state.get_account_rejection(invite.account):
             return RunOffer(rejection=rejection)
         if state.has_training_ended:

@@ -7,6 +7,7 @@ import msgspec
 
 from swarmpipe.reports.formats import escape_value
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runtime.formatting import escape_text
 
 
 class SignupRow(msgspec.Struct):
@@ -20,8 +21,11 @@ class SignupRow(msgspec.Struct):
 
 
 def iterate_signups(state: RunState, unix_time: float, is_escaped: bool) -> Iterator[SignupRow]:
-    """With is_escaped, a spreadsheet takes the visitors' values as text."""
-    escape = escape_value if is_escaped else str
+    """With is_escaped, a spreadsheet and a terminal take the visitors' values as text."""
+
+    def escape(text: str) -> str:
+        return escape_value(escape_text(text)) if is_escaped else text
+
     admitted_count = state.signup_queue.admit_signups(unix_time, state.signup_queue.daily_limit).admitted_count
     for signup in map(state.signups.read_value, state.signups):
         condition = "invited" if signup.invite_id else "admitted" if signup.index < admitted_count else "waiting"
@@ -29,7 +33,7 @@ def iterate_signups(state: RunState, unix_time: float, is_escaped: bool) -> Iter
             signup.account,
             escape(signup.subject),
             escape(signup.email),
-            "revoked" if signup.account in state.revoked_signups else condition,
+            "revoked" if signup.account in state.revoked_accounts else condition,
             datetime.datetime.fromtimestamp(signup.unix_time, datetime.UTC).isoformat(timespec="seconds"),
             signup.terms_digest.hex(),
             escape(state.accounts.public_names.get(signup.account, "")),

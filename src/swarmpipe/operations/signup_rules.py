@@ -8,24 +8,27 @@ from swarmpipe.runlog.signups import SECONDS_PER_DAY, Signup, derive_account, ge
 from swarmpipe.runlog.state import RunState
 
 MAX_DAILY_ENTRY_COUNT = 3  # of one identity
+CLOSED_REASON = "This run accepts no further volunteers."
 
 
 def decide_signup(
     state: RunState, settings: SignupSettings | None, request: RequestInvite, unix_time: float
 ) -> tuple[SignupResult, SignupRecorded | None]:
     """Return the reply, and the entry that must be committed before it."""
-    if settings is None or state.has_training_ended:
-        return SignupResult("This run accepts no further volunteers."), None
+    if settings is None:
+        return SignupResult(CLOSED_REASON), None
     if (request.identity.issuer, request.terms_digest) != (settings.issuer, hash_terms(settings.terms)):
         return SignupResult("The terms have just changed. Please sign up again."), None
     if request.public_name and find_account_name_rejection(request.public_name):
         return SignupResult("The public name must have 1 to 64 printable characters."), None
     account = derive_account(settings.issuer, request.identity.subject)
     previous = state.signups.get(account)
-    if previous and previous.invite_id == request.invite_id:
-        return SignupResult(account=account), None
-    if account in state.revoked_signups:
+    if account in state.revoked_accounts:
         return SignupResult(f"The operator has revoked the invite of your account, {account}."), None
+    if previous and previous.invite_id == request.invite_id:
+        return SignupResult(account=account, is_returning=len(state.accounts.list_invite_ids(account)) > 1), None
+    if state.has_training_ended and not (previous and previous.invite_id):  # Held credit still needs an invite.
+        return SignupResult(CLOSED_REASON), None
     if rejection := state.get_account_rejection(account):
         return SignupResult(f"Your {rejection}."), None
     if previous and previous.invite_id and not request.has_lost_invite:
@@ -62,4 +65,5 @@ def decide_signup(
         invite.invite_id if invite else b"",
         entry_count + 1,
     )
-    return result, SignupRecorded(signup, queue, invite, clean_account_name(request.public_name))
+    public_name = clean_account_name(request.public_name)
+    return result, SignupRecorded(signup, queue, invite, public_name, previous.invite_id if previous else b"")

@@ -21,6 +21,7 @@ AccessEntry = (
     | entries.NodesConvicted
     | entries.FlagOverturned
     | entries.InviteRevoked
+    | entries.AccountRevoked
     | entries.NodeRemoved
     | entries.KeysRetired
     | entries.RunRestored

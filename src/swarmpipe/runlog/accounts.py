@@ -52,6 +52,7 @@ class Accounts(msgspec.Struct):
 
     table: Table[str, Account] = msgspec.field(default_factory=Table)  # by spelling
     spellings: Table[str, list[str]] = msgspec.field(default_factory=Table)  # by canonical name, oldest first
+    invite_ids: Table[str, list[bytes]] = msgspec.field(default_factory=Table)  # by canonical name, oldest first
     credit: CreditSum = msgspec.field(default_factory=CreditSum)  # Of all accounts.
     leaders: list[str] = []  # By decreasing final credit. It never decreases, so no unchanged account can enter.
     public_names: Table[str, str] = msgspec.field(default_factory=Table)  # of the accounts that chose to appear
@@ -60,6 +61,10 @@ class Accounts(msgspec.Struct):
     def list_spellings(self, name: str) -> list[str]:
         key = canonicalize_account_name(name)
         return self.spellings.read_value(key) if key in self.spellings else []
+
+    def list_invite_ids(self, name: str) -> list[bytes]:
+        key = canonicalize_account_name(name)
+        return self.invite_ids.read_value(key) if key in self.invite_ids else []
 
     def resolve_name(self, name: str) -> str:
         """Return the spelling under which a new node earns. Only one that has nodes, or else the first, gets more."""

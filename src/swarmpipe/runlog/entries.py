@@ -389,6 +389,7 @@ class SignupRecorded(BaseEntry, frozen=True):
     queue: SignupQueue  # with this signup
     invite: InviteRecord | None
     public_name: str  # "" keeps the account's choice
+    replaced_invite_id: bytes = b""  # It was lost, so only the nodes that it has admitted can still use it.
 
 
 class PublicNameChanged(BaseEntry, frozen=True):
@@ -434,6 +435,12 @@ class InviteRevoked(BaseEntry, frozen=True):
     """The invite admits no more nodes, and its nodes are disconnected. Their credit stands."""
 
     invite_id: bytes
+
+
+class AccountRevoked(BaseEntry, frozen=True):
+    """Revokes every invite of any spelling of account. It cannot sign up until the operator invites it again."""
+
+    account: str
 
 
 class PauseChanged(BaseEntry, frozen=True):
@@ -577,7 +584,7 @@ class RunFinished(BaseEntry, frozen=True):
     """The connected nodes are checked. All credit without an open check becomes final, and workers exit."""
 
 
-MembershipEntry = NodesFlagged | NodesConvicted | NodesMoved | InviteRevoked | NodeRemoved
+MembershipEntry = NodesFlagged | NodesConvicted | NodesMoved | InviteRevoked | AccountRevoked | NodeRemoved
 CreditEntry = CreditCompensated | PayoutLogged | PayoutWritten | CreditImported | EscrowsImported | ImportFinished
 OperatorEntry = (
     FlagOverturned
@@ -592,6 +599,7 @@ OperatorEntry = (
     | BenchmarksMeasured
     | AppealAnswered
     | InviteRevoked
+    | AccountRevoked
     | PauseChanged
     | LearningRateChanged
     | SettingsChanged

@@ -119,10 +119,11 @@ class RunState(msgspec.Struct):
     open_appeal_ids: set[int] = set()
     invites: Table[bytes, InviteRecord] = msgspec.field(default_factory=Table)
     revoked_invite_ids: set[bytes] = set()
+    replaced_invite_ids: set[bytes] = set()
     lab_settings: LabSettings | None = None  # Until it is set, those of the lab's description apply.
     signups: Table[str, Signup] = msgspec.field(default_factory=Table)  # by account
     signup_queue: SignupQueue = msgspec.field(default_factory=SignupQueue)
-    revoked_signups: set[str] = set()  # The operator has revoked the latest invite that these accounts signed up for.
+    revoked_accounts: set[str] = set()  # By canonical name. The operator has revoked them, or their latest invite.
     removed_node_ids: set[int] = set()
     admission_steps: Table[int, int] = msgspec.field(default_factory=Table)  # by node id
     batches: BatchTable = msgspec.field(default_factory=BatchTable)
@@ -295,6 +296,14 @@ class RunState(msgspec.Struct):
 
     def is_revoked(self, node_id: int) -> bool:
         return self.nodes[node_id].invite_id in self.revoked_invite_ids
+
+    def get_invite_rejection(self, invite_id: bytes) -> str:
+        """Return why this invite may neither add a node nor act for its account, or ""."""
+        if invite_id not in self.invites or invite_id in self.revoked_invite_ids:
+            return "the invite is unknown or was revoked; ask the operator for a new one"
+        if invite_id in self.replaced_invite_ids:
+            return "the invite was reported as lost; use the one that replaced it"
+        return ""
 
     def get_rejection(self, node_id: int) -> str:
         """Return why this admitted node may not work, or ""."""

@@ -154,4 +154,5 @@ class _ChunkGroups:
                     self._group_digests[first_index] = group_digest
                 return chunks
         self._record_damage()
-        raise DamagedFileError(f"{self._reader.file.name} is damaged or unreadable from chunk {first_index} on")
+        name = Path(str(self._reader.file.name)).name  # Peers get this error, and the directory may name its user.
+        raise DamagedFileError(f"file {name} is damaged or unreadable from chunk {first_index} on")

@@ -76,8 +76,10 @@ async def verify_task(
         keeps_downloads = outcome == "unanswered" and fetcher.byte_count > initial_byte_count
     except MissingWeightsError as error:
         outcome, reason = "missing_step", str(error)
-    except (UnavailableError, OSError) as error:
+    except UnavailableError as error:
         outcome, reason = "deferred", str(error)
+    except OSError as error:  # str(error) may contain a local path
+        outcome, reason = "deferred", f"the verifier's system failed: {error.strerror or type(error).__name__}"
     finally:
         if timer:
             timer.cancel()

@@ -104,7 +104,7 @@ async def manage_account(directory: Path, invite: Invite | None, action: Account
 
     # Only the read is hedged: a second copy of a refused action could still take effect after this command has ended.
     contact, summary = await lab.call_any(create_request(AccountAction()), AccountSummary)
-    if action != AccountAction() and not summary.rejection:
+    if action != AccountAction():  # An invite that may not read the account may still hide its name.
         summary = await lab.call_coordinator(contact, create_request(action), AccountSummary)
     if summary.rejection:
         raise UserError(escape_text(summary.rejection))

@@ -92,9 +92,9 @@ class Leader:
     def find_join_rejection(self, request: JoinRequest, pending_count: int = 0) -> str:
         if self.state.has_training_ended:
             return f"training ended at step {self.state.step}"
-        invite = self.state.invites.get(hash_bytes(request.token))
-        if invite is None or invite.invite_id in self.state.revoked_invite_ids:
-            return "the invite is unknown or was revoked; ask the operator for a new one"
+        if rejection := self.state.get_invite_rejection(invite_id := hash_bytes(request.token)):
+            return rejection
+        invite = self.state.invites[invite_id]
         if not invite.is_trusted and (
             names_other_account(request, invite) or request.host_id or request.stage_index is not None
         ):

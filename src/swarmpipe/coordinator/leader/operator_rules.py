@@ -34,6 +34,9 @@ def find_operator_rejection(state: RunState, entry: entries.OperatorEntry, is_co
             return find_answer_rejection(state.appeals, entry.node_id, entry.answer)
         case entries.InviteRevoked():
             return "" if entry.invite_id in state.invites else f"no invite has id {entry.invite_id.hex()}"
+        case entries.AccountRevoked():
+            is_known = state.accounts.list_invite_ids(entry.account) or entry.account in state.signups
+            return "" if is_known else f"no invite has account={entry.account!r}; `swarmpipe invite list` shows them"
         case entries.FinishRequested():
             return f"{state.stop_reason}; wait for it, or cancel it with `admin rollback --cancel`" * bool(
                 state.rollback

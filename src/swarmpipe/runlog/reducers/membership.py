@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from swarmpipe.protocol.account_names import canonicalize_account_name
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import InviteRecord
 from swarmpipe.runlog.state import PIN_STEPS, RunState
@@ -42,10 +43,18 @@ def reduce_accounts(state: RunState, entry: entries.Entry) -> None:
         case entries.InviteRevoked():
             state.revoked_invite_ids.add(entry.invite_id)
             invite = state.invites.get(entry.invite_id)
-            if invite and (signup := state.signups.get(invite.account)) and signup.invite_id == entry.invite_id:
-                state.revoked_signups.add(invite.account)
+            if invite and state.accounts.list_invite_ids(invite.account)[-1:] == [entry.invite_id]:
+                state.revoked_accounts.add(canonicalize_account_name(invite.account))
+        case entries.AccountRevoked():
+            state.revoked_invite_ids.update(state.accounts.list_invite_ids(entry.account))
+            state.revoked_accounts.add(canonicalize_account_name(entry.account))
         case entries.SignupRecorded():
-            state.signups[entry.signup.account], state.signup_queue = entry.signup, entry.queue
+            signup = entry.signup
+            if not signup.email and (previous := state.signups.get(signup.account)):
+                signup = msgspec.structs.replace(signup, email=previous.email)
+            state.signups[signup.account], state.signup_queue = signup, entry.queue
+            if entry.replaced_invite_id:
+                state.replaced_invite_ids.add(entry.replaced_invite_id)
             _add_invites(state, [entry.invite] if entry.invite else [])
             if entry.public_name:
                 state.accounts.set_public_name(entry.signup.account, entry.public_name)
@@ -96,6 +105,8 @@ def reduce_lab(state: RunState, entry: entries.Entry) -> None:
 def _add_invites(state: RunState, invites: Sequence[InviteRecord]) -> None:
     for invite in invites:
         state.invites[invite.invite_id] = invite
-        state.revoked_signups.discard(invite.account)
+        key = canonicalize_account_name(invite.account)
+        state.accounts.invite_ids.setdefault(key, []).append(invite.invite_id)
+        state.revoked_accounts.discard(key)
         account = state.accounts.open_account(invite.account)
         account.max_node_count = max(account.max_node_count, invite.max_node_count)

@@ -5,13 +5,15 @@ import collections
 import concurrent.futures
 import contextlib
 import dataclasses
+import functools
 import shutil
 from unittest import mock
 
 import msgspec
 import pytest
 
-from swarmpipe.operations import fencing, restore, store_copy
+from swarmpipe.operations import fencing, restore, store_copy, update
+from swarmpipe.operations.run_file import load_run_file
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.log_position import LogPosition
@@ -19,13 +21,15 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.lab_records import put_lab_record, put_missing_position
 from swarmpipe.runlog.stored_log import read_generation, write_marker
-from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.store import locations
 from swarmpipe.store.base import DamagedObjectError
 from swarmpipe.store.original import mark_original
 from swarmpipe.transport.certificates import CertificateAuthority
 from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.verification.evidence_keys import parse_verdict_key, put_verdict
+from swarmpipe.worker import identity
 from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.stored_lab import StoredLab, read_state, use_store
 from tests.cli.test_restore import add_backup_and_later_step, is_fenced
@@ -249,6 +253,39 @@ def test_restore_of_a_log_whose_invites_are_revoked_promises_no_rejoin(lab):
     run_command(*lab.get_restore_command("--yes", name="keyless"))
     mark_original(lab.root / "keyless/coordinator-0/store")
     assert "Every invite is revoked" in run_command(*lab.get_restore_command(source=lab.root / "keyless"))
+
+
+def test_lossy_restore_omits_the_verdicts_that_are_later_than_its_log(lab):
+    entry_count = read_state(lab.backup).entry_count
+    for node_id, count in ((100, entry_count), (104, entry_count + 1)):
+        use_store(lab.backup, functools.partial(put_verdict, flag=entries.Flag(node_id, "", b"evidence", count)))
+    run_command(*lab.get_restore_command("--outdated", "--yes"))
+    keys = use_store(lab.root / "new", lambda store: store.list_keys("verdicts/"))
+    assert [parse_verdict_key(key).node_id for key in keys] == [100]
+
+
+def test_update_refuses_another_store(lab):
+    description = LabDirectory.open(lab.coordinators[0]).description
+    set_store(lab, URL)
+    with pytest.raises(UserError, match="store cannot change"):
+        update._check_addresses(description, load_run_file(lab.path), description.referees)
+
+
+def test_worker_finds_a_restored_lab_at_an_address_that_its_invite_lacks(lab, monkeypatch):
+    async def call_anonymously(host, *_):
+        if host != "second":
+            raise UnavailableError("refused")
+        return None, CertificateAuthority.create("later", generation=5).certificate_pem
+
+    directory, poll_counts = lab.lab / "admin", iter(range(6))
+    known = identity.Identity(authority_fingerprint=b"", seed=b"", coordinators=[Contact(2, "second", 1)])
+    (directory / identity.IDENTITY_FILE_NAME).write_bytes(msgspec.json.encode(known))
+    monkeypatch.setattr(identity, "call_anonymously", call_anonymously)
+    monkeypatch.setattr(identity, "MAX_BACKOFF_S", 0)
+    invite = msgspec.defstruct("Invite", ["coordinators", "authority_fingerprint"])([Contact(1, "first", 1)], b"")
+    settings = mock.Mock(directory=directory, invite=invite)
+    run_event_loop(identity.wait_for_restore(settings, None, lambda: next(poll_counts) < 0))
+    assert identity.read_identity(directory).min_rank[0] == 5
 
 
 def test_restore_without_the_authority_reports_held_credit(lab):

@@ -225,6 +225,28 @@ def test_last_payout_that_a_later_file_beside_it_disproves_is_refused(tmp_path, 
     assert lab.pay_budget("4", "--last-payout", paths[1]) == {}
 
 
+def test_unwritten_payout_does_not_count_as_paid_after_a_lossy_restore(lab):
+    def fail_confirmation(entry):
+        if isinstance(entry, entries.PayoutLogged):
+            raise UnavailableError("the leader failed")
+
+    lab.after_commit = fail_confirmation
+    get_error(*lab.get_payout_command())
+    lab.after_commit = lambda _: None
+    lab.append_entry(create_restore(is_complete=False))
+    assert "--reprint 1" in get_error(*lab.get_payout_command(), "--last-payout=none")
+
+
+def test_last_step_as_paid_through_does_not_pay_the_settlement_unasked(lab):
+    lab.save_work()
+    for entry in (entries.PauseChanged(True), entries.FinishRequested(), entries.TrainingEnded()):
+        lab.append_entry(entry)
+    lab.append_entry(entries.RunFinished())
+    option = f"--paid-through={lab.state.step}"
+    assert f"--paid-through {lab.state.step + 1} if you have paid" in get_error(*lab.get_payout_command(), option)
+    assert lab.pay_budget("100", option, "--yes")
+
+
 def test_file_of_a_payout_without_rows_is_refused_with_its_remedy(lab):
     assert lab.pay_budget("100", "--minimum=100") == {}
     lab.append_entry(create_restore(is_complete=False))

@@ -61,6 +61,7 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("--minimum", metavar="AMOUNT", default="0", help="smaller amounts carry over as credit")
     help_text = "the last step that you paid from period exports, or none; required once after an upgrade"
     parser.add_argument("--paid-through", metavar="STEP", type=parse_paid_step, help=help_text)
+    parser.add_argument("--yes", action="store_true", help="confirm that the periods after --paid-through are unpaid")
     help_text = "the last file that this command wrote, or none; required once after a restore that lost entries"
     parser.add_argument("--last-payout", metavar="FILE", help=help_text)
     parser.set_defaults(run=run_payout)
@@ -267,6 +268,7 @@ def run_payout(arguments: argparse.Namespace) -> None:
                 output_path=arguments.output,
                 minimum=arguments.minimum,
                 paid_through=arguments.paid_through,
+                is_confirmed=arguments.yes,
                 last_payout=last_payout if last_payout in (None, "none") else Path(last_payout),
             )
             payout, rows = make_payout(statements, request, writer.commit_entries)

@@ -30,6 +30,7 @@ class PayoutRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class LoggedPayout(msgspec.Struct):
     payout: Payout
     entry_indices: list[int] = []  # Its rows stay in the log, in one part for each of these entries.
+    is_confirmed: bool = False  # Its file is known to have been written.
 
 
 class PayoutBook(msgspec.Struct):
@@ -60,7 +61,8 @@ class PayoutBook(msgspec.Struct):
             self.has_imported_history = self.has_lost_history = False
 
     def confirm_file(self, number: int) -> None:
-        self.is_written |= bool(self.items) and self.items[-1].payout.number == number
+        if self.items and self.items[-1].payout.number == number:
+            self.is_written = self.items[-1].is_confirmed = True
 
     def record_loss(self, entry_index: int) -> None:
         """Later payouts may exist, and only the operator's last file can tell."""

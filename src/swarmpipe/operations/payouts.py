@@ -31,6 +31,7 @@ class PayoutRequest:
     minimum: str = "0"
     paid_through: int | Literal["none"] | None = None
     last_payout: Path | Literal["none"] | None = None
+    is_confirmed: bool = False  # The periods that follow the last step and paid_through are unpaid.
 
 
 def make_payout(
@@ -157,6 +158,11 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
     if book.items:
         latest = book.items[-1]
         rows = read_rows(statements.index.archive, latest)
+        if request.last_payout == "none" and not latest.is_confirmed and any(row.amount for row in rows):
+            raise UserError(
+                f"payout {latest.payout.number} is logged, but its file may never have been written; write it with "
+                f"--reprint {latest.payout.number}, pay it unless you have, and give it as --last-payout"
+            )
         paid = PaidTotals(
             latest.payout.number, latest.payout.currency, {get_payee(state, row.account): row for row in rows}
         )
@@ -172,6 +178,8 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
         # The lost lab may have paid later steps, and with them all that was pending when this log lost its entries.
         is_lost = book.has_lost_history and request.paid_through > state.backups.lost_step
         last_step = state.backups.lost_step if is_lost else request.paid_through  # An upgraded log may have skipped it.
+        if not (is_lost or request.is_confirmed):
+            _check_no_later_period(statements, last_step)
         credits, lab_node_ids = Counter[str](), list_lab_node_ids(state)
         for row in statements.compute_node_rows(Period(0, last_step)):
             if row.node_id not in lab_node_ids:
@@ -183,6 +191,18 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
         amounts = Counter({get_payee(state, row.account): row.total_amount for row in rows})
         paid.rows = {name: PayoutRow(name, 0, 0, row.total_credit, amounts[name]) for name, row in paid.rows.items()}
     return paid
+
+
+def _check_no_later_period(statements: Statements, paid_step: int) -> None:
+    """The run's last step is ambiguous: a finish or a late decision has a later number, which an export may include."""
+    if statements.state.step <= paid_step < (last_step := statements.last_closed_step):
+        rows = statements.compute_node_rows(Period(paid_step + 1, last_step))
+        if credit := sum(row.payable + row.compensation for row in rows):
+            raise UserError(
+                f"after step {paid_step}, the finish or later decisions have made {credit:,} credits payable, and an "
+                f"export without an end included them; give --paid-through {last_step} if you have paid them, or add "
+                "--yes to pay them now"
+            )
 
 
 def _check_no_later_file(state: RunState, number: int, directories: set[Path]) -> None:

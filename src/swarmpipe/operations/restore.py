@@ -52,6 +52,7 @@ from swarmpipe.storage.files import write_durably
 from swarmpipe.store.base import Store
 from swarmpipe.store.locations import open_store
 from swarmpipe.transport.certificates import read_rank
+from swarmpipe.verification.evidence_keys import VERDICTS_PREFIX, parse_verdict_key
 
 GENERATION_SPREAD = 1000  # of the random part, which gives concurrent restores different generations
 MAX_LISTED_LOSS_COUNT = 5
@@ -268,6 +269,9 @@ class _Restore:
     async def _create_lab(self, generation: int) -> None:
         archive, state, target = self._archive, self._state, self._target
         self._write_directories(generation)
+        for key in await target.list_keys(VERDICTS_PREFIX) if self._loss_reason else ():
+            if (flag := parse_verdict_key(key)) and flag.entry_count > state.entry_count:
+                await target.delete(key)  # Its weights are lost, and another node may get its node id.
         grant_key = LabDirectory.open(self._directory / "coordinator-0").load_secret().grant_signer.public_key
         revokes_invites = self._predecessor.authority is None
         data = encode(entry := RunRestored(generation, grant_key, not self._loss_reason, revokes_invites))

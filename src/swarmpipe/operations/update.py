@@ -109,6 +109,8 @@ def _check_addresses(lab: RunDescription, run_file: RunFile, referees: list[Cont
     """The file may omit the referees that were added later."""
     if not set(run_file.referees) <= {(contact.host, contact.port) for contact in referees}:
         raise UserError("[lab] referee cannot change during a run; `swarmpipe admin add-referee` adds one")
+    if run_file.store.rstrip("/") != lab.store.rstrip("/"):
+        raise UserError("[lab] store cannot change during a run; `swarmpipe admin restore` moves a lab")
     for key, addresses, contacts in [
         ("coordinators", run_file.coordinators, lab.coordinators),
         ("relays", run_file.relays, lab.relays),

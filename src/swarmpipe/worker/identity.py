@@ -112,7 +112,8 @@ async def open_identity(
     path, invite = settings.directory / IDENTITY_FILE_NAME, settings.invite
     is_restart, identity = path.exists(), await prepare_identity(settings, link)
     identity.incarnation += 1
-    route, was_admitted = (invite, link, report_error, identity.is_admitted, identity.min_rank), identity.is_admitted
+    route = _add_known_addresses(invite, identity), link, report_error, identity.is_admitted, identity.min_rank
+    was_admitted = identity.is_admitted
     request = create_join_request(settings, identity.seed)
     join_digest = get_join_digest(request, invite)
     try:
@@ -145,8 +146,14 @@ def _select_coordinators(invite: Invite, reply: JoinReply) -> list[Contact]:
     return reply.coordinators if is_reachable else invite.coordinators
 
 
+def _add_known_addresses(invite: Invite, identity: Identity) -> Invite:
+    """A restore can have given the lab coordinators that the invite lacks. Its fingerprint still verifies them."""
+    contacts = {(contact.host, contact.port): contact for contact in (*invite.coordinators, *identity.coordinators)}
+    return msgspec.structs.replace(invite, coordinators=list(contacts.values()))
+
+
 async def wait_for_restore(settings: WorkerSettings, link: Link | None, has_session: Callable[[], bool]) -> None:
-    """Return once a restored lab answers at the invite's addresses. The next start joins it with the same key."""
+    """Return once a restored lab answers at a known address. The next start joins it with the same key."""
     directory, delay_s = settings.directory, MAX_BACKOFF_S
     while True:
         had_session = has_session()
@@ -157,7 +164,11 @@ async def wait_for_restore(settings: WorkerSettings, link: Link | None, has_sess
         delay_s = min(MAX_RESTORE_POLL_S, 1.5 * delay_s)
         generation, chain_length = read_rank(Credentials.load(directory).authority_pem)
         with contextlib.suppress(UnavailableError, UserError, OSError):
-            route = settings.invite, link, (generation, chain_length + 1)
+            route = (
+                _add_known_addresses(settings.invite, read_identity(directory)),
+                link,
+                (generation, chain_length + 1),
+            )
             _, authority_pem = await _call_any_coordinator(*route, GetAuthority(), AuthorityCertificate)
             identity = msgspec.structs.replace(
                 read_identity(directory), is_admitted=False, min_rank=read_rank(authority_pem)

@@ -8,7 +8,7 @@
 
 **Fix.** `check_installation` checks the directory's key, the port and the device, and asks the lab about the invite, the account's limit and the caps. If no coordinator answers, it accepts the command unless that would replace another invite.
 
-**Cost.** One request to the lab, which can wait for its timeout of 8 s a coordinator.
+**Cost.** One request to the lab, which can wait for its timeout of 8 s a coordinator. With a lab that refuses the connection, the command took 0.42 to 0.60 s instead of 0.34 to 0.37 s (three alternating runs).
 
 **Tests.** `tests/cli/test_installation_lifecycle.py` and `test_invite_that_no_lab_confirms_does_not_replace_the_installed_one`.
 

@@ -81,7 +81,7 @@ def test_hub_cache_gives_one_revision(argument, has_links):
     cache = Path("hub/datasets--a--b")
     blob = write_file(cache / "blobs/0a1b", TEXT)
     write_file(cache / "refs/main", b"second")
-    write_file(cache / "blobs/2c3d.incomplete", b"unfinished")
+    write_file(cache / "blobs/0a1b.2c3d.incomplete", b"unfinished")
     for revision in ("first", "second"):
         path = write_file(cache / "snapshots" / revision / "data/a.txt", TEXT)
         if has_links:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from swarmpipe.data.decompression import DECOMPRESSORS, remove_compression_suffix
+from swarmpipe.data.managed_directories import DELTA_LOG_NAME, check_delta_log, check_hub_download
 from swarmpipe.data.manifest import HELDOUT_DIRECTORY, MANIFEST_NAME, PART_NAME
 from swarmpipe.data.remote_files import RemotePath, list_remote_files
 from swarmpipe.runtime.errors import UserError
@@ -17,14 +18,15 @@ FORMATS_BY_SUFFIX = {".txt": "lines", ".jsonl": "jsonl", ".ndjson": "jsonl", ".j
 METADATA_PATTERN = re.compile(
     r"\..*|_SUCCESS|_temporary|_(common_)?metadata|_(started|committed)_\d+|_delta_log|dataset_(infos?|dict)\.json"
     r"|(md5|sha\d*|check)[_-]?sums?(\.txt)?|.*\.(md5|sha\d+|crc|dvc|bak|orig)|.*~|~\$.*|#.*#|.*:Zone\.Identifier"
-    r"|__MACOSX|__pycache__|Thumbs\.db|desktop\.ini|\$RECYCLE\.BIN|System Volume Information|@eaDir|lost\+found",
+    r"|__MACOSX|__pycache__|Thumbs\.db|desktop\.ini|\$RECYCLE\.BIN|System Volume Information|@eaDir|lost\+found"
+    r"|CACHEDIR\.TAG",
     re.IGNORECASE,
 )
 DESCRIPTION_PATTERN = re.compile(
     r"(?i:(README|LICEN[CS]E|NOTICE|COPYING|CITATION|CHANGELOG)(\.(md|txt|rst|cff))?|(requirements|robots)\.txt)"
     r"|(README|LICEN[CS]E)[-_.][A-Za-z][\w.-]*(?<!\.json)(?<!\.jsonl)(?<!\.ndjson)(?<!\.parquet)"
 )
-UNFINISHED_SUFFIXES = (".incomplete", ".crdownload", ".aria2", ".partial", ".part")
+UNFINISHED_SUFFIXES = (".incomplete", ".crdownload", ".aria2", ".partial", ".part", ".filepart", ".!qb")
 DATASET_MARKERS = (f"{HELDOUT_DIRECTORY}/{MANIFEST_NAME}", PART_NAME)
 HEAD_BYTES = 1024
 # The start of a file that stands for content which is elsewhere, by what it is and its remedy.
@@ -97,10 +99,13 @@ def list_input_files(
             _is_hub_cache(path),
             resolved.name == "snapshots" and _is_hub_cache(resolved.parent),
         )
+        check_hub_download(path)
+        for entry in sorted(filter(Path.is_file, path.glob(f"{DELTA_LOG_NAME}/*"))):
+            check_delta_log(entry)
         for entry in sorted(path.iterdir()):
             if _is_metadata(entry, file_format, output_directory) or (is_hub_cache and entry.name != "snapshots"):
                 skipped_paths.append(entry)
-            elif entry.suffix.lower() in UNFINISHED_SUFFIXES and entry.is_file():
+            elif entry.suffix.lower() in (UNFINISHED_SUFFIXES if entry.is_file() else (".download",)):  # of Safari
                 raise UserError(f"{entry} is an unfinished download; complete it, delete it or pass it as an input")
             else:
                 add_path(entry, entry if is_snapshots else revision)
@@ -110,6 +115,8 @@ def list_input_files(
         datasets = {parts[:-2] for _, parts in items if "/".join(parts[-2:]) in DATASET_MARKERS}
         datasets |= {parts[:-1] for path, parts in items if parts and path.suffix == ".tokens"}
         for path, parts in items:
+            if parts[-2:-1] == (DELTA_LOG_NAME,):
+                check_delta_log(path)
             is_in_dataset = any(parts[:count] in datasets for count in range(len(parts)))
             is_description = bool(parts) and _is_description(path, file_format)
             if is_in_dataset or is_description or any(map(METADATA_PATTERN.fullmatch, parts)):
@@ -128,6 +135,8 @@ def list_input_files(
                 continue
             if output_directory is not None and path.resolve().is_relative_to(output_directory.resolve()):
                 raise UserError(f"input {path} is in --output-directory={output_directory}; choose another directory")
+            for directory in path.resolve().parents if path.is_dir() else ():
+                check_hub_download(directory)
             add_path(path, None)
     except (OSError, RuntimeError) as error:  # Before Python 3.13, a loop of links raises RuntimeError.
         raise UserError(f"cannot read the inputs: {error}") from error

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 import pytest
 
-from swarmpipe.operations import service  # noqa: F401  It imports the coordinator's message types.
+from swarmpipe.operations import lab_processes  # noqa: F401  It imports the coordinator's message types.
 from swarmpipe.operations.client import LiveRun
 from swarmpipe.protocol.contact import Contact, get_supervisor_host_id
 from swarmpipe.protocol.invite import parse_invite

@@ -1,9 +1,11 @@
 """An OpenID Connect provider on loopback: Django OAuth Toolkit, which shares no code with the portal's client.
 
-It checks the client's secret, redirect URI and PKCE. Its login page accepts any name. The program prints its port.
+It checks the client's secret, redirect URI and PKCE. Its login page accepts any name, and /id-token signs the claims
+of its query. The program prints its port.
 """
 
 import sys
+import time
 from wsgiref.simple_server import make_server
 
 import django
@@ -56,6 +58,7 @@ if __name__ == "__main__":
     from django.core.wsgi import get_wsgi_application
     from django.http import HttpResponse, HttpResponseRedirect
     from django.urls import include, path
+    from jwcrypto.jwt import JWT
     from oauth2_provider.models import Application
     from oauth2_provider.oauth2_validators import OAuth2Validator
 
@@ -73,6 +76,14 @@ if __name__ == "__main__":
         login(request, models.User.objects.get_or_create(username=request.POST["subject"])[0])
         return HttpResponseRedirect(request.GET["next"])
 
+    def sign_claims(request):
+        key, now = Application.objects.get().jwk_key, int(time.time())
+        claims = {"iss": f"http://{request.get_host()}/o", "aud": "run", "iat": now - 1800, "exp": now - 1500}
+        token = JWT(header={"alg": "RS256", "kid": key.thumbprint()}, claims=claims | request.GET.dict())
+        token.make_signed_token(key)
+        return HttpResponse(token.serialize())
+
+    urlpatterns += [path("id-token", sign_claims)]
     urlpatterns += [path("login", log_in), path("o/", include("oauth2_provider.urls", namespace="oauth2_provider"))]
     call_command("migrate", verbosity=0)
     Application.objects.create(

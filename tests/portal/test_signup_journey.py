@@ -1,26 +1,32 @@
 """Signup in Chromium, through the real portal, coordinator and provider."""
 
 import asyncio
+import contextlib
 import csv
 import io
 import time
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlencode
+from urllib.request import urlopen
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from swarmpipe.dashboard.status import GetStatus
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from swarmpipe.operations.client import LiveRun
 from swarmpipe.operations.messages import DescribeRun, GetRoster, RunOffer
 from swarmpipe.operations.portal_messages import GetPublicView, Identity, PublicView, RequestInvite, SignupResult
 from swarmpipe.protocol.invite import parse_invite
-from swarmpipe.runlog.entries import PauseChanged
+from swarmpipe.runlog.entries import FinishRequested, PauseChanged
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import CountEntries, Operate
 from swarmpipe.runlog.signups import hash_terms
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.endpoint import Endpoint
-from tests.cli.commands import run_command
+from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
 from tests.cli.stored_lab import read_state
 from tests.portal.provider import TERMS, log_in, open_browser, serve_provider, set_secret, sign_up, start_portal
@@ -28,6 +34,12 @@ from tests.portal.provider import TERMS, log_in, open_browser, serve_provider, s
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
+    with serve_site(tmp_path_factory) as deployment:
+        yield deployment
+
+
+@contextlib.contextmanager
+def serve_site(tmp_path_factory):
     prepare_stdlib_corpus(dataset := tmp_path_factory.mktemp("dataset"))
     with serve_provider() as issuer, Deployment(tmp_path_factory.mktemp("run"), dataset) as deployment:
         deployment.start_lab("coordinator-0", "referee")
@@ -53,6 +65,15 @@ def list_signups(site):
 def update_setting(site, previous, current):
     site.path.write_text(site.path.read_text().replace(previous, current))
     run_command("admin", "update", site.lab, site.path)
+
+
+def create_request(site, subject, index, **claims):
+    """Return what the portal sends for a visitor who logged in half an hour ago."""
+    invite_id = b"%32d" % index
+    query = urlencode({"sub": subject, "nonce": invite_id.hex()} | claims)
+    with urlopen(f"{site.issuer.removesuffix('/o')}/id-token?{query}") as response:
+        id_token = response.read().decode()
+    return RequestInvite(Identity(site.issuer, subject), hash_terms(TERMS), invite_id, "", index > 0, id_token)
 
 
 def call_coordinator(directory, messages, reply_type=object):
@@ -127,15 +148,68 @@ def test_requests_without_login_consent_or_form_token_get_no_invite(site):
 
 
 def test_flood_with_the_key_of_the_portal_reaches_the_log_at_a_bounded_rate(site):
-    requests = [
-        RequestInvite(Identity(site.issuer, f"flood-{index}"), hash_terms(TERMS), b"%32d" % index, "", index > 0)
-        for index in range(300)
-    ]
+    requests = [create_request(site, f"flood-{index}", index) for index in range(300)]
     start_time = time.monotonic()
     for first_index in range(0, 300, 30):
         call_coordinator(site.lab / "portal", requests[first_index : first_index + 30], SignupResult)
     duration_s = time.monotonic() - start_time
     assert 0 < sum(subject.startswith("flood-") for subject in list_signups(site)) <= 1 + 10 * duration_s
+
+
+def test_key_of_the_portal_obtains_no_invite_without_a_login_for_it(site):
+    valid, stolen = (create_request(site, "erin", index) for index in (1000, 1001))
+    header, claims, _ = stolen.id_token.split(".")
+    forgeries = [
+        replace(stolen, id_token=""),
+        replace(stolen, id_token="a.b.c"),
+        replace(stolen, id_token=valid.id_token),
+        replace(stolen, id_token=f"{header}.{claims}.{valid.id_token.split('.')[2]}"),
+        replace(stolen, id_token=f"eyJhbGciOiJub25lIn0.{claims}."),  # {"alg":"none"}
+        *(create_request(site, "erin", 1001, **{name: "other"}) for name in ("sub", "aud", "iss", "nonce")),
+    ]
+    results = [call_coordinator(site.lab / "portal", [request], SignupResult)[0] for request in (valid, *forgeries)]
+    assert ["could not verify" in result.rejection for result in results] == [False] + [True] * len(forgeries)
+    assert len(read_invite_states(site, results[0].account)) == 1
+
+
+def read_invite_states(site, account):
+    return [line.split()[-1] for line in run_command("invite", "list", site.lab).splitlines() if account in line]
+
+
+def test_repeated_submission_reload_and_history_show_the_same_invite(site):
+    with open_browser() as browser:
+        page = log_in(browser, site.url, "frank")
+        expect(page.locator("#no-email")).to_be_visible()
+        page.get_by_label("I accept").check()
+        texts = page.evaluate("""() => Promise.all([0, 1].map(async () => {
+            const form = document.forms[0], body = new URLSearchParams(new FormData(form));
+            return (await fetch(form.action, { method: "POST", body })).text();
+        }))""")
+        page.get_by_role("button", name="Get my invite").click()
+        invite, account = page.inner_text("#invite"), page.inner_text("#account")
+        assert all(invite in text for text in texts)
+        page.get_by_role("link", name="Back to the run").click()
+        page.wait_for_url(site.url)
+        page.go_back()
+        assert page.inner_text("#invite") == invite
+
+        page = sign_up(browser, site.url, "frank", has_lost_invite=True)
+        replacement = page.inner_text("#invite")
+        for _ in range(3):
+            page.reload()
+            assert page.inner_text("#invite") == replacement != invite
+    assert read_invite_states(site, account) == ["replaced", "active"]
+
+
+def test_revoked_volunteer_can_only_hide_the_public_name(site):
+    with open_browser() as browser:
+        page = sign_up(browser, site.url, "heidi", "Heidi")
+        account, option = page.inner_text("#account"), ("--invite", page.inner_text("#invite"))
+    run_command("invite", "revoke", site.lab, "--account", account)
+    assert all("revoked" in get_error("volunteer", *words, *option) for words in (["machines"], ["public-name", "X"]))
+    assert list_signups(site)["heidi"]["public_name"] == "Heidi"
+    assert "not listed" in run_command("volunteer", "public-name", "", *option)
+    assert list_signups(site)["heidi"]["public_name"] == ""
 
 
 def test_new_lab_logs_its_terms_and_its_restore_keeps_accounts_and_secrets(site, tmp_path):
@@ -150,7 +224,7 @@ def test_new_lab_logs_its_terms_and_its_restore_keeps_accounts_and_secrets(site,
             )
             deployment.start_lab("coordinator-0", "referee")
             deployment.wait_for_status(lambda status: any(row["is_leader"] for row in status["coordinators"]))
-            request = RequestInvite(Identity(site.issuer, "ada"), hash_terms(TERMS), b"%32d" % index, "", index > 0)
+            request = create_request(site, "ada", index)
             results += call_coordinator(deployment.lab / "portal", [request], SignupResult)
             for name in ("coordinator-0", "referee"):
                 deployment.stop_process(name)
@@ -176,3 +250,21 @@ def test_key_of_the_portal_can_do_nothing_else_and_is_replaceable(site):
         path.replace(portal / path.name)
     site.start_command("portal", "portal", portal, "--listen", site.url.split("/")[2], prepare=set_secret)
     site.wait_until(lambda: site.read_log("portal").count("public page at") == 2)
+
+
+def test_lost_invite_is_replaced_from_the_public_page_after_the_end(tmp_path_factory):
+    with serve_site(tmp_path_factory) as site, open_browser() as browser, ThreadPoolExecutor() as executor:
+        account = sign_up(browser, site.url, "grace").inner_text("#account")
+        live = LiveRun(admin := LabDirectory.open(site.lab / "admin"), admin.description.coordinators)
+        # The browser occupies this thread's event loop.
+        executor.submit(live.execute, lambda client: client.commit_entry(FinishRequested())).result()
+        page = browser.new_page()
+        page.goto(site.url)
+        page.get_by_role("link", name="Replace a lost invite").click(timeout=60_000)
+        page.get_by_placeholder("sub").fill("grace")
+        page.get_by_role("button", name="Authorize").click()
+        for label in ("I accept", "I have lost"):
+            page.get_by_label(label).check()
+        page.get_by_role("button", name="Get my invite").click()
+        command = "volunteer", "machines", "--invite", page.inner_text("#invite")
+        assert account in executor.submit(run_command, *command).result()

@@ -2,11 +2,14 @@
 import { createElement, formatBytes, formatCount, getElement, renderChildren, renderTable } from "./elements.js";
 
 function createInvitation({ signup_url: signupUrl, contact }, hasEnded) {
-  if (hasEnded) return ["Training has ended, so the run needs no further volunteers."];
-  if (!signupUrl) return [`To volunteer, ask ${contact || "the operator of this run"} for an invite.`];
-  const link = createElement("a", "button", "Sign up");
+  if (!signupUrl && !hasEnded) return [`To volunteer, ask ${contact || "the operator of this run"} for an invite.`];
+  const link = createElement("a", "button", hasEnded ? "Replace a lost invite" : "Sign up");
   link.href = signupUrl;
-  return [link, createElement("span", "muted", contact ? ` Questions go to ${contact}` : "")];
+  return [
+    hasEnded ? "Training has ended, so the run needs no further volunteers. " : "",
+    signupUrl ? link : "",
+    createElement("span", "muted", contact ? ` Questions go to ${contact}` : ""),
+  ];
 }
 
 export function renderAbout({ about, phase, public_leaderboard: leaderboard }) {

@@ -98,7 +98,7 @@ async def run_coordinator(
     service = OperatorService(coordinator)
     service.status.machine_costs = estimate_costs(lab.description.config)
     coordinator.on_start += [
-        PortalService(coordinator, service).register_handlers,
+        PortalService(coordinator, service, log_line).register_handlers,
         lambda _: _post_alerts(coordinator, service),
     ]
     host, port = dashboard_address or ("127.0.0.1", lab.get_own_contact().port + DASHBOARD_PORT_OFFSET)

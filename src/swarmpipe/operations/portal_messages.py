@@ -10,6 +10,15 @@ from swarmpipe.protocol.peer_messages import Message
 from swarmpipe.protocol.work import Digest
 
 Claim = Annotated[str, Meta(max_length=255)]
+IdToken = Annotated[str, Meta(max_length=16_384)]
+
+
+class LoginError(Exception):
+    """The provider refused the login, or its answer or ID token is invalid."""
+
+
+class ProviderUnavailableError(LoginError):
+    """The provider did not answer, so the same login may succeed later."""
 
 
 class GetPublicView(Message, frozen=True):
@@ -36,6 +45,7 @@ class RequestInvite(Message, frozen=True):
     invite_id: Digest
     public_name: Claim  # "" keeps the account's choice
     has_lost_invite: bool = False  # Without it, an identity that has an invite is refused.
+    id_token: IdToken = ""  # the provider's, with the hexadecimal invite_id as its nonce
 
 
 class SignupResult(Message, frozen=True):

@@ -3,18 +3,31 @@
 import asyncio
 import math
 import time
+from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 import msgspec
 
+from swarmpipe.config.lab import SignupSettings
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.public import create_public_status
-from swarmpipe.operations.portal_messages import GetPublicView, PublicView, RequestInvite, SignupResult
+from swarmpipe.operations.portal_messages import (
+    GetPublicView,
+    LoginError,
+    ProviderUnavailableError,
+    PublicView,
+    RequestInvite,
+    SignupResult,
+)
 from swarmpipe.operations.service import OperatorService
-from swarmpipe.operations.signup_rules import decide_signup
+from swarmpipe.operations.signup_rules import CLOSED_REASON, decide_signup
 from swarmpipe.runlog.entries import LabSettingsChanged, Proposal
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import complete_despite_cancellation
 from swarmpipe.transport.endpoint import Connection
+
+if TYPE_CHECKING:
+    from swarmpipe.operations.identity_provider import IdentityProvider
 
 SIGNUP_INTERVAL_S = 0.1
 
@@ -22,9 +35,12 @@ SIGNUP_INTERVAL_S = 0.1
 class PortalService:
     """Signups use the log one at a time and for at most half of the time, so a save waits for one append at most."""
 
-    def __init__(self, coordinator: Coordinator, service: OperatorService) -> None:
+    def __init__(self, coordinator: Coordinator, service: OperatorService, report: Callable[[str], None]) -> None:
         self._coordinator = coordinator
         self._service = service
+        self._report = report
+        self._provider: IdentityProvider | None = None
+        self._login_error = ""  # of the latest signup
         self._next_signup_time = -math.inf
         self._has_signup = False
 
@@ -63,6 +79,11 @@ class PortalService:
         start_time = max(time.monotonic(), self._next_signup_time)
         try:
             await asyncio.sleep(start_time - time.monotonic())
+            try:
+                if rejection := await self._find_login_rejection(request):
+                    return SignupResult(rejection)
+            finally:
+                start_time = time.monotonic()  # The wait for the provider does not use the log.
             await coordinator.log.catch_up()  # A deposed leader must not answer from an old state.
             if propose_settings():
                 await coordinator.log.append(propose_settings)
@@ -72,6 +93,31 @@ class PortalService:
             self._has_signup, self._next_signup_time = False, now + max(SIGNUP_INTERVAL_S, now - start_time)
         return result
 
+    async def _find_login_rejection(self, request: RequestInvite) -> str:
+        """The portal faces the internet, so its key alone must not obtain an invite or an answer about an account."""
+        if (settings := self._service.status.get_lab_settings().signup) is None:
+            return CLOSED_REASON
+        if self._provider is None or self._provider.settings != settings:
+            self._provider = await asyncio.to_thread(_create_provider, settings)
+        try:
+            await self._provider.verify_request(request)
+        except LoginError as error:
+            if str(error) != self._login_error:
+                self._report(f"cannot verify the login of a signup: {error}")
+            self._login_error = str(error)
+            if isinstance(error, ProviderUnavailableError):
+                raise UnavailableError(str(error)) from error
+            return "The run could not verify your login. Please start again."
+        self._login_error = ""
+        return ""
+
     def _require_leader(self) -> None:
         if not self._coordinator.is_leader:
             raise UnavailableError(f"coordinator {self._coordinator.index} is not the leader")
+
+
+def _create_provider(settings: SignupSettings) -> "IdentityProvider":
+    """Blocking. A lab without signups never loads these libraries."""
+    from swarmpipe.operations.identity_provider import IdentityProvider
+
+    return IdentityProvider(settings)

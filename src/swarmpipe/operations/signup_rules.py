@@ -1,4 +1,4 @@
-"""What the leader does with a signup. It trusts the portal only with the visitor's identity. No I/O."""
+"""What the leader does with a signup. The caller has verified the visitor's identity. No I/O."""
 
 from swarmpipe.config.lab import SignupSettings
 from swarmpipe.operations.portal_messages import RequestInvite, SignupResult

@@ -3,11 +3,10 @@
 import asyncio
 import contextlib
 import math
-import secrets
 import time
 
-from swarmpipe.operations.invites import TOKEN_BYTES
 from swarmpipe.operations.portal_messages import GetPublicView, Identity, PublicView, RequestInvite, SignupResult
+from swarmpipe.portal.login import Login
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.invite import Invite, format_invite
 from swarmpipe.runlog.client import CoordinatorClient
@@ -47,13 +46,13 @@ class LabClient:
         return self._view
 
     async def request_invite(
-        self, identity: Identity, terms_digest: bytes, public_name: str, has_lost_invite: bool
+        self, login: Login, terms_digest: bytes, public_name: str, has_lost_invite: bool
     ) -> tuple[SignupResult, str]:
         """Return the leader's answer and the invite that it concerns. An identity has one slot of the queue at most."""
+        identity, token = login.identity, login.invite_token
         if identity in self._queued_identities or len(self._queued_identities) >= MAX_QUEUED_SIGNUP_COUNT:
             raise UnavailableError("too many signups are in progress")
-        token = secrets.token_bytes(TOKEN_BYTES)
-        request = RequestInvite(identity, terms_digest, hash_bytes(token), public_name, has_lost_invite)
+        request = RequestInvite(identity, terms_digest, hash_bytes(token), public_name, has_lost_invite, login.id_token)
         self._queued_identities.add(identity)
         try:
             with contextlib.suppress(TimeoutError):

@@ -1,93 +1,81 @@
 """Login through an OpenID Connect provider, with the authorization code flow and PKCE."""
 
-import asyncio
-from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager
+import secrets
+from collections.abc import Mapping
 from typing import Any
 
-import httpx2
 import msgspec
-from authlib.common.errors import AuthlibBaseError
-from authlib.integrations.base_client import BaseApp, FrameworkIntegration
-from authlib.integrations.base_client.async_app import AsyncOAuth2Mixin
-from authlib.integrations.base_client.async_openid import AsyncOpenIDMixin
-from authlib.integrations.httpx_client import AsyncOAuth2Client
-from joserfc.errors import JoseError
 
 from swarmpipe.config.lab import SignupSettings
-from swarmpipe.operations.portal_messages import Identity
+from swarmpipe.operations.identity_provider import IdentityProvider
+from swarmpipe.operations.invites import TOKEN_BYTES
+from swarmpipe.operations.portal_messages import Identity, IdToken, LoginError
+from swarmpipe.protocol.blobs import hash_bytes
+from swarmpipe.runtime.errors import UnavailableError, UserError
 
 CALLBACK_PATH = "signup/callback"
-PROVIDER_TIMEOUT_S = 15.0
-MAX_PROVIDER_REQUEST_COUNT = 16
-
-
-class LoginError(Exception):
-    """The provider refused the login, did not answer, or sent an invalid answer."""
+MAX_CONCURRENT_LOGIN_COUNT = 256  # No login waits for another; those beyond this count are refused.
+MAX_USED_STATE_COUNT = 100_000
 
 
 class LoginAttempt(msgspec.Struct, frozen=True):
     state: str
-    nonce: str
     code_verifier: str
+    invite_token: bytes  # Its hash is the nonce, so one login can obtain this one invite.
 
 
-class _Client(AsyncOAuth2Mixin, AsyncOpenIDMixin, BaseApp):  # type: ignore[misc]
-    """Authlib composes the client of each web framework in this way, but has none for aiohttp."""
-
-    client_cls = AsyncOAuth2Client
+class Login(msgspec.Struct, frozen=True):
+    identity: Identity
+    id_token: IdToken
+    invite_token: bytes
 
 
 class Provider:
     def __init__(self, settings: SignupSettings, client_secret: str) -> None:
         self.settings = settings
-        self._slots = asyncio.Semaphore(MAX_PROVIDER_REQUEST_COUNT)
-        self._client = _Client(
-            FrameworkIntegration("provider"),
-            client_id=settings.client_id,
-            client_secret=client_secret or None,
-            server_metadata_url=f"{settings.issuer.rstrip('/')}/.well-known/openid-configuration",
-            client_kwargs={
-                "scope": "openid email",
-                "code_challenge_method": "S256",
-                "timeout": PROVIDER_TIMEOUT_S,
-                "verify": httpx2.create_ssl_context(),  # Otherwise each login loads the certificates, in 44 ms.
-            },
-        )
+        self._provider = IdentityProvider(settings, client_secret)
+        self._login_count = 0
+        self._used_states: dict[str, None] = {}  # oldest first
 
     async def start_login(self) -> tuple[str, LoginAttempt]:
         """Return the provider's URL for the visitor, and what finish_login needs."""
-        async with self._call_provider():
-            values = await self._client.create_authorization_url(self.settings.get_url(CALLBACK_PATH))
-        return values["url"], msgspec.convert(values, LoginAttempt)
+        invite_token, callback_url = secrets.token_bytes(TOKEN_BYTES), self.settings.get_url(CALLBACK_PATH)
+        async with self._provider.open_client() as client:
+            values = await client.create_authorization_url(callback_url, nonce=hash_bytes(invite_token).hex())
+        return values["url"], LoginAttempt(values["state"], values["code_verifier"], invite_token)
 
-    async def finish_login(self, attempt: LoginAttempt, query: Mapping[str, str]) -> Identity:
-        """The caller has compared the state in query with that of attempt."""
+    async def finish_login(self, attempt: LoginAttempt, query: Mapping[str, str]) -> Login:
+        """The caller has compared the state in query with that of attempt. An attempt reaches the provider once."""
+        if attempt.state in self._used_states:
+            raise UserError("This login has been used. Please start again.")
+        if self._login_count >= MAX_CONCURRENT_LOGIN_COUNT:
+            raise UnavailableError("too many logins are in progress")
+        self._used_states[attempt.state] = None
+        if len(self._used_states) > MAX_USED_STATE_COUNT:
+            del self._used_states[next(iter(self._used_states))]
+        if query.get("error") == "access_denied":
+            raise UserError("The login was cancelled or denied. You have not signed up, and nothing was recorded.")
         if "code" not in query:
             raise LoginError(f"the provider answered error={query.get('error', '')[:100]!r}")
-        issuer = self.settings.issuer
-        async with self._call_provider():
-            token = await self._client.fetch_access_token(
-                self.settings.get_url(CALLBACK_PATH), code=query["code"], code_verifier=attempt.code_verifier
-            )
-            options = {
-                "iss": {"essential": True, "values": [issuer.rstrip("/"), f"{issuer.rstrip('/')}/"]},
-                "aud": {"essential": True, "value": self.settings.client_id},
-            }
-            claims: dict[str, Any] | None = await self._client.parse_id_token(token, attempt.nonce, options)
-            if claims is None:
-                raise LoginError("the provider sent no ID token")
-            if "email" not in claims and "userinfo_endpoint" in self._client.server_metadata:
-                claims = await self._client.userinfo(token=token | {"userinfo": claims})
-            assert claims is not None
-            email = claims.get("email", "") if claims.get("email_verified") is True else ""
-            return msgspec.convert({"issuer": issuer, "subject": claims["sub"], "email": email}, Identity)
-
-    @asynccontextmanager
-    async def _call_provider(self) -> AsyncIterator[None]:
+        self._login_count += 1
         try:
-            async with asyncio.timeout(PROVIDER_TIMEOUT_S), self._slots:
-                yield
-        # Authlib raises RuntimeError for incomplete metadata, and ValueError for an answer that is no JSON.
-        except (AuthlibBaseError, JoseError, httpx2.HTTPError, TimeoutError, RuntimeError, ValueError) as error:
-            raise LoginError(f"issuer={self.settings.issuer}: {error!r}") from error
+            return await self._redeem_code(attempt, query["code"])
+        finally:
+            self._login_count -= 1
+
+    async def _redeem_code(self, attempt: LoginAttempt, code: str) -> Login:
+        async with self._provider.open_client() as client:
+            callback_url = self.settings.get_url(CALLBACK_PATH)
+            token = await client.fetch_access_token(callback_url, code=code, code_verifier=attempt.code_verifier)
+            claims = await self._provider.read_claims(client, token, hash_bytes(attempt.invite_token))
+            email = _get_verified_email(claims)
+            if not claims.keys() >= {"email", "email_verified"} and "userinfo_endpoint" in client.server_metadata:
+                email = _get_verified_email(await client.userinfo(token=token | {"userinfo": claims}))
+            identity = {"issuer": self.settings.issuer, "subject": claims["sub"], "email": email}
+            values = {"identity": identity, "id_token": token["id_token"], "invite_token": attempt.invite_token}
+            return msgspec.convert(values, Login)
+
+
+def _get_verified_email(claims: Mapping[str, Any]) -> object:
+    """Some providers send email_verified as a string."""
+    return claims.get("email") or "" if str(claims.get("email_verified")).lower() == "true" else ""

@@ -1,9 +1,11 @@
-"""The pages of a signup: login, terms, invite. The portal stores nothing; a visitor's cookie has the session."""
+"""The pages of a signup: login, terms, invite. Sessions are only in memory, so a restart needs a new login."""
 
+import asyncio
 import hmac
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass, field
 from importlib.resources import files
 from typing import TypeVar
 from urllib.parse import urlsplit
@@ -15,24 +17,37 @@ from cryptography.fernet import Fernet, InvalidToken
 
 from swarmpipe.config.lab import SignupSettings
 from swarmpipe.dashboard.install_commands import list_install_commands
-from swarmpipe.operations.portal_messages import Identity
-from swarmpipe.portal.lab_client import LabClient
-from swarmpipe.portal.login import CALLBACK_PATH, LoginAttempt, LoginError, Provider
+from swarmpipe.operations.portal_messages import LoginError
+from swarmpipe.portal.lab_client import SIGNUP_TIMEOUT_S, LabClient
+from swarmpipe.portal.login import CALLBACK_PATH, Login, LoginAttempt, Provider
 from swarmpipe.protocol.account_names import MAX_ACCOUNT_LENGTH, find_account_name_rejection
-from swarmpipe.runlog.signups import hash_terms
+from swarmpipe.runlog.signups import derive_account, hash_terms
 from swarmpipe.runtime.errors import UnavailableError, UserError
 
 COOKIE_NAME = "swarmpipe-signup"
 SESSION_TIMEOUT_S = 3600
+MAX_SESSION_COUNT = 10_000
 FORM_PATH = "signup/terms"
+INVITE_PATH = "signup/invite"
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.Response]]
 
 
-class Session(msgspec.Struct, frozen=True):
-    identity: Identity
+class SessionCookie(msgspec.Struct, frozen=True):
+    account: str
     form_token: str
+
+
+@dataclass
+class Session:
+    """An account's way to one invite. Every login continues it until that invite has been shown."""
+
+    login: Login
+    form_token: str = field(default_factory=secrets.token_urlsafe)
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    is_unanswered: bool = False  # The log may have the invite of login, so no later login replaces that.
+    invite_values: dict[str, object] = field(default_factory=dict)  # for the page with the invite
 
 
 class SignupPages:
@@ -41,6 +56,7 @@ class SignupPages:
         self._client_secret = client_secret
         self._report = report
         self._provider: Provider | None = None
+        self._sessions: dict[str, Session] = {}  # by account, in the order of the latest logins
         self._cipher = Fernet(Fernet.generate_key())
         source = files(__package__).joinpath("signup.html").read_text("utf-8")
         self._template = jinja2.Environment(autoescape=True).from_string(source)
@@ -51,6 +67,7 @@ class SignupPages:
             web.get(f"/{CALLBACK_PATH}", self._report_errors(self._finish_login)),
             web.get(f"/{FORM_PATH}", self._report_errors(self._send_form)),
             web.post(f"/{FORM_PATH}", self._report_errors(self._submit_form)),
+            web.get(f"/{INVITE_PATH}", self._report_errors(self._send_invite)),
         ]
 
     async def _start_login(self, request: web.Request) -> web.Response:
@@ -60,18 +77,31 @@ class SignupPages:
     async def _finish_login(self, request: web.Request) -> web.Response:
         attempt = self._read_cookie(request, LoginAttempt)
         _check_token(request.query.get("state"), attempt.state)
-        identity = await self._get_provider().finish_login(attempt, request.query)
-        return self._create_redirect(
-            self._get_settings().get_url(FORM_PATH), Session(identity, secrets.token_urlsafe())
-        )
+        login = await self._get_provider().finish_login(attempt, request.query)
+        account = derive_account(login.identity.issuer, login.identity.subject)
+        session = self._sessions.pop(account, None)
+        if session is None or session.invite_values:
+            session = Session(login)
+        elif not session.is_unanswered:
+            session.login = login
+        self._sessions[account] = session
+        if len(self._sessions) > MAX_SESSION_COUNT:
+            del self._sessions[next(iter(self._sessions))]
+        if not login.identity.email:
+            self._report(f"the provider sent no verified email address for account {account}")
+        url = self._get_settings().get_url(FORM_PATH)
+        return self._create_redirect(url, SessionCookie(account, session.form_token))
 
-    async def _send_form(self, request: web.Request, error: str = "") -> web.Response:
-        session, terms = self._read_cookie(request, Session), self._get_settings().terms
+    async def _send_form(
+        self, request: web.Request, error: str = "", form: Mapping[str, object] | None = None
+    ) -> web.Response:
+        session, terms = self._get_session(request), self._get_settings().terms
         values = {"terms": terms, "terms_digest": hash_terms(terms).hex(), "max_name_length": MAX_ACCOUNT_LENGTH}
-        return self._render_page(request, 400 if error else 200, session=session, form_error=error, **values)
+        status = 400 if error else 200
+        return self._render_page(request, status, session=session, form_error=error, form=form or {}, **values)
 
     async def _submit_form(self, request: web.Request) -> web.Response:
-        session, digest = self._read_cookie(request, Session), hash_terms(self._get_settings().terms)
+        session, digest = self._get_session(request), hash_terms(self._get_settings().terms)
         try:
             form = await request.post()
         except (ValueError, LookupError) as error:  # an invalid or unknown encoding
@@ -79,18 +109,31 @@ class SignupPages:
         _check_token(form.get("form_token"), session.form_token)
         public_name = str(form.get("public_name", "")).strip()
         if form.get("accepted_terms") != digest.hex():
-            return await self._send_form(request, "Please read and accept the current terms.")
+            return await self._send_form(request, "Please read and accept the current terms.", form)
         if public_name and (len(public_name) > MAX_ACCOUNT_LENGTH or find_account_name_rejection(public_name)):
-            return await self._send_form(request, f"A name has 1 to {MAX_ACCOUNT_LENGTH} printable characters.")
+            return await self._send_form(request, f"A name has 1 to {MAX_ACCOUNT_LENGTH} printable characters.", form)
         download_url = self._lab.get_view().download_url
-        result, invite = await self._lab.request_invite(session.identity, digest, public_name, "lost_invite" in form)
-        if result.rejection:
-            raise UserError(result.rejection)
-        if result.waiting_position:
-            date = result.admission_unix_time and time.strftime("%Y-%m-%d", time.gmtime(result.admission_unix_time))
-            return self._render_page(request, 200, result=result, admission_date=date)
-        commands = list_install_commands(download_url, invite)
-        return self._render_page(request, 200, result=result, invite=invite, commands=commands)
+        async with asyncio.timeout(SIGNUP_TIMEOUT_S), session.lock:  # A second click waits for the first.
+            if not session.invite_values:
+                session.is_unanswered = True
+                result, invite = await self._lab.request_invite(
+                    session.login, digest, public_name, "lost_invite" in form
+                )
+                session.is_unanswered = False
+                if result.rejection:
+                    raise UserError(result.rejection)
+                if result.waiting_position:
+                    unix_time = result.admission_unix_time
+                    date = unix_time and time.strftime("%Y-%m-%d", time.gmtime(unix_time))
+                    return self._render_page(request, 200, result=result, admission_date=date)
+                commands = list_install_commands(download_url, invite)
+                session.invite_values = {"result": result, "invite": invite, "commands": commands}
+        return web.Response(status=303, headers={"Location": f"../{INVITE_PATH}"})
+
+    async def _send_invite(self, request: web.Request) -> web.Response:
+        if not (values := self._get_session(request).invite_values):
+            return await self._send_form(request)
+        return self._render_page(request, 200, **values)
 
     def _report_errors(self, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.Response:
@@ -101,7 +144,7 @@ class SignupPages:
             except LoginError as error:
                 self._report(f"a login failed: {error}")
                 return self._render_page(request, 502, error="The login did not succeed. Please try again.")
-            except UnavailableError:
+            except (UnavailableError, TimeoutError):
                 return self._render_page(request, 503, error="The run is busy or down. Please try again in a minute.")
 
         return handle_request
@@ -117,6 +160,12 @@ class SignupPages:
             self._provider = Provider(settings, self._client_secret)
         return self._provider
 
+    def _get_session(self, request: web.Request) -> Session:
+        cookie = self._read_cookie(request, SessionCookie)
+        if (session := self._sessions.get(cookie.account)) is None or session.form_token != cookie.form_token:
+            raise UserError("Your login has expired, or a later one has replaced it. Please start again.")
+        return session
+
     def _read_cookie(self, request: web.Request, value_type: type[T]) -> T:
         try:
             data = self._cipher.decrypt(request.cookies.get(COOKIE_NAME, ""), SESSION_TIMEOUT_S)
@@ -124,7 +173,7 @@ class SignupPages:
         except (InvalidToken, ValueError) as error:
             raise UserError("Your login has expired, or your browser refuses cookies. Please start again.") from error
 
-    def _create_redirect(self, url: str, value: LoginAttempt | Session) -> web.Response:
+    def _create_redirect(self, url: str, value: LoginAttempt | SessionCookie) -> web.Response:
         response, parts = web.Response(status=303), urlsplit(self._get_settings().get_url("signup"))
         response.headers["Location"] = url
         response.set_cookie(

@@ -55,8 +55,16 @@ def test_upload_leaves_no_file_of_an_earlier_model_that_would_be_loaded(lab):
     names = {"chat_template.jinja", "additional_chat_templates/tool.jinja", "adapter_config.json", "tokenizer.model"}
     with serve_hub(lab.root) as hub:
         hub.files = dict.fromkeys(names | {"special_tokens_map.json", "LICENSE"}, b"{}")
-        assert hub.run_command("export", lab.lab, "--push-to-hub=org/name").returncode == 0
+        assert hub.run_command("export", lab.lab, "--step=1", "--push-to-hub=org/name").returncode == 0
     assert hub.files.keys() == {"LICENSE", *(path.name for path in (lab.root / "name-step-1").iterdir())}
+
+
+def test_upload_keeps_the_models_and_notes_in_subdirectories(lab):
+    names = {"step-1/model.safetensors", "lora/adapter_model.safetensors", "tokenizer_training/notes.md"}
+    with serve_hub(lab.root) as hub:
+        hub.files = dict.fromkeys(names | {"model[old].safetensors"}, b"{}")
+        assert hub.run_command("export", lab.lab, "--step=1", "--push-to-hub=org/name").returncode == 0
+    assert hub.files.keys() == {*names, *(path.name for path in (lab.root / "name-step-1").iterdir())}
 
 
 def test_refused_token_or_public_repository_costs_no_export(lab):

@@ -1,8 +1,9 @@
 """Publishes an export on the Hugging Face Hub."""
 
+import glob
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 
 import httpx2
 from huggingface_hub import HfApi
@@ -25,11 +26,15 @@ def create_repository(name: str, is_private: bool) -> str:
 def upload_files(name: str, directory: Path, file_names: Sequence[str], step: int) -> None:
     """This also deletes the files of an earlier model, which `transformers` could load instead."""
     with _report_errors(f"cannot upload to repository={name!r}; {directory} has the whole export for `hf upload`"):
-        HfApi().upload_folder(
+        api = HfApi()
+        paths = [PurePosixPath("/", path) for path in api.list_repo_files(name)]
+        # In delete_patterns, * would also match a slash, and so the owner's files in subdirectories.
+        model_paths = [path for path in paths if any(path.match(f"/{pattern}") for pattern in MODEL_FILE_PATTERNS)]
+        api.upload_folder(
             repo_id=name,
             folder_path=directory,
             allow_patterns=list(file_names),
-            delete_patterns=list(MODEL_FILE_PATTERNS),
+            delete_patterns=[glob.escape(str(path.relative_to("/"))) for path in model_paths],
             commit_message=f"Upload step {step}",
         )
 

@@ -102,7 +102,7 @@ def test_first_tile_of_an_aggregator_closes_without_the_margin():
 
 
 def list_sent_positions(errors, timeout_s=600.0, finished_ids=()):
-    endpoint = Mock(get_upload_rate=lambda: 1.0, call=AsyncMock(side_effect=[*errors, None, None]))
+    endpoint = Mock(get_upload_rate=lambda: 1.0, call=AsyncMock(side_effect=[*errors, None, None]), connect=AsyncMock())
     sizes = {"peer_count": 1, "message_count": 2, "mean_message_bytes": 1 << 20}
     transfer = Transfer(contact=CONTACTS[1], phase=Phase.CONTRIBUTE, create_message=AsyncMock(side_effect=int), **sizes)
     (sender := TileSender(endpoint, timeout_s)).stop_retries(finished_ids)
@@ -121,6 +121,31 @@ def test_transfer_survives_one_failed_dial_and_a_refused_tile(errors, expected_p
 @pytest.mark.parametrize("options", [{"timeout_s": 0.0}, {"finished_ids": [CONTACTS[1].node_id]}])
 def test_unreachable_peer_gets_no_more_after_the_timeout_or_once_it_needs_nothing(options):
     assert list_sent_positions([UnavailableError], **options) == [0]
+
+
+def test_repeated_dial_to_a_silent_peer_holds_no_part_of_the_window(monkeypatch):
+    monkeypatch.setattr("swarmpipe.worker.averaging.sender.RESERVATION_TIMEOUT_S", 600.0)
+
+    async def send_to_both_peers():
+        errors, is_dialling = [UnavailableError(), UnavailableError()], asyncio.Event()
+
+        async def dial_peer(contact, *_):
+            if contact == CONTACTS[1]:
+                if errors:
+                    raise errors.pop()
+                is_dialling.set()
+                await asyncio.Future()
+
+        sender = TileSender(Mock(get_upload_rate=lambda: 1.0, call=dial_peer, connect=dial_peer), 600.0)
+        options = {"peer_count": 2, "message_count": 1, "mean_message_bytes": 1 << 20, "create_message": AsyncMock()}
+        task = asyncio.create_task(sender.send(Transfer(contact=CONTACTS[1], phase=Phase.CONTRIBUTE, **options)))
+        await is_dialling.wait()
+        publication = asyncio.create_task(sender.send(Transfer(contact=CONTACTS[0], phase=Phase.PUBLISH, **options)))
+        for _ in range(20):  # Nothing in it needs time.
+            await asyncio.sleep(0)
+        assert publication.done() and not task.done()
+
+    asyncio.run(send_to_both_peers())
 
 
 def test_tile_closes_once_every_remaining_contributor_has_delivered():

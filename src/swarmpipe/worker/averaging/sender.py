@@ -93,10 +93,24 @@ class TileSender:
                 except RefusedError:  # Later tiles may still be open.
                     return None
                 except UnavailableError:
-                    if contact.node_id in self._finished_ids or time.monotonic() >= end_time:
+                    if not self._should_retry(contact, end_time):
                         raise
             if attempt_index:  # The first failure may be that of an old connection.
-                await asyncio.sleep(RESEND_INTERVAL_S)
+                await self._wait_for_connection(contact, end_time)
+
+    async def _wait_for_connection(self, contact: Contact, end_time: float) -> None:
+        """Dial outside the window, which a few silent peers would otherwise hold for the rest of the round."""
+        while True:
+            await asyncio.sleep(RESEND_INTERVAL_S)
+            try:
+                await self._endpoint.connect(contact)
+                return
+            except UnavailableError:
+                if not self._should_retry(contact, end_time):
+                    raise
+
+    def _should_retry(self, contact: Contact, end_time: float) -> bool:
+        return contact.node_id not in self._finished_ids and time.monotonic() < end_time
 
     async def relay_publication(self, contact: Contact, message: Publish) -> None:
         with contextlib.suppress(UnavailableError):

@@ -112,8 +112,8 @@ async def open_identity(
     path, invite = settings.directory / IDENTITY_FILE_NAME, settings.invite
     is_restart, identity = path.exists(), await prepare_identity(settings, link)
     identity.incarnation += 1
-    route = _add_known_addresses(invite, identity), link, report_error, identity.is_admitted, identity.min_rank
-    was_admitted = identity.is_admitted
+    known_invite, was_admitted = _add_known_addresses(invite, identity), identity.is_admitted
+    route = known_invite, link, report_error, identity.is_admitted, identity.min_rank
     request = create_join_request(settings, identity.seed)
     join_digest = get_join_digest(request, invite)
     try:
@@ -125,7 +125,9 @@ async def open_identity(
             if not identity.is_admitted:
                 Credentials.save(settings.directory, identity.seed, reply.certificate_pem, authority_pem)
                 identity.is_admitted, identity.relays, identity.min_rank = True, reply.relays, read_rank(authority_pem)
-            identity.join_digest, identity.coordinators = join_digest, _select_coordinators(invite, reply)
+            is_same_request = identity.join_digest == join_digest  # A new invite may lead through a proxy instead.
+            identity.coordinators = _select_coordinators(known_invite if is_same_request else invite, reply)
+            identity.join_digest = join_digest
         credentials = Credentials.load(settings.directory)
         if is_restart:  # The directory may be a copy, or restored from a backup.
             statement = Signer(credentials.peer.node_id, identity.seed).sign(IncarnationStatement(identity.incarnation))

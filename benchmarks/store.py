@@ -17,6 +17,7 @@ from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.store.base import MAX_OBJECT_BYTES
 from swarmpipe.store.directory import ObjectDirectory
+from swarmpipe.store.messages import Cursor
 from tests.store.cluster import start_cluster
 
 LARGE_OBJECT_COUNT = 64
@@ -35,9 +36,10 @@ def add_deleted_keys(path, count):
     directory = ObjectDirectory(path)
     with directory._index.begin_write() as connection:
         rows = ((f"steps/{index:010}/{'0' * 71}", version) for index in range(count) for version in (1, 2))
-        connection.executemany("INSERT INTO changes VALUES (NULL, 1, ?, ?)", rows)
+        connection.executemany("INSERT INTO changes VALUES (NULL, 1, ?, ?, NULL)", rows)
         (end,) = connection.execute("SELECT MAX(sequence) FROM changes").fetchone()
-        connection.executemany("INSERT INTO cursors VALUES (?, ?, 1)", [(node_id, end) for node_id in (1, 2, 3)])
+    for node_id in (1, 2, 3):
+        directory.save_cursor(node_id, Cursor(end, 1))
     directory.close()
 
 

@@ -21,7 +21,12 @@ class Schema(NamedTuple):
     application_id: int
     version: int
     statements: Sequence[str]
-    fill: Callable[[sqlite3.Connection], None] | None = None  # follows statements, in the same transaction
+    fill: Callable[[sqlite3.Connection], None] | None = None  # follows statements in a new file, in one transaction
+    verify: Callable[[sqlite3.Connection], None] | None = None  # at each opening; raises CorruptRowError
+
+
+class CorruptRowError(sqlite3.DatabaseError):
+    """Raised in a transaction, for damage that SQLite does not notice. The file then counts as corrupt."""
 
 
 class _DiscardedError(UserError):
@@ -37,6 +42,7 @@ class Database:
     def __init__(self, path: Path, schema: Schema, *, read_only: bool = False) -> None:
         self._path = path
         self._is_discardable = not read_only
+        self._is_verified = False
         self._lock = threading.Lock()
         try:
             self._connect(schema, read_only)
@@ -67,6 +73,10 @@ class Database:
                 self.version = self._check_schema(schema, allow_empty=not read_only)
                 if self.version < schema.version and not read_only:
                     self._create_schema(schema)
+                if schema.verify:
+                    with self.begin_read() as connection:
+                        schema.verify(connection)
+                self._is_verified = True
             except BaseException:
                 self.close()
                 raise
@@ -110,7 +120,7 @@ class Database:
         with self.begin_write() as connection:
             for statement in schema.statements:
                 connection.execute(statement)
-            if schema.fill:
+            if schema.fill and self.version == 0:
                 schema.fill(connection)
             connection.execute(f"PRAGMA application_id = {schema.application_id}")
             connection.execute(f"PRAGMA user_version = {schema.version}")
@@ -121,12 +131,15 @@ class Database:
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except sqlite3.OperationalError as error:
-            code = errno.ENOSPC if error.sqlite_errorcode == sqlite3.SQLITE_FULL else errno.EIO
-            raise OSError(code, str(error), str(self._path)) from error
-        except sqlite3.DatabaseError as error:
-            if type(error) is not sqlite3.DatabaseError:  # The subclasses report programming errors.
-                raise
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # SQLite's message can quote damaged text.
+            if isinstance(error, sqlite3.OperationalError):
+                code = getattr(error, "sqlite_errorcode", None)  # It is absent if a text value is not UTF-8.
+                is_schema_damaged = code == sqlite3.SQLITE_ERROR and not self._is_verified
+                if code is not None and not is_schema_damaged:
+                    number = errno.ENOSPC if code == sqlite3.SQLITE_FULL else errno.EIO
+                    raise OSError(number, str(error), str(self._path)) from error
+            elif type(error) not in (sqlite3.DatabaseError, CorruptRowError, UnicodeDecodeError):
+                raise  # The other subclasses report programming errors.
             if not self._is_discardable:
                 raise UserError(f"{self._path} is corrupt: {error}; move it away with its -wal file") from error
             for suffix in ("-wal", "-shm", ""):

@@ -1,6 +1,7 @@
 """The embedded OrderedLog, for a run with one coordinator."""
 
 import asyncio
+import sqlite3
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -9,11 +10,32 @@ from typing import TypeVar
 
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runtime.errors import UnavailableError
-from swarmpipe.storage.database import Database, Schema
+from swarmpipe.storage.database import CorruptRowError, Database, Schema
 from swarmpipe.storage.liveness import LivenessTracker
 from swarmpipe.storage.log import CompactedError, check_entry_size, verify_page
 
 Result = TypeVar("Result")
+
+
+def _verify_entries(connection: sqlite3.Connection) -> None:
+    """Compare the bounds with the rows, and each entry with the digests before and after it."""
+    bounds = connection.execute("SELECT first_index, end_index FROM bounds WHERE id = 0").fetchone()
+    if not bounds or not all(isinstance(bound, int) for bound in bounds):
+        raise CorruptRowError(f"{bounds=} are invalid")
+    first_index, end_index = bounds
+    digests = {-1: LogPosition().digest, **dict(connection.execute("SELECT entry_index, digest FROM digests"))}
+    query = "SELECT entry_index, data FROM entries WHERE entry_index >= ? ORDER BY entry_index"
+    next_index = first_index
+    for index, data in connection.execute(query, (first_index,)):
+        before, after = digests.get(index - 1, b""), digests.get(index, b"")
+        if index != next_index or not all(isinstance(value, bytes) for value in (data, before, after)):
+            raise CorruptRowError(f"entry {next_index} is missing")
+        if before and after and LogPosition(index, before).add_entry(data).digest != after:
+            raise CorruptRowError(f"entry {index} does not match its digest")
+        next_index += 1
+    if next_index != end_index:
+        raise CorruptRowError(f"{end_index=}, but the entries end at {next_index}")
+
 
 _SCHEMA = Schema(
     name="log",
@@ -26,6 +48,7 @@ _SCHEMA = Schema(
         "INSERT OR IGNORE INTO bounds VALUES (0, 0, 0)",
         "CREATE TABLE IF NOT EXISTS heartbeats (coordinator_index INTEGER PRIMARY KEY, revision INTEGER)",
     ],
+    verify=_verify_entries,
 )
 
 

@@ -2,8 +2,9 @@
 
 import contextlib
 import errno
+import heapq
+import itertools
 import os
-import secrets
 import shutil
 import sqlite3
 import threading
@@ -11,8 +12,9 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from swarmpipe.protocol.blobs import DIGEST_SIZE
-from swarmpipe.storage.database import Database, Schema
+from swarmpipe.storage.database import CorruptRowError, Database
 from swarmpipe.storage.files import create_directory, delete_file, sync_directory, write_durably
+from swarmpipe.store import index
 from swarmpipe.store.base import compute_checksum, extract_data, is_valid_key
 from swarmpipe.store.messages import PAGE_KEY_COUNT, Cursor, ObjectCopy, is_present
 
@@ -23,34 +25,31 @@ LOCK_COUNT = 256
 RESERVE_PREFIXES = ("log/", "records/", "generations/", "successors/", "missing/")  # whose keys may use the reserve
 RESERVE_FRACTION = 1 / 8  # of the disk
 MAX_RESERVE_BYTES = 256 << 20  # A step of `20b` adds a few MB to the log, the archive and the index.
-_STATEMENTS = (
-    "CREATE TABLE IF NOT EXISTS changes (sequence INTEGER PRIMARY KEY, tag INTEGER, key TEXT, version INTEGER)",
-    "CREATE TABLE IF NOT EXISTS present (key TEXT PRIMARY KEY) WITHOUT ROWID",  # Listings skip the deleted keys.
-    "CREATE INDEX IF NOT EXISTS versions ON changes (key, version)",
-    "CREATE TABLE IF NOT EXISTS cursors (node_id INTEGER PRIMARY KEY, sequence INTEGER, tag INTEGER)",
-)
-_INSERT_CHANGE = "INSERT INTO changes VALUES (NULL, ?, ?, ?)"
-_INSERT_KEY = "INSERT OR IGNORE INTO present VALUES (?)"
-_DELETE_KEY = "DELETE FROM present WHERE key = ?"
-_SELECT_VERSION = "SELECT COALESCE(MAX(version), 0) FROM changes WHERE key = ?"
 _COMPLETE_ID = -1  # The table of cursors has this row while the directory is complete.
 
 
 class ObjectDirectory:
     """Usable from any thread. I/O failures raise OSError. A missing or corrupt index is rebuilt from the files.
 
+    Opening it compares the index with the names of the files. damaged_keys then has each key whose file is missing.
+
     A directory is complete if it has every change that its node has ever acknowledged, as far as anyone knows.
     """
 
     def __init__(self, path: Path, *, read_only: bool = False, index_directory: Path | None = None) -> None:
         self.path = path
-        self.damaged_keys: set[str] = set()  # that reads have found, for a later repair
+        self.damaged_keys: set[str] = set()  # for a later repair
         self._locks = [threading.RLock() for _ in range(LOCK_COUNT)]
         self._tree_lock, self._open_paths = threading.Lock(), set[Path]()  # No deletion removes a directory of these.
-        schema = Schema("store index", int.from_bytes(b"SWPS"), 1, _STATEMENTS, self._index_files)
+        self._cursors: dict[int, Cursor] = {}
+        self._unindexed_keys: list[str] = []
+        schema = index.SCHEMA._replace(fill=self._index_files, verify=self._compare_with_files)
         self._index = Database((index_directory or path) / INDEX_FILE_NAME, schema, read_only=read_only)
         if not (read_only or index_directory):
             create_directory(path / OBJECTS_DIRECTORY_NAME)
+        if self._unindexed_keys and not read_only:
+            with contextlib.suppress(OSError):  # A full disk must still open. The next opening repeats this.
+                self.record_changes((key, 1) for key in self._unindexed_keys if self._is_intact(key))
         self.is_complete = self.get_cursor(_COMPLETE_ID) != Cursor()
 
     def get_object_path(self, key: str) -> Path:
@@ -58,7 +57,7 @@ class ObjectDirectory:
 
     def get_versions(self, keys: Iterable[str]) -> list[int]:
         with self._index.begin_read() as connection:
-            return [connection.execute(_SELECT_VERSION, (key,)).fetchone()[0] for key in keys]
+            return [index.read_version(connection, key) for key in keys]
 
     def read_object(self, key: str, max_bytes: float) -> ObjectCopy:
         if not is_present(version := self.get_versions([key])[0]):
@@ -67,6 +66,7 @@ class ObjectDirectory:
             if (byte_count := os.fstat(file.fileno()).st_size - DIGEST_SIZE) > max_bytes:
                 return ObjectCopy(version, byte_count)
             if (data := extract_data(key, file.read())) is not None:
+                self.damaged_keys.discard(key)  # A read error can be transient.
                 return ObjectCopy(version, byte_count, data)
         with self._locks[hash(key) % LOCK_COUNT]:
             if self.get_versions([key]) == [version]:  # Otherwise it was deleted meanwhile.
@@ -96,37 +96,35 @@ class ObjectDirectory:
 
     def record_changes(self, changes: Iterable[tuple[str, int]]) -> None:
         with self._index.begin_write() as connection:
-            for key, version in changes:
-                if version > connection.execute(_SELECT_VERSION, (key,)).fetchone()[0]:
-                    connection.execute(_INSERT_CHANGE, (_create_tag(), key, version))
-                    connection.execute(_INSERT_KEY if is_present(version) else _DELETE_KEY, (key,))
+            index.insert_changes(connection, changes)
 
     def list_keys(self, prefix: str, start_after: str) -> list[str]:
-        query, end = "SELECT key FROM present WHERE key > ? AND key < ? ORDER BY key LIMIT ?", prefix + "\x7f"
         with self._index.begin_read() as connection:
-            return [key for (key,) in connection.execute(query, (max(prefix, start_after), end, PAGE_KEY_COUNT))]
+            keys = index.iterate_keys(connection, max(prefix, start_after))
+            with contextlib.closing(keys):
+                page = itertools.islice(keys, PAGE_KEY_COUNT)
+                return list(itertools.takewhile(lambda key: key.startswith(prefix), page))
 
     def list_changes(self, cursor: Cursor) -> tuple[list[tuple[str, int]], Cursor]:
         """Return the keys that changed after cursor, with their latest versions, and the cursor of the last."""
-        query = "SELECT sequence, tag, key FROM changes WHERE sequence > ? ORDER BY sequence LIMIT ?"
         with self._index.begin_read() as connection:
-            rows = connection.execute(query, (cursor.sequence, PAGE_KEY_COUNT)).fetchall()
-        keys = [row[2] for row in rows]
-        return list(zip(keys, self.get_versions(keys), strict=True)), Cursor(*rows[-1][:2]) if rows else cursor
+            rows = index.read_changes(connection, cursor.sequence)
+        return [(key, version) for _, key, version in rows], rows[-1][0] if rows else cursor
 
     def contains_cursor(self, cursor: Cursor) -> bool:
+        if cursor.sequence <= 0:
+            return cursor == Cursor()
         with self._index.begin_read() as connection:
-            row = connection.execute("SELECT 1 FROM changes WHERE sequence = ? AND tag = ?", cursor).fetchone()
-        return row is not None or cursor == Cursor()
+            return any(row[0] == cursor for row in index.read_changes(connection, cursor.sequence - 1, 1))
 
     def get_cursor(self, node_id: int) -> Cursor:
-        with self._index.begin_read() as connection:
-            row = connection.execute("SELECT sequence, tag FROM cursors WHERE node_id = ?", (node_id,)).fetchone()
-        return Cursor(*row or ())
+        return self._cursors.get(node_id, Cursor())
 
     def save_cursor(self, node_id: int, cursor: Cursor, durable: bool = False) -> None:
+        """If the write fails, get_cursor still returns cursor until the directory is closed."""
+        self._cursors[node_id] = cursor
         with self._index.begin_write(durable=durable) as connection:
-            connection.execute("INSERT OR REPLACE INTO cursors VALUES (?, ?, ?)", (node_id, *cursor))
+            index.write_cursor(connection, node_id, self._cursors[node_id])
 
     def set_complete(self, is_complete: bool) -> None:
         self.is_complete &= is_complete  # even if the write fails
@@ -164,15 +162,36 @@ class ObjectDirectory:
                 if parent not in busy_paths:
                     parent.rmdir()
 
+    def _is_intact(self, key: str) -> bool:
+        with contextlib.suppress(OSError):
+            return extract_data(key, self.get_object_path(key).read_bytes()) is not None
+        return False
+
     def _index_files(self, connection: sqlite3.Connection) -> None:
-        connection.executemany(_INSERT_CHANGE, ((_create_tag(), key, 1) for key in self._iterate_file_keys()))
-        connection.execute("INSERT INTO present SELECT key FROM changes ORDER BY key")
+        """An unreadable directory raises OSError, because an index without its files would deny that they exist."""
+        keys = _iterate_file_keys(self.path / OBJECTS_DIRECTORY_NAME, "", FileNotFoundError)
+        index.insert_changes(connection, ((key, 1) for key in keys))
 
-    def _iterate_file_keys(self) -> Iterator[str]:
-        for parent, _, names in os.walk(root := self.path / OBJECTS_DIRECTORY_NAME):
-            prefix = "".join(f"{part}/" for part in Path(parent).relative_to(root).parts)
-            yield from filter(is_valid_key, (prefix + name for name in sorted(names)))
+    def _compare_with_files(self, connection: sqlite3.Connection) -> None:
+        self._cursors, self._unindexed_keys = index.read_cursors(connection), []
+        self.damaged_keys.clear()
+        file_keys = _iterate_file_keys(self.path / OBJECTS_DIRECTORY_NAME, "", OSError)
+        with contextlib.closing(index.iterate_keys(connection)) as listed_keys:
+            names = heapq.merge(((key, "file") for key in file_keys), ((key, "row") for key in listed_keys))
+            for key, group in itertools.groupby(names, lambda name: name[0]):
+                sources, version = [source for _, source in group], index.read_version(connection, key)
+                if is_present(version) != ("row" in sources):
+                    raise CorruptRowError(f"the tables differ at {key=}")
+                if "file" not in sources:
+                    self.damaged_keys.add(key)
+                elif version == 0:
+                    self._unindexed_keys.append(key)
 
 
-def _create_tag() -> int:
-    return int.from_bytes(secrets.token_bytes(7))
+def _iterate_file_keys(root: Path, prefix: str, ignored_error: type[OSError]) -> Iterator[str]:
+    """Yield the keys under prefix in ascending order. A directory that raises ignored_error counts as empty."""
+    names: list[str] = []
+    with contextlib.suppress(ignored_error), os.scandir(root / prefix) as entries:
+        names = sorted(prefix + item.name + "/" * item.is_dir() for item in entries if is_valid_key(prefix + item.name))
+    for name in names:
+        yield from _iterate_file_keys(root, name, ignored_error) if name.endswith("/") else [name]

@@ -41,6 +41,7 @@ class StoreNode:
 
     A complete directory needs enough peers for a majority. An empty one, or an old image, has forgotten changes that
     it acknowledged, so it needs a peer from every majority. A peer's cursor reveals an old image, which lacks that row.
+    It also first asks each of those peers for the files that its index names and its disk lacks.
     """
 
     def __init__(self, path: Path, endpoint: Endpoint, peers: Sequence[Contact]) -> None:
@@ -80,7 +81,9 @@ class StoreNode:
             while True:
                 with contextlib.suppress(UnavailableError):
                     await self._update_vote()
-                    await self._repair_objects()
+                for peer in () if self.member.refusal else self._peers:
+                    with contextlib.suppress(UnavailableError):
+                        await self._repair_objects(peer)
                 await asyncio.sleep(RETRY_DELAY_S if self.member.refusal else POLL_INTERVAL_S)
         finally:
             timer.cancel()
@@ -98,6 +101,7 @@ class StoreNode:
         else:
             addresses = " and ".join(f"{peer.host}:{peer.port}" for peer in self._peers if peer not in copied_peers)
             cause = "it has restarted" if self._directory.is_complete else "its disk is new, empty or old"
+            cause += f" and lacks {len(self.damaged_keys)} files" if self.damaged_keys else ""
             self.member.refusal = f"{cause}, so it must first catch up with {addresses}"
 
     async def _verify_cursor(self, cursor: Cursor) -> bool:
@@ -110,8 +114,9 @@ class StoreNode:
 
     async def _handle_changes(self, connection: Connection, request: ListChanges) -> ChangePage:
         directory, run_in_thread, node_id = self._directory, self.member.run_in_thread, connection.peer.node_id
-        if (cursor := await run_in_thread(directory.get_cursor, node_id)) == request.lost_cursor:
-            await run_in_thread(directory.save_cursor, node_id, cursor := Cursor(), True)
+        if (cursor := directory.get_cursor(node_id)) == request.lost_cursor:
+            with contextlib.suppress(UnavailableError):  # A full or read-only disk can still refill a peer.
+                await run_in_thread(directory.save_cursor, node_id, cursor := Cursor(), True)
         is_valid = await self._verify_cursor(request.cursor)
         is_complete = directory.is_complete
         changes, end = await run_in_thread(directory.list_changes, request.cursor if is_valid else Cursor())
@@ -122,7 +127,7 @@ class StoreNode:
         lost_cursor = None
         while True:
             try:
-                copied_peers, cursor = self._copied_peers, await run_in_thread(directory.get_cursor, peer.node_id)
+                copied_peers, cursor = self._copied_peers, directory.get_cursor(peer.node_id)
                 request, timeout_s = ListChanges(cursor, lost_cursor), compute_timeout_s(LISTING_BYTES)
                 page = await self._endpoint.call(peer, request, ChangePage, timeout_s)
                 if not await self._verify_cursor(page.requester_cursor):
@@ -137,6 +142,8 @@ class StoreNode:
                     await run_in_thread(directory.save_cursor, peer.node_id, page.end)
                 if not is_last:
                     continue
+                if self.member.refusal and peer not in copied_peers:
+                    await self._repair_objects(peer)
                 copied_peers[peer] = page.is_complete
             except UnavailableError:
                 self._unasked_peers.discard(peer)
@@ -150,7 +157,8 @@ class StoreNode:
         async def list_new_keys() -> dict[str, int]:
             """Return their stored versions."""
             stored = await run_in_thread(directory.get_versions, versions) if versions else []
-            return {key: old for key, old in zip(versions, stored, strict=True) if is_repair or versions[key] > old}
+            pairs, lost_keys = zip(versions, stored, strict=True), self.damaged_keys if is_repair else ()
+            return {key: old for key, old in pairs if key in lost_keys or versions[key] > old}
 
         async def copy_file(key: str) -> None:
             copy = await self._fetch_copy(peer, key) if is_present(versions[key]) else ObjectCopy(versions[key])
@@ -178,12 +186,12 @@ class StoreNode:
             copy = await member.read_object(ReadObject(key, copy.byte_count, needs_vote=False))
         return copy
 
-    async def _repair_objects(self) -> None:
-        for peer in () if self.member.refusal else self._peers:
-            keys = sorted(self.damaged_keys)[:PAGE_KEY_COUNT]
-            with contextlib.suppress(UnavailableError):
-                versions = await self.member.run_in_thread(self._directory.get_versions, keys) if keys else []
-                await self._copy_changes(peer, dict(zip(keys, versions, strict=True)), is_repair=True)
+    async def _repair_objects(self, peer: Contact) -> None:
+        damaged_keys = sorted(self.damaged_keys.copy())
+        for start in range(0, len(damaged_keys), PAGE_KEY_COUNT):
+            keys = [key for key in damaged_keys[start : start + PAGE_KEY_COUNT] if key in self.damaged_keys]
+            versions = await self.member.run_in_thread(self._directory.get_versions, keys)
+            await self._copy_changes(peer, dict(zip(keys, versions, strict=True)), is_repair=True)
 
     async def _scrub_objects(self) -> None:
         """Read every object in turn, so that damage is repaired before a second copy has it. A restart resumes."""
@@ -192,9 +200,7 @@ class StoreNode:
         while True:
             await asyncio.sleep(1 / SCRUB_OBJECTS_PER_S if changes else SCRUB_PAUSE_S)
             try:
-                changes, end = await run_in_thread(
-                    directory.list_changes, await run_in_thread(directory.get_cursor, node_id)
-                )
+                changes, end = await run_in_thread(directory.list_changes, directory.get_cursor(node_id))
                 for key in [key for key, version in changes if is_present(version)]:
                     copy = await run_in_thread(directory.read_object, key, math.inf, byte_count=SCRUB_BYTES_PER_S)
                     await asyncio.sleep(1 / SCRUB_OBJECTS_PER_S + copy.byte_count / SCRUB_BYTES_PER_S)

@@ -1,5 +1,6 @@
 """Three coordinators' logs, with real sockets, archives and etcd, and a store in memory."""
 
+import asyncio
 import contextlib
 import errno
 import itertools
@@ -338,5 +339,44 @@ def test_fenced_lab_acknowledges_nothing_and_its_last_entry_forks_nothing(lab, i
         await successor.join()
         assert successor.replica.state.step == int(is_entry_first)
         assert len(await stored_log.fetch_entries(lab.store, LogPosition())) == successor.replica.entry_count == 3
+
+    lab.run(run_case)
+
+
+@pytest.mark.parametrize("lost_count", [1, 3])
+def test_running_coordinator_on_an_old_ordered_log_forks_nothing(lab, lost_count):
+    async def run_case():
+        await lab.assert_agreement(0)
+        await (frozen := lab.open_log(1, prefix="-old")).join()
+        for _ in range(lost_count):
+            await lab.save_step(0)
+        with pytest.raises(UnavailableError, match="appended entry 2 first"):
+            await frozen.append(lambda: (entries.PauseChanged(True), []))
+        assert frozen.replica.position == lab.logs[0].replica.position
+        await lab.save_step(1)
+        assert len(await lab.store.list_keys(stored_log.LOG_PREFIX)) == frozen.replica.entry_count == 3 + lost_count
+
+    lab.run(run_case)
+
+
+@pytest.mark.parametrize("method_names", [["put"], ["put", "list_keys"]], ids=["writes", "all requests"])
+def test_leader_that_cannot_store_its_records_reports_a_fault_until_it_can(lab, monkeypatch, method_names):
+    monkeypatch.setattr(replicated_log, "LAB_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(replicated_log, "STORE_PROBE_INTERVAL_S", 0.01)
+
+    async def fail_request(*_):
+        raise UnavailableError("access denied")
+
+    async def run_case():
+        await lab.assert_agreement(0)
+        probe = asyncio.create_task((leader := lab.logs[0]).probe_store())
+        with monkeypatch.context() as patch:
+            for name in method_names:
+                patch.setattr(lab.store, name, fail_request)
+            with pytest.raises(UnavailableError, match="access denied"):
+                await lab.save_step(0)
+            await wait_until(lambda: leader.find_store_fault() == "access denied")
+        await wait_until(lambda: not leader.find_store_fault())
+        probe.cancel()
 
     lab.run(run_case)

@@ -148,3 +148,13 @@ def test_loss_and_norms_do_not_depend_on_which_referees_compute_them(tmp_path, m
             await lead.compute_loss(request)
 
     network.run(run_case)
+
+
+def test_referee_that_cannot_load_a_stage_is_asked_last():
+    router = RoutedHarness().router
+    first, second = router.rank_referees(1)
+    router.monitor.statuses = {
+        first.node_id: RefereeStatus({}, 0, failed_stage_indices=frozenset([1])),
+        second.node_id: RefereeStatus({}, 0),
+    }
+    assert router.rank_referees(1) == [second, first]

@@ -26,7 +26,8 @@ from tests.store.contract import run_async
 async def test_damaged_log_continues_from_the_store(tmp_path, statement):
     log, position = SqliteLog(path := tmp_path / "log.sqlite"), LogPosition()
     for index in range(5):
-        assert await log.append(index, b"entry", (position := position.add_entry(b"entry")).digest)
+        position = position.add_entry(b"entry")
+        assert await log.append(index, b"entry", position.digest)
     await log.close()
     with contextlib.closing(sqlite3.connect(path)) as connection, connection:
         connection.execute(statement)

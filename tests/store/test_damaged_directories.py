@@ -65,7 +65,7 @@ def check_answers(directory):
 @pytest.mark.parametrize("index_version", [1, 2])
 def test_no_flipped_bit_of_the_index_changes_an_answer(tmp_path, monkeypatch, index_version):
     monkeypatch.setattr(os, "fsync", lambda _: None)
-    monkeypatch.setattr(index.secrets, "randbits", random.Random(0).getrandbits)
+    monkeypatch.setattr(index.secrets, "token_bytes", random.Random(0).randbytes)
     create_directory(tmp_path, index_version)
     original, generator, rebuild_count = (tmp_path / "index.sqlite").read_bytes(), random.Random(1), 0
     offsets = [offset for offset in range(100, len(original)) if any(original[offset - 1 : offset + 2])]

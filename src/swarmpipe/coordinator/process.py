@@ -268,6 +268,7 @@ class Coordinator:
             tasks.spawn_service(coroutine)
         tasks.spawn_service(supervisors.referees.monitor.run())
         tasks.spawn_service(self.replica.run_repairs(self.store_node.damaged_keys if self.store_node else set()))
+        tasks.spawn_service(self.replica.run_index_repairs())
         tasks.spawn_service(self.log.probe_store())
         tasks.spawn_service(self._poll_liveness(tasks))
         tasks.spawn_service(self._announce_presence(supervisors))
@@ -326,12 +327,13 @@ class Coordinator:
             self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)
 
     async def _follow_log(self, supervisors: SupervisorService) -> None:
-        """Serve only while linearizable reads succeed, so that no answer comes from a stale state."""
+        """Serve only while linearizable reads succeed, so that no answer is stale, and while the store is usable."""
         self.log_read_time = time.monotonic()
         while True:
             try:
                 await self.log.catch_up()
-                self.log_read_time, self.log_error = time.monotonic(), ""
+                self.log_read_time = time.monotonic()
+                self._set_log_error(self.log.find_store_fault())
             except UnavailableError as error:
                 if time.monotonic() - self.log_read_time > LAB_TIMEOUT_S:
                     self._set_log_error(str(error))

@@ -64,10 +64,12 @@ class RefereeRouter:
         monitor, step, interval = self.monitor, self._state.step, self._state.config.membership.snapshot_steps
         storing_id, stored_step = self._storing_ids.get(stage_index, (0, 0))
 
-        def rank_referee(contact: Contact) -> tuple[bool, bool, bool]:
+        def rank_referee(contact: Contact) -> tuple[bool, bool, bool, bool]:
+            status = monitor.statuses.get(contact.node_id)
+            has_error = status is not None and stage_index in status.failed_stage_indices
             is_storing = contact.node_id == storing_id and stored_step // interval == (step + 1) // interval
             is_behind = step - monitor.get_step(contact, stage_index) > MAX_STEP_LAG
-            return contact.node_id in monitor.failed_ids, not is_storing, is_behind
+            return contact.node_id in monitor.failed_ids, has_error, not is_storing, is_behind
 
         return sorted(monitor.rank_referees(stage_index), key=rank_referee)
 

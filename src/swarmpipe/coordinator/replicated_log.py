@@ -3,15 +3,17 @@
 import asyncio
 import contextlib
 import functools
+import time
 from collections.abc import Callable, Iterator, Sequence
 
+from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.protocol.save_receipt import SaveReceipt
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.runlog import stored_log
 from swarmpipe.runlog.decoding import decode_entry
-from swarmpipe.runlog.entries import Entry, KeyIssued, Proposal
+from swarmpipe.runlog.entries import Entry, KeyIssued, Proposal, RolesAssigned
 from swarmpipe.runlog.lab_directories import RunDescription
 from swarmpipe.runlog.lab_records import put_missing_position
 from swarmpipe.runlog.messages import CountEntries, EntryAnnounced, LogAdvanced, RecordAnnounced
@@ -52,6 +54,8 @@ class ReplicatedLog:
         self._description = description
         self._peers = [item for item in description.coordinators if item.node_id != endpoint.credentials.peer.node_id]
         self._is_fenced = False
+        self._failed_records: Sequence[bytes] = ()  # which the probe puts, since a store may allow only reads
+        self._store_error_time = 0.0  # of the first of the consecutive probes that have failed
         self._stored_count = 0  # of the entries that are known to be in the store, and to have passed the fence
         self._hints = Notifier()
         self._append_lock = asyncio.Lock()
@@ -80,17 +84,26 @@ class ReplicatedLog:
     async def probe_store(self) -> None:
         """Notice an outage or a fence even while nothing is appended."""
         while True:
+            had_error = bool(self.store_error)
             try:
                 async with asyncio.timeout(LAB_TIMEOUT_S):
                     await stored_log.check_generation(self._store, self._description.generation)
-                self.store_error = ""
+                await stored_log.put_records(self._store, self._failed_records)
+                self.store_error, self._failed_records = "", ()
             except TimeoutError:
                 self.store_error = f"the store has not answered for {LAB_TIMEOUT_S:g} s"
             except UnavailableError as error:
                 self.store_error, self._is_fenced = str(error), isinstance(error, stored_log.FencedError)
+            if not had_error:
+                self._store_error_time = time.monotonic()
             if self._is_fenced:
                 return
             await asyncio.sleep(STORE_PROBE_INTERVAL_S)
+
+    def find_store_fault(self) -> str:
+        """Return store_error once it has lasted for LAB_TIMEOUT_S, if a peer could take over."""
+        is_overdue = time.monotonic() > self._store_error_time + LAB_TIMEOUT_S
+        return self.store_error if is_overdue and self._peers else ""
 
     async def require_position(self, position: LogPosition, holder: str) -> None:
         """Raise DivergedLogError unless the log includes the history of another process's archive."""
@@ -144,8 +157,8 @@ class ReplicatedLog:
             try:
                 if (reason := self.find_missing_witness()) and not isinstance(entry, KeyIssued):  # of a new referee
                     raise UnavailableError(reason)
-                await stored_log.put_records(self._store, records)
-                if is_appended := await self.log.append(position.entry_count, data, position.add_entry(data).digest):
+                is_vacant = await self._prepare_append(entry, records, end := position.add_entry(data))
+                if is_appended := is_vacant and await self.log.append(position.entry_count, data, end.digest):
                     await self._store_last_entry(position, [data])
                     self._announce_entry(EntryAnnounced(position, data))
                     for record in records:
@@ -156,6 +169,8 @@ class ReplicatedLog:
                 self.append_error = str(error)
                 raise
             self.append_error = ""
+            if not is_vacant:
+                await self._skip_stored_entries(position)
             if not is_appended:
                 await self.catch_up()
                 raise UnavailableError(f"another coordinator appended entry {position.entry_count} first")
@@ -186,6 +201,29 @@ class ReplicatedLog:
         if (index := self.replica.entry_count - RETAINED_ENTRY_COUNT) >= self._compacted_index + RETAINED_ENTRY_COUNT:
             await self.log.compact(index)
             self._compacted_index = index
+
+    async def _prepare_append(self, entry: Entry, records: Sequence[bytes], end: LogPosition) -> bool:
+        """Store records, and return whether entry may be ordered: an old ordered log may lack a stored entry.
+
+        A handover needs no store, because its successor has joined the ordered log and can store the entry.
+        """
+        own_index = self._endpoint.credentials.peer.node_id - FIRST_COORDINATOR_ID
+        if isinstance(entry, RolesAssigned) and entry.leader_index != own_index:
+            return True
+        try:
+            await stored_log.put_records(self._store, records)
+        except UnavailableError:
+            self._failed_records = records
+            raise
+        generation = self._description.generation
+        return not (self._peers and await stored_log.contains_other_entry(self._store, generation, end))
+
+    async def _skip_stored_entries(self, position: LogPosition) -> None:
+        """Move the end of the ordered log to that of the store, if it is behind."""
+        while encoded_entries := await stored_log.fetch_entries(self._store, position):
+            position = _advance_position(position, encoded_entries)
+        await stored_log.check_generation(self._store, self._description.generation)
+        await self.log.skip_entries(position)
 
     def _announce_entry(self, message: EntryAnnounced) -> None:
         """All processes then apply the entry at the same time."""

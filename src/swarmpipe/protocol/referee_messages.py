@@ -44,6 +44,7 @@ class RefereeStatus(Message, frozen=True):
     steps: dict[int, int]  # the latest of each stage that it follows
     task_count: int  # waiting or running
     dataset_error: str = ""  # why it could not read the report split of the first dataset
+    failed_stage_indices: frozenset[int] = frozenset()  # whose saved step it has failed to load into its cache
 
 
 class Candidate(Message, frozen=True):

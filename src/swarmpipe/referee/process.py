@@ -243,7 +243,8 @@ class Referee:
             raise UnavailableError("this referee cannot follow the log")
         steps = {index: stage.step for index, stage in enumerate(self._stages) if stage.step >= 0}
         dataset_error = self._evaluator.dataset_errors.get((0, "report"), "")
-        return RefereeStatus(steps, len(self._task_supervisors), dataset_error)
+        failed_indices = frozenset(index for index, stage in enumerate(self._stages) if stage.error)
+        return RefereeStatus(steps, len(self._task_supervisors), dataset_error, failed_indices)
 
     def _is_lead(self) -> bool:
         """Return whether this is the first available referee, which drives the evaluation and computes the scores."""

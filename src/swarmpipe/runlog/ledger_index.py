@@ -91,8 +91,13 @@ class LedgerIndex:
         for frame in self.recent_frames:
             yield "changes", frame.entry_index, encode(frame)
         if self.archive.measure_index_rows("pages") >= max(MIN_CHANGE_BYTES, CHANGE_BYTES_PER_NODE * node_count):
-            with contextlib.suppress(DamagedArchiveError):  # Readers replay the log instead.
+            with contextlib.suppress(DamagedArchiveError):  # Readers replay the log until the index is rebuilt.
                 yield "pages", entry_count - 1, encode(self._create_pages(entry_count))
+
+    def replace_rows(self, entry_count: int, node_count: int) -> None:
+        """Replace the stored rows from stored_count to entry_count with those of recent_frames."""
+        rows = list(self.create_rows(entry_count, node_count))
+        self.archive.replace_index_rows(("saves", "changes", "pages"), self.stored_count, entry_count, rows)
 
     def _read_rows(self, read: Callable[[], Result]) -> Result:
         try:

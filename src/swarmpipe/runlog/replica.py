@@ -105,6 +105,24 @@ def _replay_frames(archive: Archive, entry_count: int) -> list[Frame]:
     return frames
 
 
+def _rebuild_index(archive: Archive, entry_count: int) -> Iterator[bool]:
+    """Replace the ledger's index of the first entry_count entries. Yield after each entry, so the caller can stop."""
+    state, index, update_count = None, LedgerIndex(archive), 0
+    for entry, records in itertools.islice(iterate_entries(archive), entry_count):
+        state = advance_state(state, entry, records)
+        index.recent_frames += filter(None, [create_frame(state, entry)])
+        update_count += _count_updates(records)
+        is_due = state.entry_count - index.stored_count >= SNAPSHOT_ENTRIES or update_count >= SNAPSHOT_UPDATES
+        if is_due or state.entry_count == entry_count:
+            index.replace_rows(state.entry_count, len(state.nodes))
+            index, update_count = LedgerIndex(archive, state.entry_count), 0
+        yield True
+
+
+def _count_updates(records: Sequence[StageRecord]) -> int:
+    return sum(len(work.updates) for record in records for work in record.work)
+
+
 class Replay:
     """The state and the ledger's index after an archive's last entry. The snapshot that it starts from is a cache."""
 
@@ -135,7 +153,7 @@ class Replay:
             self.state = advance_state(None, entry, records)
         else:
             begin_entry(self.state, entry, records)
-        self._update_count += sum(len(work.updates) for record in records for work in record.work)
+        self._update_count += _count_updates(records)
         return self.state
 
     def complete_entry(self, entry: Entry) -> None:
@@ -327,6 +345,17 @@ class LogReplica:
                     if data := await self.archive.run_in_thread(read_stored_object, self.archive, key):
                         await self._store.put(key, data)
                 await repair_archive(self._store, self.archive)
+
+    async def run_index_repairs(self) -> None:
+        """Rebuild the ledger's index from the log once a read has found a damaged row."""
+        while True:
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+            if self.archive.has_damaged_index:
+                with contextlib.suppress(UnavailableError, OSError):
+                    progress = _rebuild_index(self.archive, self._replay.index.stored_count)
+                    while await self.archive.run_in_thread(next, progress, False):
+                        pass
+                    self.archive.has_damaged_index = False
 
     async def _apply_entries(self, encoded_entries: Sequence[bytes]) -> None:
         blobs = {digest: data for digest, data, _ in self._announced.values()}

@@ -98,6 +98,13 @@ async def check_sole_entry(store: Store, position: LogPosition) -> None:
     raise DivergedLogError(f"another copy of this coordinator has stored entry {entry_index}; run only one of them")
 
 
+async def contains_other_entry(store: Store, generation: int, position: LogPosition) -> bool:
+    """Return whether generation has stored the entry before position, and only with another content."""
+    keys = await _list_candidates(store, position.entry_count - 1)
+    digests = {key.digest for key in keys if key.generation == generation}
+    return bool(digests) and position.digest.hex() not in digests
+
+
 async def put_records(store: Store, records: Sequence[bytes]) -> None:
     await map_concurrently(lambda record: store.put(get_record_key(hash_bytes(record)), record), records)
 

@@ -65,13 +65,14 @@ class DamagedArchiveError(UnavailableError, UserError):
 class Archive:
     """Usable from any thread. Each write is atomic, and durable on return; a full disk raises OSError.
 
-    Each read verifies its rows. has_damaged_entry and missing_digests record the failures, for a later repair.
+    Each read verifies its rows. has_damaged_entry, has_damaged_index and missing_digests record the failures.
     """
 
     def __init__(self, path: Path, *, read_only: bool = False) -> None:
         self.path = path
         self.is_read_only = read_only
         self.has_damaged_entry = False
+        self.has_damaged_index = False
         self.missing_digests: set[bytes] = set()
         self._is_closed = False
         self._pin: tuple[Snapshot | None, int] | None = None  # with the entry count
@@ -210,10 +211,7 @@ class Archive:
                 connection.execute(statement)
             if not is_incremental:
                 connection.execute("DELETE FROM table_rows")
-            connection.executemany(
-                "INSERT OR REPLACE INTO index_rows VALUES (?, ?, ?, ?)",
-                ((*index_row[:2], _hash_index_row(*index_row), index_row[2]) for index_row in index_rows),
-            )
+            _insert_index_rows(connection, index_rows)
             deleted_keys = (row[:2] for row in table_rows if not row[2])
             connection.executemany("DELETE FROM table_rows WHERE table_index = ? AND key = ?", deleted_keys)
             connection.executemany(
@@ -221,6 +219,13 @@ class Archive:
                 "ON CONFLICT (table_index, key) DO UPDATE SET data = excluded.data",
                 (row for row in table_rows if row[2]),
             )
+
+    def replace_index_rows(self, kinds: Sequence[str], start: int, stop: int, rows: Sequence[IndexRow]) -> None:
+        """Replace the rows of these kinds for the entries from start to stop."""
+        query = "DELETE FROM index_rows WHERE kind = ? AND entry_index >= ? AND entry_index < ?"
+        with self._database.begin_write() as connection:
+            connection.executemany(query, [(kind, start, stop) for kind in kinds])
+            _insert_index_rows(connection, rows)
 
     def read_index_rows(self, kind: str, start: int, stop: int) -> list[bytes]:
         """Return the data of this kind for the entries from start to stop, in order."""
@@ -243,6 +248,7 @@ class Archive:
             has_rows = _has_table(connection, "index_rows")
             for index, digest, data in connection.execute(query, (kind, start, stop)) if has_rows else ():
                 if digest != _hash_index_row(kind, index, data):
+                    self.has_damaged_index = True
                     raise DamagedArchiveError(self.path, f"the ledger's index at entry {index}")
                 rows.append((index, data))
                 if (max_bytes := max_bytes - len(data)) < 0:
@@ -333,6 +339,11 @@ def _read_digest(connection: sqlite3.Connection, entry_count: int) -> bytes:
 
 def _write_digest(connection: sqlite3.Connection, position: LogPosition) -> None:
     connection.execute("INSERT OR REPLACE INTO digests VALUES (? - 1, ?)", position)
+
+
+def _insert_index_rows(connection: sqlite3.Connection, rows: Sequence[IndexRow]) -> None:
+    values = ((*row[:2], _hash_index_row(*row), row[2]) for row in rows)
+    connection.executemany("INSERT OR REPLACE INTO index_rows VALUES (?, ?, ?, ?)", values)
 
 
 def _hash_index_row(kind: str, entry_index: int, data: bytes) -> bytes:

@@ -51,7 +51,7 @@ def insert_changes(connection: Connection, changes: Iterable[tuple[str, int]]) -
     (sequence,) = connection.execute("SELECT COALESCE(MAX(sequence), 0) FROM changes").fetchone()
     for key, version in changes:
         if version > read_version(connection, key):
-            row = [sequence := sequence + 1, secrets.randbits(56), key, version]
+            row = [sequence := sequence + 1, int.from_bytes(secrets.token_bytes(7)), key, version]
             connection.execute("INSERT INTO changes VALUES (?, ?, ?, ?, ?)", (*row, _compute_checksum(row)))
             if is_present(version):
                 connection.execute("INSERT OR IGNORE INTO present VALUES (?)", (key,))

@@ -60,6 +60,7 @@ TICK_INTERVAL_S = 0.02
 TICK_INTERVAL_PER_MEMBER_S = 0.0001  # During a round, a tick reads every member.
 STALL_THRESHOLD_S = 0.5
 LEASE_TIMEOUT_S = 2.0
+LEASE_REPLY_TIMEOUT_S = 120.0  # The leader completes an abandoned append, so a repetition would only queue behind it.
 MAX_SOURCE_COUNT = 144  # A joiner uses up to 128 at a time, and the others replace those that fail.
 EMPTY_QUOTA_STEPS = 10
 
@@ -145,8 +146,7 @@ class SupervisorService:
                 if self._leader_service and self._leader_service.leader:
                     lease = await self._leader_service.lease_batches(request)
                 else:
-                    contact = self._description.coordinators[state.leader_index]
-                    lease = await self._endpoint.call(contact, request, BatchLease, LEASE_TIMEOUT_S)
+                    lease = await self._request_lease(request)
             except (UnavailableError, OSError):
                 await asyncio.sleep(0.1)
                 continue
@@ -156,6 +156,20 @@ class SupervisorService:
                 await self._pool_changes.wait()
             self._pool.add_lease(lease)
             self._pool_changes.notify()
+
+    async def _request_lease(self, request: LeaseBatches) -> BatchLease:
+        """Wait until the leader answers, loses its connection, or is replaced."""
+        leader_index = self._state.leader_index
+        connection = await self._endpoint.connect(self._description.coordinators[leader_index], LEASE_TIMEOUT_S)
+        reply = asyncio.ensure_future(connection.call(request, BatchLease, LEASE_REPLY_TIMEOUT_S))
+        reply.add_done_callback(lambda _: self._pool_changes.notify())
+        try:
+            await self._pool_changes.wait_until(lambda: reply.done() or self._state.leader_index != leader_index)
+            if not reply.done():
+                raise UnavailableError(f"coordinator {leader_index} is no longer the leader")
+            return reply.result()
+        finally:
+            reply.cancel()
 
     def announce_presence(self, links: LinkTable) -> AnnouncePresence:
         referee_links = self.referees.monitor.get_stage_links()

@@ -89,6 +89,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [coordination](coordination.md): fencing, soft supervisors, and what travels with a microbatch
 - [log](log.md): the ordered log on SQLite and etcd
 - [store](store.md): a majority of directories or a bucket, old disks, and fencing without conditional writes
+- [store-index](store-index.md): verifying a directory's index without reading all of it
 - [commit-rule](commit-rule.md): no save without the store, and referees as caches
 - [retention](retention.md): what the store keeps, and the one entry that deletes
 - [store-repair](store-repair.md): putting lost steps back, and releasing objects around a damaged one

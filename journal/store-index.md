@@ -16,6 +16,7 @@ It can reach 7 GB, nearly all of it for deleted keys (projected).
 | **Verify the rows on both sides of each search, and compare the live keys with the files at each opening** | Chosen |
 
 A binary search that one damaged key misleads ends next to that key, so its neighbours reveal it. The comparison at the opening finds the live rows that a damaged page omits, the missing files, and the files that an old index lacks.
+Indexing such files first broke a test of the restore, whose failed put of a marker took effect at the next opening. A put that cannot record its file now deletes it.
 Changes and cursors have a CRC-32. The secondary index and the table of present keys are compared with the changes, which also protects the keys and versions that 0.6.0 wrote without a checksum, so the upgrade only adds two columns.
 
 ## Cost

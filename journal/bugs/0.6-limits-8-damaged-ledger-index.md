@@ -7,9 +7,10 @@
 **Cause.** The archive's repair covered only entries and stage records.
 
 **Fix.** Once a read has found a damaged row, the coordinator replays the log in a thread, and replaces the index in ranges. A later export took 0.7 s (measured, once).
+A flip in a row's key hid the row from the query that would verify it, so an opening now looks up each row by its key, and treats a miss as a corrupt archive.
 
-**Cost.** One replay in the coordinator, with a second copy of the state in memory. Commands replay the log themselves until it has passed the row.
+**Cost.** One replay in the coordinator, with a second copy of the state in memory. Commands replay the log themselves until it has passed the row. Each opening of an archive reads the keys of the index.
 
 **Test.** `tests/runlog/test_index_repair.py`.
 
-**Remains.** No alert reports the rebuild. A flip in a row's kind or entry index can hide the row from a query, which then does not verify it (from reading).
+**Remains.** No alert reports the rebuild.

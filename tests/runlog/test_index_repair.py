@@ -7,7 +7,8 @@ import pytest
 from swarmpipe.runlog import ledger_index, replica
 from swarmpipe.runlog.ledger_index import LedgerIndex
 from swarmpipe.runlog.replica import LogReplica
-from swarmpipe.storage.archive import DamagedArchiveError
+from swarmpipe.runtime.errors import UserError
+from swarmpipe.storage.archive import Archive, DamagedArchiveError
 from tests.ledger.run_log import RunLog
 from tests.storage.test_archive import execute_script
 from tests.store.contract import run_async
@@ -40,3 +41,14 @@ async def test_damaged_row_is_rebuilt_from_the_log(tmp_path, monkeypatch, kind):
     await wait_until(lambda: not log.archive.has_damaged_index)
     repairs.cancel()
     assert read_index(log.archive) == expected
+
+
+def test_flipped_key_hides_no_row(tmp_path):
+    archive = Archive(path := tmp_path / "archive.sqlite")
+    archive.save_snapshot(0, b"", [("changes", entry_index, b"frame") for entry_index in (65, 66)])
+    archive.close()
+    data = path.read_bytes()
+    for offset in (data.index(b"changesB"), data.rindex(b"changesB")):  # in the table, and in its primary key
+        path.write_bytes(data[:offset] + b"s" + data[offset + 1 :])
+        with pytest.raises(UserError, match="differs from its row"):
+            Archive(path, read_only=True)

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, TypeVar
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.runtime.errors import UnavailableError, UserError
-from swarmpipe.storage.database import Database, Schema
+from swarmpipe.storage.database import CorruptRowError, Database, Schema
 
 Result = TypeVar("Result")
 
@@ -27,6 +27,17 @@ _ENTRIES_QUERY = (
 )
 
 
+def _verify_index_keys(connection: sqlite3.Connection) -> None:
+    """A damaged primary key would hide a row of the ledger's index from the query that verifies its digest."""
+    query = (
+        "SELECT COUNT(*) = TOTAL(EXISTS(SELECT 1 FROM index_rows AS found WHERE found.kind = stored.kind "
+        "AND found.entry_index = stored.entry_index AND +found.rowid = stored.rowid)) "
+        "FROM index_rows AS stored NOT INDEXED"
+    )
+    if _has_table(connection, "index_rows") and not connection.execute(query).fetchone()[0]:
+        raise CorruptRowError("a key of the ledger's index differs from its row")
+
+
 _SCHEMA = Schema(
     name="archive",
     application_id=int.from_bytes(b"SWPA"),
@@ -37,6 +48,7 @@ _SCHEMA = Schema(
         "CREATE TABLE IF NOT EXISTS blobs (digest BLOB PRIMARY KEY, data BLOB NOT NULL)",
         "CREATE TABLE IF NOT EXISTS snapshot (id INTEGER PRIMARY KEY, entry_count INTEGER, digest BLOB, data BLOB)",
     ],
+    verify=_verify_index_keys,
 )
 # The first snapshot creates these tables. Like the snapshot, they are derived from the log.
 _SNAPSHOT_STATEMENTS = (

@@ -84,13 +84,19 @@ class ObjectDirectory:
             stored = self.read_object(key, len(data or b""))
             if version < stored.version:
                 return stored.version
+            is_new_file = not os.path.exists(path)
             if not is_present(version):
                 self._delete_file(path)  # first, because a full disk needs the space for the index
             elif data is not None and stored.data is None:
                 self._check_reserve(key, len(data))
                 self._write_file(path, [data, compute_checksum(key, data)])
             if version > stored.version and is_recorded:
-                self.record_changes([(key, version)])
+                try:
+                    self.record_changes([(key, version)])
+                except OSError:
+                    if is_new_file:  # A later opening would index it, long after the put has failed.
+                        self._delete_file(path)
+                    raise
             (self.damaged_keys.add if is_present(version) and data is None else self.damaged_keys.discard)(key)
             return version
 

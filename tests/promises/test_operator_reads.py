@@ -25,7 +25,9 @@ MISSED_ENTRIES = [entries.InviteCreated(entries.InviteRecord(hash_bytes(TOKEN), 
 def create_coordinator(state, catch_up, handlers):
     return SimpleNamespace(
         state=state,
+        index=0,
         is_leader=True,
+        get_release_fault=str,
         on_start=[],
         on_listen=[],
         stage_statuses={},

@@ -38,7 +38,8 @@ def test_round_ends_soon_after_a_cut_of_many_contributors_has_healed(tmp_path, d
     with start_copy_case(tmp_path, [4, 12], **RUN, step_interval_s=16.0, max_window_size=6) as case:
         case.wait_for_steps(1)
         case.advance_time(12.0)
-        step, restore_links = case.state.step, cut_off(case, case.list_workers(1)[:5], direction)
+        contributors = [machine for machine in case.list_workers(1) if machine.worker.replica.trainer.updates]
+        step, restore_links = case.state.step, cut_off(case, contributors[:5], direction)  # over 40% of them
         case.advance_time(40.0)
         restore_links()
         assert case.state.step == step and measure_time_to_save(case) < 20

@@ -1,5 +1,7 @@
 """Attacks on the verification of tiles, by someone who did not design it; journal/tile-attacks.md."""
 
+import itertools
+
 import pytest
 
 from swarmpipe.coordinator.leader.commit_rule import can_commit
@@ -40,13 +42,14 @@ def test_pair_that_withdraws_a_forged_tile_from_a_new_auditor_is_flagged_or_forf
         return serve_tile(self, tile_index, requester_id)
 
     monkeypatch.setattr(DecoyWithdrawal, "serve_tile", record_exposure)
-    for run_seed in range(seed, seed + 8, 2):  # The check of another withdrawn tile can flag the pair first.
+    for run_seed in itertools.count(seed, 2):  # The check of another withdrawn tile can flag the pair first.
         (directory := tmp_path / str(run_seed)).mkdir()
         with start_case(directory, "standing_auditor_forgery", STANDING_AUDITORS, [3, 6], run_seed, count=2) as case:
             case.wait_until(lambda: exposed_ids or case.state.flags, lambda: "an honest auditor of a forged tile")
             if subject_ids := set(exposed_ids):
                 case.wait_for_steps(2)
                 break
+            assert case.state.flags.keys() <= set(case.list_cheater_ids())
     assert subject_ids
     assert subject_ids <= {*case.state.flags, *(item["subject_id"] for item in case.list_events("audit_forfeited"))}
 

@@ -6,11 +6,13 @@ import os
 import random
 import shutil
 import sqlite3
+from pathlib import Path
 
 import pytest
 
-from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.store import index, node
+from swarmpipe.store.base import LostObjectError
 from swarmpipe.store.directory import ObjectDirectory
 from swarmpipe.store.locations import open_store
 from swarmpipe.store.messages import Cursor, is_present
@@ -131,6 +133,25 @@ def test_no_index_is_built_while_a_directory_is_unreadable(tmp_path, monkeypatch
         ObjectDirectory(tmp_path)
     with open_directory(tmp_path) as directory:
         check_answers(directory)
+
+
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EMFILE, errno.ESTALE, errno.EIO, errno.ENOENT])
+@run_async
+async def test_only_a_lost_file_counts_as_damage(tmp_path, monkeypatch, error_number):
+    def fail_open(*_):
+        raise OSError(error_number, os.strerror(error_number))
+
+    is_lost = error_number in (errno.EIO, errno.ENOENT)
+    async with open_store(tmp_path, writable=True) as store:
+        await store.put("a/1", b"1")
+        with monkeypatch.context() as patch:
+            patch.setattr(Path, "open", fail_open)
+            with pytest.raises(UnavailableError) as raised:
+                await store.get("a/1")
+            with contextlib.nullcontext() if is_lost else pytest.raises(UnavailableError):
+                assert await store.get_byte_count("a/1") == 0
+        assert isinstance(raised.value, LostObjectError) == is_lost
+        assert await store.get("a/1") == b"1"
 
 
 async def fill_cluster(cluster, store, keys):

@@ -25,6 +25,7 @@ LOCK_COUNT = 256
 RESERVE_PREFIXES = ("log/", "records/", "generations/", "successors/", "missing/")  # whose keys may use the reserve
 RESERVE_FRACTION = 1 / 8  # of the disk
 MAX_RESERVE_BYTES = 256 << 20  # A step of `20b` adds a few MB to the log, the archive and the index.
+_DAMAGE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EIO)
 _COMPLETE_ID = -1  # The table of cursors has this row while the directory is complete.
 
 
@@ -62,16 +63,20 @@ class ObjectDirectory:
     def read_object(self, key: str, max_bytes: float) -> ObjectCopy:
         if not is_present(version := self.get_versions([key])[0]):
             return ObjectCopy(version)
-        with contextlib.suppress(OSError), self.get_object_path(key).open("rb") as file:
-            if (byte_count := os.fstat(file.fileno()).st_size - DIGEST_SIZE) > max_bytes:
-                return ObjectCopy(version, byte_count)
-            if (data := extract_data(key, file.read())) is not None:
-                self.damaged_keys.discard(key)  # A read error can be transient.
-                return ObjectCopy(version, byte_count, data)
+        read_error = ""
+        try:
+            with self.get_object_path(key).open("rb") as file:
+                if (byte_count := os.fstat(file.fileno()).st_size - DIGEST_SIZE) > max_bytes:
+                    return ObjectCopy(version, byte_count)
+                if (data := extract_data(key, file.read())) is not None:
+                    self.damaged_keys.discard(key)  # A read error can be transient.
+                    return ObjectCopy(version, byte_count, data)
+        except OSError as error:  # Raising it would let one unreadable file block the refill of a peer.
+            read_error = "" if error.errno in _DAMAGE_ERRNOS else str(error)
         with self._locks[hash(key) % LOCK_COUNT]:
             if self.get_versions([key]) == [version]:  # Otherwise it was deleted meanwhile.
                 self.damaged_keys.add(key)
-        return ObjectCopy(version)
+        return ObjectCopy(version, read_error=read_error)
 
     def write_object(self, key: str, version: int, data: bytes | None, is_recorded: bool = True) -> int:
         """Raise the key's version durably, or replace a damaged file. Return the resulting version.

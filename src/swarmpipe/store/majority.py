@@ -43,6 +43,8 @@ class MajorityStore:
                 copy = copies.get(member) or await member.read_object(ReadObject(key))
                 if copy.data is None and copy.byte_count:
                     copy = await member.read_object(ReadObject(key, copy.byte_count))
+                if copy.read_error:
+                    raise UnavailableError(copy.read_error)
             except UnavailableError as error:
                 errors.append(f"{member.name}: {error}")
                 continue
@@ -59,7 +61,12 @@ class MajorityStore:
     async def get_byte_count(self, key: str) -> int | None:
         check_key(key)
         copies = (await self._call_quorum(lambda member: member.read_object(ReadObject(key, 0)))).values()
-        return max(copy.byte_count for copy in copies) if is_present(max(copy.version for copy in copies)) else None
+        if not is_present(max(copy.version for copy in copies)):
+            return None
+        byte_count, read_error = max(copy.byte_count for copy in copies), max(copy.read_error for copy in copies)
+        if read_error and not byte_count:
+            raise UnavailableError(f"the store cannot read {key} ({read_error})")
+        return byte_count
 
     async def list_keys(self, prefix: str, start_after: str = "", limit: int = sys.maxsize) -> list[str]:
         keys: list[str] = []

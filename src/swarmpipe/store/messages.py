@@ -49,6 +49,7 @@ class ObjectCopy(Message, frozen=True):
     version: int
     byte_count: int = 0
     data: bytes | None = None  # None if the object is absent, damaged or above max_bytes
+    read_error: str = ""  # why the file could not be read, if that does not show that it is damaged
 
 
 class ListObjects(Message, frozen=True):

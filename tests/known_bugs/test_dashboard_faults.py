@@ -1,0 +1,134 @@
+"""Open bugs of the operator's dashboard and its alerts."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from swarmpipe.dashboard.series import list_stalls
+from swarmpipe.dashboard.webhook import RESOLVE_DELAY_S, AlertNotifier
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.reports.explanation import list_balance_reasons
+from swarmpipe.runlog import entries
+from swarmpipe.runlog.appeals import Appeal
+from swarmpipe.testbed.launch import dashboard_source
+from tests.dashboard.synthetic_run import SyntheticRun
+from tests.known_bugs.marks import mark_open, require_setup
+from tests.ledger.paying_lab import PayingLab
+from tests.ledger.run_log import open_check
+
+SILENT_REFEREE = {"referee_silences_s": {Contact(20, "referee", 7450): 3600.0}}
+
+
+@pytest.fixture
+def run(tmp_path):
+    """It saves a step every 600 s."""
+    return SyntheticRun(tmp_path, stage_count=2, replica_count=8)
+
+
+def list_alert_kinds(status):
+    return [alert.kind for alert in status.alerts]
+
+
+@pytest.mark.parametrize("running_s", [1e5, pytest.param(20.0, marks=mark_open("pages-d1: a start hides the stall"))])
+def test_stalled_run_has_no_goodput_after_a_restart_of_the_coordinator(run, running_s):
+    run.observed = {"running_s": running_s}
+    assert not run.get_status(seconds_since_save=1e5).goodput_tokens_per_s
+
+
+@mark_open("pages-d3: a finished run has no alerts")
+def test_dead_referee_raises_an_alert_while_credit_is_held_after_the_finish(run):
+    run.log.record_checks(open_check(101, 12))
+    for entry in (entries.TrainingEnded(), entries.RunFinished()):
+        run.log.append_entry(entry)
+    require_setup(run.log.state.ledger.get_credit(101).held, "held credit")
+    run.observed = SILENT_REFEREE
+    assert "referee" in list_alert_kinds(run.get_status())
+
+
+@mark_open("pages-d4: only total_steps limits that step")
+def test_pending_credit_is_final_at_the_end_of_total_tokens_at_the_latest(run):
+    run.log.append_entry(entries.SettingsChanged({"total_tokens": 2.0 * run.log.state.token_count}))
+    last_step = run.get_status().total_steps
+    assert f"they are final at step {last_step} " in "".join(list_balance_reasons(run.log.state, 101))
+
+
+@mark_open("pages-d6: the stages' alerts come first")
+def test_first_alert_names_the_dead_referee(run):
+    run.block_stage(1, "step 13 waits for a referee")
+    run.observed |= SILENT_REFEREE
+    assert list_alert_kinds(run.get_status())[0] == "referee"
+
+
+@mark_open("pages-d7: the state has one appeal for each node")
+def test_second_appeal_keeps_the_first_one_and_its_answer_visible(run):
+    run.log.append_entry(entries.AppealFiled(Appeal(101, "first message", 0.0, 12, "")))
+    run.log.append_entry(entries.AppealAnswered(101, "first answer"))
+    run.log.append_entry(entries.AppealFiled(Appeal(101, "second message", 1.0, 12, "")))
+    assert "first answer" in repr(asyncio.run(run.find_accounts("101")))
+
+
+@mark_open("pages-d8: an open check gives this advice, whatever it holds")
+def test_compensated_node_is_not_advised_to_ask_for_compensation(tmp_path, monkeypatch):
+    (lab := PayingLab(tmp_path, monkeypatch)).save_work()
+    lab.hold_credit(100)
+    require_setup(lab.compensate(), "a compensation")
+    assert "ask the operator to compensate" not in "".join(list_balance_reasons(lab.state, 100))
+
+
+@mark_open("pages-d9: the backlog of a stall counts as a usual step")
+def test_expected_end_after_a_stall_follows_the_goodput(run):
+    run.save_steps(20)
+    log, remaining_tokens = run.log, 10**8
+    work = [log.create_work(100 + index, [95] * 10) for index in range(2)]
+    log.save_step(*work, unix_time=log.state.last_saved.unix_time + 15_000)
+    run.save_steps(3)
+    log.append_entry(entries.SettingsChanged({"total_tokens": float(log.state.token_count + remaining_tokens)}))
+    status = run.get_status()
+    expected_s = remaining_tokens / status.goodput_tokens_per_s
+    assert status.estimated_end_unix_time - status.unix_time >= 0.9 * expected_s
+
+
+@mark_open("pages-d10: the present interval judges the past")
+def test_past_stall_stays_in_the_chart_when_the_step_interval_grows(run):
+    run.save_steps(1, interval_s=3000)
+    require_setup(stalls := list_stalls(run.log.state), "a stall")
+    log = run.log
+    log.config = log.config.replace_values(step_interval_s=1500.0)
+    run.save_steps(20, interval_s=1500)
+    assert list_stalls(log.state) == stalls
+
+
+@mark_open("pages-d12: the scenario's duration replaces an unknown end")
+def test_end_of_a_paused_local_run_is_unknown(run, tmp_path, monkeypatch):
+    run.log.append_entry(entries.PauseChanged(True))
+    status = replace(run.get_status(), progress=None, estimated_end_unix_time=None)
+    monkeypatch.setattr(dashboard_source, "AdminClient", lambda *_: Mock(query=AsyncMock(return_value=status)))
+    source = dashboard_source.RemoteStatusSource(Mock(), [], tmp_path)
+    source.scenario_times = status.unix_time - 100, status.unix_time + 800
+    assert asyncio.run(source.fetch_status()).estimated_end_unix_time is None
+
+
+@pytest.mark.parametrize("has_restart", [False, pytest.param(True, marks=mark_open("manual-9: posts are in memory"))])
+def test_webhook_gets_the_end_of_an_alert_after_a_restart(run, monkeypatch, has_restart):
+    monkeypatch.setattr(AlertNotifier, "_post_alerts", post_alerts := AsyncMock(return_value=True))
+    healthy, notifier = run.get_status(), AlertNotifier("coordinator 0", print)
+    run.observed = SILENT_REFEREE
+    asyncio.run(notifier.post_changes("url", run.get_status(), True, 0.0))
+    if has_restart:
+        notifier = AlertNotifier("coordinator 0", print)
+    for now in (1.0, 2 * RESOLVE_DELAY_S):
+        asyncio.run(notifier.post_changes("url", healthy, True, now))
+    assert ("url", healthy, "referee") in [call.args for call in post_alerts.call_args_list]
+
+
+@pytest.mark.parametrize(
+    "max_ages_s", [[1200.0], pytest.param([1200.0, 172_800.0], marks=mark_open("manual-10: only the latest counts"))]
+)
+def test_manual_backup_does_not_silence_the_alert_for_a_scheduled_one(run, max_ages_s):
+    state = run.log.state
+    for max_age_s in max_ages_s:
+        run.log.append_entry(entries.BackupFinished(b"id", state.step, state.last_saved.unix_time, max_age_s))
+    run.save_steps(6)
+    assert "backup" in list_alert_kinds(run.get_status())

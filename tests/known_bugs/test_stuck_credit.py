@@ -1,0 +1,93 @@
+"""Open bugs that keep an honest worker's credit from becoming final."""
+
+import shutil
+import signal
+
+import pytest
+
+from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from swarmpipe.replication.checkpoints import get_checkpoint_directory
+from tests.cli.commands import run_command
+from tests.cli.deployment import Deployment
+from tests.known_bugs.marks import mark_open, require_setup
+from tests.ledger.paying_lab import PayingLab
+from tests.ledger.run_log import RunLog, close_check, create_restore, open_check
+from tests.testbed.honest_cases import start_honest_case
+from tests.testbed.test_held_checks import wait_until_held
+from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
+from tests.testbed.trust_cases import suspend_checks
+
+
+@mark_open("the default holding_steps assumes steps of step_interval_s, which is only the minimum")
+def test_credit_of_a_stopped_worker_is_final_after_72_hours_of_slow_steps(tmp_path):
+    log = RunLog(tmp_path, list("abcdef"), step_interval_s=43_200)  # It saves one step a day.
+    log.save_step(log.create_work(100, [2]))
+    for _ in range(4):
+        log.save_step()
+    assert log.get_amounts(100) == (2, 0, 0)
+
+
+@mark_open("t-operator-6: an escrow has one group of detached lots and checks")
+def test_answer_releases_the_credit_that_a_second_lossy_restore_has_detached(tmp_path, monkeypatch):
+    lab = PayingLab(tmp_path, monkeypatch)
+    for sequence in (1, 2):
+        lab.save_work()
+        lab.record_checks(open_check(100, sequence))
+        lab.append_entry(create_restore(is_complete=False))
+    lab.record_checks(close_check(100, 2))
+    lab.finish_run()
+    assert lab.get_amounts(100) == (2, 2, 0)
+
+
+@pytest.mark.known_bug
+@mark_open("only the worker has the evidence of its open check")
+def test_honest_worker_that_crashes_for_good_is_paid_at_the_finish(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        case.world.kill_machine(machine := wait_for_open_check(case), is_silent=True)
+        wait_until_held(case, machine)
+        case.finish_run()
+    assert case.get_credit(machine).held == 0
+
+
+@pytest.mark.known_bug
+@mark_open("a worker recomputes a contribution only from its own checkpoints")
+def test_worker_without_its_checkpoints_answers_its_open_checks(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        case.wait_for_steps(2)
+        world, machine, errors = case.world, case.world.workers[0], []
+        machine.handle_crash = lambda error: (errors.append(error), world.kill_machine(machine, is_silent=False))
+        with suspend_checks():
+            case.wait_for_steps(2)
+            world.kill_machine(machine, is_silent=False)
+        shutil.rmtree(get_checkpoint_directory(machine.directory, case.get_node(machine).stage_index))
+        wait_until_held(case, machine)
+        case.wait_for_steps(6)
+        world.start_machine(machine)
+        case.advance_time(40.0)
+    assert (errors, case.state.ledger.get_balance(case.get_node(machine).node_id).has_overdue_check) == ([], False)
+
+
+@pytest.mark.known_bug
+@pytest.mark.swarm
+@mark_open("a worker releases its evidence after a pass that the backup lacks", strict=False)
+def test_lossy_restore_leaves_no_honest_credit_held(tmp_path):
+    prepare_stdlib_corpus(dataset := tmp_path / "dataset")
+    with Deployment(tmp_path, dataset, settings="audit_rate = 0.25\nstep_interval_s = 0.5\n") as run:
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        run.start_lab_workers()
+        run.wait_for_steps(3)
+        run_command("admin", "backup", run.lab, "--output-directory", backup := tmp_path / "backup")
+        run.wait_for_steps(17)
+        for name in ("coordinator-0", "referee", "relay-0"):
+            run.stop_process(name, signal.SIGKILL)
+        shutil.copytree(run.lab / "coordinator-0/authority", authority := tmp_path / "authority")
+        shutil.rmtree(run.lab)
+        run_command(
+            "admin", "restore", backup, run.path, "--authority", authority, "--yes", "--output-directory", run.lab
+        )
+        run.start_lab("coordinator-0", "referee", "relay-0")
+        run.wait_for_steps(10)
+        run_command("admin", "finish", run.lab)
+        status = run.wait_for_status(lambda status: status["has_ended"])
+    require_setup(status["credit"]["final"], "final credit")
+    assert status["credit"]["pending"] == 0

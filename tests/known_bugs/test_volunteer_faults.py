@@ -1,0 +1,93 @@
+"""Open bugs of a volunteer's login service and page."""
+
+import contextlib
+import shutil
+import subprocess
+import sys
+import time
+from importlib.resources import files
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from swarmpipe.volunteer.autostart import SystemdService
+from tests.dashboard.test_browser import BROWSER_FLAGS
+from tests.known_bugs.marks import mark_open, require_setup
+
+CREDIT = {"final": 5, "pending": 0, "held": 0, "void": 0, "compensation": 0, "open_audit_count": 0}
+MACHINE = {"node_id": 100, "state": "working", "release": "1.0", "credit": CREDIT, "is_counted": True}
+ACCOUNT = {"account": "ada", "public_name": "", "credit": CREDIT, "active_count": 1, "machines": [MACHINE]}
+WORKER = {"state": "working", "activity": "working", "is_running": True, "node_id": 100, "stage_index": 0, "step": 3}
+WORKER |= {"hop_count": 5, "open_audit_count": 0, "month_traffic_bytes": 0, "update_notice": "", "options": {}}
+
+
+@mark_open("t-clients-3: the service's command lacks -I or -P")
+def test_login_service_imports_nothing_from_its_working_directory(tmp_path):
+    (tmp_path / "argparse.py").write_text('open("imported", "w").close()\n')
+    command = [sys.executable, *SystemdService(tmp_path / "worker").arguments, "--help"]
+    subprocess.run(command, cwd=tmp_path, capture_output=True)
+    assert not (tmp_path / "imported").exists()
+
+
+@contextlib.contextmanager
+def open_page():
+    """Yield the volunteer's page, and the handlers that answer its requests in place of `volunteer open`."""
+    handlers = {
+        "worker": lambda route: route.fulfill(json=WORKER | {"updated_unix_time": time.time()}),
+        "account": lambda route: route.fulfill(json=ACCOUNT),
+    }
+
+    def handle_request(route):
+        name = route.request.url.rpartition("/")[2] or "page.html"
+        return handlers[name](route) if name in handlers else route.fulfill(path=files("swarmpipe.volunteer") / name)
+
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=BROWSER_FLAGS).new_page()
+        page.route("**/*", handle_request)
+        page.clock.install()
+        page.goto("http://127.0.0.1/")
+        page.wait_for_selector("#machines tr")
+        require_setup(page.inner_text("#state") == "working", "a working machine")
+        yield page, handlers
+
+
+def advance_clock(page, duration_s):
+    for _ in range(duration_s):
+        page.clock.run_for(1000)
+        page.wait_for_timeout(20)
+
+
+@pytest.mark.known_bug
+@mark_open("pages-s2: an error leaves the account's figures unchanged")
+def test_page_shows_no_machine_as_working_while_the_lab_is_down():
+    with open_page() as (page, handlers):
+        handlers["account"] = lambda route: route.fulfill(status=503, body="no coordinator answered")
+        advance_clock(page, 60)
+        require_setup(page.inner_text("#account-error"), "the error")
+        assert "working" not in page.inner_text("#machines")
+
+
+@pytest.mark.known_bug
+@pytest.mark.parametrize("fault", ["hung worker", "hung server", "ended server"])
+@mark_open("pages-s3, pages-s4: the page ignores the age of the state, and its requests have no timeout")
+def test_page_does_not_show_an_old_state_as_working(fault):
+    with open_page() as (page, handlers):
+        status = WORKER | {"updated_unix_time": time.time() - 600}
+        handlers["worker"] = {
+            "hung worker": lambda route: route.fulfill(json=status),
+            "hung server": lambda route: None,
+            "ended server": lambda route: route.abort(),
+        }[fault]
+        advance_clock(page, 60)
+        assert page.inner_text("#state") != "working"
+
+
+@pytest.mark.known_bug
+@mark_open("pages-s12: one text answers every name")
+def test_saved_public_name_is_confirmed():
+    with open_page() as (page, handlers):
+        handlers["account"] = lambda route: route.fulfill(json=ACCOUNT | {"public_name": "Ada"})
+        page.get_by_label("Public name").fill("Ada")
+        page.get_by_role("button", name="Save name").click()
+        expect(page.locator("#listing-result")).not_to_be_empty()
+        assert "not listed" not in page.inner_text("#listing-result")

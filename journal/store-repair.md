@@ -19,7 +19,7 @@ Workers are asked only if the latest step cannot be rebuilt, or for a damaged fi
 
 ## What a release reads
 
-A deletion relies on two kinds of file: a new snapshot, which replaces the files before it, and the updates that replace a spare snapshot. The leader reads exactly those, 125 GB in each interval.
+A deletion relies on two kinds of file: a new snapshot, which replaces the files before it, and the snapshot and the updates that replace a spare snapshot. The leader reads exactly those, 185 GB in each interval.
 Reading only part 0, as 0.6.0 did, let one damaged update and the deletion of the next snapshot lose up to 191 steps.
 
 Leaving a damaged file out of the segments, as first suggested, would have released the steps that need it, and a backup then deletes its intact copies.

@@ -225,12 +225,12 @@ def test_segments_rebuild_every_needed_step_that_the_files_rebuild(needed_steps,
         assert first in snapshot_steps and update_steps.issuperset(range(first + 1, last + 1))
 
 
-def damage_file(run, monkeypatch, prefix):
+def damage_file(run, monkeypatch, prefix, error_type=DamagedObjectError):
     get = run.store.get
 
     async def get_unless_damaged(key):
         if key.startswith(prefix):
-            raise DamagedObjectError(f"{key} is damaged")
+            raise error_type(f"{key} is damaged")
         return await get(key)
 
     monkeypatch.setattr(run.store, "get", get_unless_damaged)
@@ -308,3 +308,25 @@ def test_store_that_refuses_every_put_still_releases_old_steps(run, monkeypatch)
     monkeypatch.setattr(run.store, "put", mock.AsyncMock(side_effect=UnavailableError("the quota is exceeded")))
     assert asyncio.run(run.releaser.release_objects()) and not run.has_file("steps/000/0000000020/")
     assert run.list_steps(0) >= set(range(36, 53))
+
+
+@pytest.mark.parametrize("error_type", [UnavailableError, DamagedObjectError])
+def test_unreadable_snapshot_of_a_rollback_remains(run, monkeypatch, error_type):
+    run.train_until(8)
+    for _ in range(5):
+        run.save_step()
+    summary = next(item for item in run.state.stages[0].history if item.step == 10)
+    del run.store.objects[f"{StepFile.for_update(0, summary).name}/000000"]  # A rollback's step has only a snapshot.
+    run.put_file(name := StepFile.for_snapshot(0, summary).name)
+    with monkeypatch.context() as patch:
+        damage_file(run, patch, name, error_type)
+        run.train_until(16)
+    run.train_until(24)
+    assert run.list_steps(0) >= set(range(8, 25))
+
+
+def test_spare_snapshot_remains_if_the_snapshot_before_it_is_damaged(run, monkeypatch):
+    run.train_until(24)
+    damage_file(run, monkeypatch, "steps/000/0000000016/snapshot")
+    run.train_until(32)
+    assert {16, 20} <= set(list_snapshot_steps(run)) and "0000000016" in run.releaser.loss

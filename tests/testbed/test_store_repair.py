@@ -81,6 +81,22 @@ def test_workers_repair_the_store_if_no_referee_has_a_cache(tmp_path, directorie
         case.wait_for_steps(3)
 
 
+@pytest.mark.parametrize("prefix", ["steps/000/0000000005/update", "steps/000/0000000004/snapshot"])
+def test_file_whose_requests_fail_is_put_again_and_stops_no_save(tmp_path, monkeypatch, prefix):
+    get_byte_count, put, put_keys = MajorityStore.get_byte_count, MajorityStore.put, []
+
+    async def fail_until_second_put(store, key):
+        if key.startswith(prefix) and put_keys.count(key) < 2:
+            raise UnavailableError("500 Internal Server Error")
+        return await get_byte_count(store, key)
+
+    monkeypatch.setattr(MajorityStore, "get_byte_count", fail_until_second_put)
+    monkeypatch.setattr(MajorityStore, "put", lambda store, key, data: put_keys.append(key) or put(store, key, data))
+    with start_copy_case(tmp_path, snapshot_steps=4, **NO_AUDITS) as case:
+        case.wait_until(lambda: case.state.step >= 13, lambda: "step 13")
+        assert case.list_events("file_repaired")
+
+
 def test_damaged_snapshot_that_no_cache_has_is_rebuilt_from_the_updates(tmp_path, directories):
     with start_copy_case(tmp_path, **NO_AUDITS) as case:
         case.wait_for_steps(36)
@@ -138,7 +154,7 @@ def test_full_store_frees_itself_once_fewer_steps_are_retained(tmp_path, directo
         write_file(directory, path, chunks)
 
     monkeypatch.setattr(ObjectDirectory, "_write_file", write_unless_full)
-    with start_copy_case(tmp_path, retained_steps=64, **NO_AUDITS) as case:
+    with start_copy_case(tmp_path, retained_steps=64, pause_on_divergence=False, **NO_AUDITS) as case:
         case.wait_for_steps(41)
         case.advance_time(90.0)
         assert case.state.step <= 42

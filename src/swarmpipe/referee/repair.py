@@ -24,8 +24,8 @@ from swarmpipe.replication.stored_steps import (
     put_snapshot,
     put_update,
     read_cached_file,
+    select_confirmed_step_files,
     select_rebuilt_steps,
-    select_whole_step_files,
 )
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
@@ -91,7 +91,7 @@ class StageRepair:
             if (step := self._state.step) < 0:
                 return
             files = await self._list_logged_files(step)
-            stored = await self._select_stored_files(files)
+            stored, errors = await self._select_stored_files(files)
             base = self.stage.select_base(self._history)
             # StageCopy.store_base uploads the latest snapshot, so that it delays no save.
             snapshot_steps = {first for first, _ in self._state.stages[self._index].segments}
@@ -108,6 +108,8 @@ class StageRepair:
                 if is_needed and await self._put_copy(file, asks_holders=True):
                     stored.add(file)
             if step not in select_rebuilt_steps(stored):
+                if errors:  # These prove no loss.
+                    raise errors[0]
                 raise MissingStepError(
                     f"the store cannot rebuild step {step} of stage {self._index}, and none of its holders supplies it"
                 )
@@ -123,13 +125,14 @@ class StageRepair:
             raise UnavailableError(f"the archive lacks step {step}")
         return [file for file in list_logged_files(self._index, self._history) if file.root]
 
-    async def _select_stored_files(self, files: Sequence[StepFile]) -> set[StepFile]:
-        """Return those that are whole, and have no known damage."""
+    async def _select_stored_files(self, files: Sequence[StepFile]) -> tuple[set[StepFile], list[UnavailableError]]:
+        """Return those that are whole and have no known damage, and the failed requests for the others."""
         keys = await list_stage_keys(self._store, self._index, files[0].step)
         whole = {file for file in files if file in keys and keys[file] == self._whole_keys.get(file)}
-        whole |= await select_whole_step_files(self._store, keys, set(files) - whole)
+        confirmed, errors = await select_confirmed_step_files(self._store, keys, set(files) - whole)
+        whole |= confirmed
         self._whole_keys = {file: keys[file] for file in whole}
-        return whole.difference(self._retry_times)
+        return whole.difference(self._retry_times), errors
 
     async def _put_copy(self, file: StepFile, asks_holders: bool) -> bool:
         """Return False if no copy is within reach. A failure of the store raises UnavailableError."""

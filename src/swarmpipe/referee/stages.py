@@ -30,7 +30,7 @@ from swarmpipe.replication.stored_steps import (
     load_step,
     put_snapshot,
     read_cached_file,
-    select_whole_step_files,
+    select_confirmed_step_files,
 )
 from swarmpipe.runlog.replica import read_summaries
 from swarmpipe.runlog.state import RunState
@@ -174,7 +174,8 @@ class StageCopy:
                 base, index = self.select_base(history), self.layout.stage_index
                 keys = await list_stage_keys(self._store, index, base.step)
                 files = [StepFile.for_snapshot(index, item) for item in history if item.step >= base.step]
-                if not await select_whole_step_files(self._store, keys, files):
+                stored_files, _ = await select_confirmed_step_files(self._store, keys, files)
+                if not stored_files:
                     snapshot = await asyncio.to_thread(self.checkpoints.get_snapshot, base)
                     snapshot = snapshot or (await self.load_step(base.step)).get_snapshot()
                     await put_snapshot(self._store, self.layout, base.step, snapshot)

@@ -129,15 +129,20 @@ def select_segments(
 
 
 def add_lost_steps(
-    segments: Sequence[Segment], previous: Sequence[Segment], needed_steps: Iterable[int]
+    segments: Sequence[Segment],
+    previous: Sequence[Segment],
+    needed_steps: Iterable[int],
+    unusable_snapshot_steps: Collection[int],
 ) -> list[Segment]:
     """Return segments, extended by the previous segment of each needed step that they do not rebuild.
 
-    A referee or a backup may have the file that the store has lost, so a loss releases nothing.
+    A referee or a backup may have the file that the store has lost, so a loss releases nothing. Such a step also keeps
+    the new ones of unusable_snapshot_steps before it, since no update leads to the snapshot of a rollback.
     """
     last_steps = dict(segments)
     for step in needed_steps:
         if not any(first <= step <= last for first, last in segments):
-            first = get_segment_start(previous, step)
-            last_steps[first] = max(step, last_steps.get(first, step))
+            new_steps = range(previous[-1][0] + 1 if previous else 0, step + 1)
+            for first in (get_segment_start(previous, step), *filter(new_steps.__contains__, unusable_snapshot_steps)):
+                last_steps[first] = max(step, last_steps.get(first, step))
     return sorted(last_steps.items())

@@ -21,6 +21,7 @@ from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog.replica import read_summaries
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage.archive import Archive
 from swarmpipe.storage.blob_directory import encode_table
 from swarmpipe.storage.checked_blobs import ChunkHasher, DamagedFileError
@@ -117,6 +118,22 @@ async def select_whole_step_files(
     """Return those of files of which the store has every part. keys is a result of list_stage_keys."""
     names = await select_whole_files(store, [key for file in files for key in keys.get(file, ())])
     return {file for file in files if file.name in names}
+
+
+async def select_confirmed_step_files(
+    store: Store, keys: Mapping[StepFile, Sequence[str]], files: Collection[StepFile]
+) -> tuple[set[StepFile], list[UnavailableError]]:
+    """Like select_whole_step_files, for a caller that can put a file again. A failed request omits only its file."""
+    errors: list[UnavailableError] = []
+
+    async def select_file(file: StepFile) -> set[StepFile]:
+        try:
+            return await select_whole_step_files(store, keys, [file])
+        except UnavailableError as error:
+            errors.append(error)
+            return set()
+
+    return set().union(*await map_concurrently(select_file, sorted(keys.keys() & files))), errors
 
 
 async def select_committed_files(archive: Archive, files: Iterable[StepFile]) -> set[StepFile]:

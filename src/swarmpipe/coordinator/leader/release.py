@@ -7,6 +7,7 @@ A file replaces another one only after it has been read. A damaged file delays o
 """
 
 import collections
+import itertools
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
@@ -50,6 +51,7 @@ class Inventory:
     keys: dict[str, list[str]] = field(default_factory=dict)
     step_files: list[StepFile] = field(default_factory=list)  # up to step
     committed_files: list[StepFile] = field(default_factory=list)  # with the roots of the log, and no known loss
+    unusable_files: list[StepFile] = field(default_factory=list)  # with those roots, but incomplete or unreadable
     uncommitted_names: list[str] = field(default_factory=list)  # of step_files that have other roots
     verdicts: dict[str, Flag] = field(default_factory=dict)  # that the log could still take, by key
     errors: dict[str, UnavailableError] = field(default_factory=dict)  # by the name of each unreadable file or verdict
@@ -91,7 +93,7 @@ async def _add_stage(
     stage_index: int,
     verified_files: set[StepFile],
 ) -> None:
-    """Read what a release may newly rely on: each new snapshot, and the updates that replace a spare one."""
+    """Read what a release may newly rely on: each new snapshot, and the files that replace a spare one."""
 
     async def read_part(key: str) -> None:
         await require_object(store, key)
@@ -117,9 +119,19 @@ async def _add_stage(
         except UnavailableError as error:  # A full bucket refuses the put of confirm_file, and must still release.
             inventory.errors[file.name] = error
             usable.remove(file)
+    for base, spare in itertools.pairwise(sorted(file for file in usable if file.kind == "snapshot")):
+        updates = {file for file in usable if file.kind == "update" and base.step < file.step <= spare.step}
+        if spare.step in spare_steps and len(updates) == spare.step - base.step and base not in verified_files:
+            try:
+                await map_concurrently(read_part, keys[base], MAX_OPEN_REQUESTS)
+                verified_files.add(base)
+            except UnavailableError as error:  # Without its update, the spare snapshot starts a segment.
+                inventory.errors[base.name] = error
+                usable.remove(max(updates))
     inventory.keys.update({file.name: keys[file] for file in files})
     inventory.step_files.extend(files)
     inventory.committed_files.extend(usable)
+    inventory.unusable_files.extend(committed - usable)
     inventory.uncommitted_names.extend(file.name for file in files if file not in committed)
 
 
@@ -143,7 +155,8 @@ def propose_release(
         selected = select_segments(previous, steps, snapshots, updates, interval)
         if not selected or selected[-1][1] != inventory.step:
             raise UnavailableError(f"the store cannot rebuild step {inventory.step} of stage {index}")
-        segments.append(add_lost_steps(selected, previous, steps))
+        unusable = [file for file in inventory.unusable_files if file.stage_index == index and file.kind == "snapshot"]
+        segments.append(add_lost_steps(selected, previous, steps, [file.step for file in unusable]))
     verdict_keys = [key for key in inventory.keys if key.startswith(VERDICTS_PREFIX)]
     unread_keys = [key for key in verdict_keys if key in inventory.errors]
     evidence_names = [name for name in inventory.keys if name.startswith(EVIDENCE_PREFIX)]

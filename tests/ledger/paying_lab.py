@@ -13,6 +13,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runtime.errors import UserError
 from tests.cli.commands import capture_command, run_command
 from tests.ledger.run_log import RunLog, open_check
+from tests.store.memory import MemoryStore
 
 NODE_IDS = (100, 101, 102, 103)
 
@@ -26,6 +27,7 @@ class PayingLab(RunLog):
     def __init__(self, directory, monkeypatch, accounts="abcd", **config_values):
         super().__init__(directory, list(accounts), **{"audit_rate": 1.0, "holding_steps": 3} | config_values)
         self.paid_step, self.payouts, self._output_count = -1, Counter(), 0
+        self.store = MemoryStore()
         self.before_commit = self.after_commit = lambda entry: None  # for injected faults
         live = SimpleNamespace(execute=lambda operation: asyncio.run(operation(self)))
         self.location = SimpleNamespace(

@@ -1,9 +1,12 @@
 """A verdict that waits for the next step already counts for pay, for the account and in the operator's reports."""
 
+import asyncio
+
 import pytest
 
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
 from swarmpipe.runlog import entries
+from swarmpipe.verification.evidence_keys import put_verdict
 from tests.cli.commands import run_command
 from tests.ledger.test_held_credit import get_columns
 
@@ -48,3 +51,33 @@ def test_conviction_suspends_the_account_and_its_flag_adds_no_incident(convicted
     assert "is suspended" in lab.state.get_account_rejection("a") and lab.state.is_suspended(100)
     lab.save_step(late_flags=[FLAG])
     assert lab.state.get_suspension_end("a") == lab.state.step + lab.config.verification.holding_steps
+
+
+def log_dispute(lab):
+    (check_id,) = lab.state.ledger.get_balance(100).open_checks
+    lab.record_checks(entries.CheckProgress(check_id, 100, b"", is_held=True, is_disputed=True))
+    assert "held disputed" in run_command("ledger", "unverified", "lab:1")
+
+
+def store_verdict_without_evidence(lab):
+    asyncio.run(put_verdict(lab.store, FLAG))
+
+
+@pytest.mark.parametrize("fail_replay", [log_dispute, store_verdict_without_evidence])
+def test_node_with_a_failed_replay_is_compensated_only_by_its_id(lab, fail_replay):
+    lab.hold_credit(100)
+    lab.hold_credit(101)
+    fail_replay(lab)
+    assert not lab.compensate("--account=a")
+    assert "Omitted node 100" in run_command("admin", "compensate", "lab:1", "--all", "--reason=outage")
+    assert (get_columns(lab, 100).get("compensation"), get_columns(lab, 101)["compensation"]) == (None, 2)
+    assert lab.compensate("--node=100") and get_columns(lab, 100)["compensation"] == 2
+
+
+def test_verdict_from_before_an_overturn_prevents_no_compensation(lab):
+    store_verdict_without_evidence(lab)
+    lab.append_entry(entries.NodesFlagged([FLAG]))
+    lab.overturn_flag(100)
+    lab.save_work()
+    lab.hold_credit(100)
+    assert lab.compensate() and get_columns(lab, 100)["compensation"]

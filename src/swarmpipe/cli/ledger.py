@@ -4,7 +4,7 @@ import argparse
 import io
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from swarmpipe.operations.runs import RunLocation
     from swarmpipe.reports.statements import AccountRow, NodeRow, Period, Statements
     from swarmpipe.reports.unverified import UnverifiedRow
+    from swarmpipe.runlog.state import RunState
     from swarmpipe.storage.archive import Archive
 
     Row = AccountRow | NodeRow | UnverifiedRow
@@ -75,7 +76,7 @@ def add_commands(subparsers: Subparsers) -> None:
 def add_compensate_command(commands: Subparsers) -> None:
     parser = add_command(commands, "compensate", "record the decision to pay for held or forfeited credit")
     add_run_arguments(parser)
-    help_text = "the held credit of all nodes that have not answered a check, cheaters included"
+    help_text = "the held credit of all nodes that have not answered a check, undetected cheaters included"
     add_owner_arguments(parser).add_argument("--all", action="store_true", help=help_text)
     parser.add_argument("--reason", metavar="TEXT", required=True, help="kept in the log")
     parser.set_defaults(run=run_compensate)
@@ -285,6 +286,23 @@ def run_payout(arguments: argparse.Namespace) -> None:
         print(f"Not paid: {credit:,} credits of {account!r}: {reason}.")
 
 
+def _omit_failed_replays(location: "RunLocation", state: "RunState", credits: Iterable[dict[int, int]]) -> None:
+    """Delete from credits each node whose check is disputed, or whose verdict only the store has."""
+    from swarmpipe.operations.saved_steps import read_store
+    from swarmpipe.reports.unverified import has_disputed_check
+    from swarmpipe.verification.evidence_keys import VERDICTS_PREFIX, parse_verdict_key
+
+    keys = read_store(location, lambda store: store.list_keys(VERDICTS_PREFIX))
+    judged_ids = {flag.node_id for flag in map(parse_verdict_key, keys) if flag and state.accepts_flag(flag)}
+    for amounts in credits:
+        for node_id in list(amounts):
+            if node_id in judged_ids or has_disputed_check(state.ledger.read_balance(node_id)):
+                print(
+                    f"Omitted node {node_id}, because a replay of its work has failed. "
+                    f"Only --node {node_id} pays its {amounts.pop(node_id):,} credits."
+                )
+
+
 @suspend_garbage_collection()
 def run_compensate(arguments: argparse.Namespace) -> None:
     from swarmpipe.operations.log_writer import open_log_writer
@@ -295,7 +313,7 @@ def run_compensate(arguments: argparse.Namespace) -> None:
 
     if not arguments.reason.strip():
         raise UserError("--reason is empty")
-    with open_log_writer(get_run_location(arguments)) as writer:
+    with open_log_writer(location := get_run_location(arguments)) as writer:
         state, credits = require_state(writer.archive), dict[bool, dict[int, int]]()
         if arguments.all:
             credits[False] = list_compensable_credits(state)
@@ -303,6 +321,8 @@ def run_compensate(arguments: argparse.Namespace) -> None:
             includes_forfeited = node_id == arguments.node or node_id in state.appeals
             if credit := state.sum_compensable_credit(node_id, includes_forfeited):
                 credits.setdefault(includes_forfeited, {})[node_id] = credit
+        if arguments.node is None and any(credits.values()):
+            _omit_failed_replays(location, state, credits.values())
         if not any(credits.values()):
             raise UserError(
                 "these nodes have no credit to compensate; see `swarmpipe ledger unverified`. "

@@ -27,8 +27,12 @@ def is_unanswered(state: RunState, balance: Balance) -> bool:
     return state.phase == "finished" or not is_routine
 
 
+def has_disputed_check(balance: Balance) -> bool:
+    return any(check.is_disputed for check in balance.open_checks.values())
+
+
 def list_compensable_credits(state: RunState) -> dict[int, int]:
-    """Return by node id what `admin compensate --all` pays."""
+    """Return by node id what `admin compensate --all` pays, unless a replay of the node's work has failed."""
     node_ids = (key for key in state.ledger.balances if is_unanswered(state, state.ledger.read_balance(key)))
     credits = ((node_id, state.sum_compensable_credit(node_id, includes_forfeited=False)) for node_id in node_ids)
     return {node_id: credit for node_id, credit in credits if credit}
@@ -41,7 +45,8 @@ def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
         balance = state.ledger.read_balance(node_id)
         totals, credit = balance.totals, balance.sum_compensable_credit(includes_forfeited=True)
         if totals.unverified or credit > totals.held * (not is_unanswered(state, balance)):
-            reasons = ["held"] * bool(totals.held) + [key for key, value in balance.void_credits.items() if value]
+            reasons = ["held"] * bool(totals.held) + ["disputed"] * has_disputed_check(balance)
+            reasons += [key for key, value in balance.void_credits.items() if value]
             steps = sorted(check.opened.step for check in balance.open_checks.values())
             steps += [notice.step for notice in reversed(balance.notices) if notice.target != "compensated"]
             details = " ".join(reasons), next(iter(steps), None), balance.pass_count, totals.is_flagged, totals.held

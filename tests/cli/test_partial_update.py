@@ -1,6 +1,7 @@
 """`admin update` validates a file together with the run's values of the keys that it omits."""
 
 from swarmpipe.operations.client import AdminClient
+from swarmpipe.protocol.encoding import encode
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
 from tests.compatibility.archives import extract_archive
@@ -36,4 +37,5 @@ def test_update_is_one_entry_and_keeps_a_webhook_that_the_file_omits(tmp_path, m
         output = update_run('total_steps = 1000\nalert_webhook = "http://127.0.0.1:9/secret"')
         assert "Changed alert_webhook" in output and "total_steps: 0 -> 1000" in output and len(committed) == 1
         assert "changes nothing" in update_run("")
+        assert b"/secret" not in encode(committed)
         assert "Removed alert_webhook" in update_run('alert_webhook = ""')

@@ -13,11 +13,13 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.dashboard.status import GetStatus
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.operations.client import LiveRun
-from swarmpipe.operations.messages import DescribeRun, GetRoster, RunOffer
+from swarmpipe.operations.messages import DescribeRun, GetLabSettings, GetRoster, RunOffer
 from swarmpipe.operations.portal_messages import GetPublicView, Identity, PublicView, RequestInvite, SignupResult
+from swarmpipe.operations.restore_settings import describe_unapplied_settings
 from swarmpipe.protocol.invite import parse_invite
 from swarmpipe.runlog.entries import FinishRequested, PauseChanged
 from swarmpipe.runlog.lab_directories import LabDirectory
@@ -226,9 +228,15 @@ def test_new_lab_logs_its_terms_and_its_restore_keeps_accounts_and_secrets(site,
             deployment.wait_for_status(lambda status: any(row["is_leader"] for row in status["coordinators"]))
             request = create_request(site, "ada", index)
             results += call_coordinator(deployment.lab / "portal", [request], SignupResult)
+            [lab_settings] = call_coordinator(deployment.lab / "admin", [GetLabSettings()], LabSettings)
+            assert lab_settings.alert_webhook.endswith("/secret")
             for name in ("coordinator-0", "referee"):
                 deployment.stop_process(name)
-            assert read_state(deployment.lab).lab_settings.signup.terms == TERMS
+            assert (state := read_state(deployment.lab)).lab_settings.signup.terms == TERMS
+            assert state.sealed_webhook and not state.lab_settings.alert_webhook
+            assert not describe_unapplied_settings(deployment.path, state)
+            (path := tmp_path / "other.toml").write_text(deployment.path.read_text().replace("alert_webhook", "#"))
+            assert "posts no alert" in describe_unapplied_settings(path, state)
             restored_lab = tmp_path / f"restored-{index}"
             run_command("admin", "restore", deployment.lab, deployment.path, "--output-directory", restored_lab)
             deployment.lab = restored_lab

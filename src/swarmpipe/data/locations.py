@@ -35,7 +35,7 @@ def redact_location(location: str) -> str:
 
 
 class LocationKeyring:
-    """Keeps the credentials of a mix's URLs out of the log. Only lab processes that read datasets have key."""
+    """Keeps secret URLs, such as those of a mix, out of the log. Only lab processes that read datasets have key."""
 
     def __init__(self, key: bytes | None = None, known_locations: Iterable[str] = ()) -> None:
         self._key = key
@@ -45,16 +45,23 @@ class LocationKeyring:
         """Every coordinator creates the same record, because the nonce follows from location."""
         if (redacted := redact_location(location)) == location or self._key is None:
             return DatasetRecord(redacted, digest, weight)
-        nonce = blake3.blake3(location.encode(), key=self._key).digest(nacl.secret.SecretBox.NONCE_SIZE)
-        sealed = nacl.secret.SecretBox(self._key).encrypt(location.encode(), nonce)
-        return DatasetRecord(redacted, digest, weight, bytes(sealed))
+        return DatasetRecord(redacted, digest, weight, self.seal_url(location))
+
+    def seal_url(self, url: str) -> bytes:
+        assert self._key is not None
+        nonce = blake3.blake3(url.encode(), key=self._key).digest(nacl.secret.SecretBox.NONCE_SIZE)
+        return bytes(nacl.secret.SecretBox(self._key).encrypt(url.encode(), nonce))
+
+    def unseal_url(self, sealed_url: bytes) -> str:
+        """Return "" unless this key has sealed the URL."""
+        if sealed_url and self._key:
+            with contextlib.suppress(nacl.exceptions.CryptoError):
+                return nacl.secret.SecretBox(self._key).decrypt(sealed_url).decode()
+        return ""
 
     def get_location(self, record: DatasetRecord) -> str:
         """A restored lab has another key, so it uses the locations of its run file."""
-        if record.sealed_location and self._key:
-            with contextlib.suppress(nacl.exceptions.CryptoError):
-                return nacl.secret.SecretBox(self._key).decrypt(record.sealed_location).decode()
-        return self._known_locations.get(record.location, record.location)
+        return self.unseal_url(record.sealed_location) or self._known_locations.get(record.location, record.location)
 
 
 def create_request(location: str, name: str) -> urllib.request.Request:

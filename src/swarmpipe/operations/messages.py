@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from swarmpipe.config.lab import LabSettings
 from swarmpipe.config.run import RunConfig
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.protocol.contact import Contact
@@ -85,6 +86,12 @@ class RunSettings(Message, frozen=True):
 
 class GetLabSettings(Message, frozen=True):
     """From the operator. Reply: LabSettings."""
+
+
+class SealLabSettings(Message, frozen=True):
+    """From the operator. Reply: the LabSettingsChanged for these settings, which is not committed yet."""
+
+    settings: LabSettings
 
 
 class CheckDataset(Message, frozen=True):

@@ -21,7 +21,7 @@ from swarmpipe.operations.portal_messages import (
 )
 from swarmpipe.operations.service import OperatorService
 from swarmpipe.operations.signup_rules import CLOSED_REASON, decide_signup
-from swarmpipe.runlog.entries import LabSettingsChanged, Proposal
+from swarmpipe.runlog.entries import Proposal
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import complete_despite_cancellation
 from swarmpipe.transport.endpoint import Connection
@@ -66,7 +66,7 @@ class PortalService:
         def propose_settings() -> Proposal | None:
             """A consent names the hash of its terms, so the log gets their text first."""
             self._require_leader()
-            entry = LabSettingsChanged(coordinator.lab.description.settings, coordinator.get_unix_time())
+            entry = self._service.status.seal_lab_settings(coordinator.lab.description.settings)
             return None if coordinator.state.lab_settings else (entry, [])
 
         def propose_signup() -> Proposal | None:

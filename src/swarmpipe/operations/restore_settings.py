@@ -9,6 +9,11 @@ from swarmpipe.operations.update import find_changes
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 
+MISSING_WEBHOOK_WARNING = (
+    "The run file lacks alert_webhook, which only the former lab can decrypt, so the new lab posts no alert "
+    "until `swarmpipe admin update` sets it."
+)
+
 
 def describe_unapplied_settings(path: Path, state: RunState) -> str:
     """Return the differences, or "". The file must have the log's value of every key that cannot change."""
@@ -25,14 +30,15 @@ def describe_unapplied_settings(path: Path, state: RunState) -> str:
     if _compute_shares(weights) != _compute_shares(logged_weights):
         differences.append("the mix of [[datasets]]")
     if (settings := state.lab_settings) is not None:
-        keys = settings.__struct_fields__
+        keys = [key for key in settings.__struct_fields__ if not (key == "alert_webhook" and state.sealed_webhook)]
         differences += [key for key in keys if getattr(settings, key) != getattr(run_file.settings, key)]
+    warning = MISSING_WEBHOOK_WARNING if state.sealed_webhook and not run_file.settings.alert_webhook else ""
     if not differences:
-        return ""
+        return warning
     return (
         f"The new lab keeps the settings of the log, and the run file differs in {', '.join(differences)}. "
-        "To apply the file, run `swarmpipe admin update` as soon as the new lab runs."
-    )
+        f"To apply the file, run `swarmpipe admin update` as soon as the new lab runs. {warning}"
+    ).rstrip()
 
 
 def _compute_shares(weights: dict[str, float]) -> dict[str, float]:

@@ -2,17 +2,22 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections import Counter
+
+from msgspec.structs import replace
 
 from swarmpipe.config.lab import LabSettings
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.dashboard.collector import create_status
 from swarmpipe.dashboard.observations import Observations
 from swarmpipe.dashboard.status import DiskRow, MachineCosts, RunStatus
-from swarmpipe.operations.messages import GetLabSettings
+from swarmpipe.data.locations import LocationKeyring
+from swarmpipe.operations.messages import GetLabSettings, SealLabSettings
 from swarmpipe.protocol.contact import COORDINATORS, FIRST_COORDINATOR_ID, REFEREE_IDS, Contact
 from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeReport, RefereeStatus
+from swarmpipe.runlog.entries import LabSettingsChanged
 from swarmpipe.runlog.lab_directories import get_referee_name
 from swarmpipe.runlog.messages import GetDiskSpace
 from swarmpipe.runlog.referees import list_referees
@@ -51,6 +56,7 @@ class StatusService:
         coordinator.endpoint.register(RefereeReport, self._handle_report, ["referee"])
         coordinator.endpoint.register(GetDiskSpace, lambda *_: coordinator.lab.read_disk_space(), COORDINATORS)
         coordinator.endpoint.register(GetLabSettings, lambda *_: self._read_lab_settings(), ["admin"])
+        coordinator.endpoint.register(SealLabSettings, lambda _, m: self.seal_lab_settings(m.settings), ["admin"])
         self._is_serving, self._running_time = True, time.monotonic()
         tasks = TaskSet()
         for coroutine in (self._poll_lab(), *map(self._poll_etcd_member, coordinator.settings.etcd_endpoints)):
@@ -58,7 +64,22 @@ class StatusService:
         await tasks.run()
 
     def get_lab_settings(self) -> LabSettings:
-        return self._coordinator.state.lab_settings or self._coordinator.lab.description.settings
+        """A restored lab has another secret, so it uses the alert_webhook of its run file."""
+        state, initial_settings = self._coordinator.state, self._coordinator.lab.description.settings
+        settings = state.lab_settings or initial_settings
+        if not state.sealed_webhook:
+            return settings
+        url = self._keyring.unseal_url(state.sealed_webhook)
+        return replace(settings, alert_webhook=url or initial_settings.alert_webhook)
+
+    def seal_lab_settings(self, settings: LabSettings) -> LabSettingsChanged:
+        """Every backup has the log, and the webhook's URL is its password."""
+        sealed_url = self._keyring.seal_url(settings.alert_webhook) if settings.alert_webhook else b""
+        return LabSettingsChanged(replace(settings, alert_webhook=""), self._coordinator.get_unix_time(), sealed_url)
+
+    @functools.cached_property
+    def _keyring(self) -> LocationKeyring:
+        return self._coordinator.lab.create_keyring()
 
     async def _read_lab_settings(self) -> LabSettings:
         await self._coordinator.log.catch_up()

@@ -1,7 +1,6 @@
 """Turns an edited run file into one log entry."""
 
 import asyncio
-import time
 from collections.abc import Callable
 from typing import Any
 
@@ -13,7 +12,14 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.data.locations import redact_location
 from swarmpipe.data.mix_records import DatasetRecord
 from swarmpipe.operations.client import AdminClient
-from swarmpipe.operations.messages import CheckDataset, DatasetCheck, GetLabSettings, GetSettings, RunSettings
+from swarmpipe.operations.messages import (
+    CheckDataset,
+    DatasetCheck,
+    GetLabSettings,
+    GetSettings,
+    RunSettings,
+    SealLabSettings,
+)
 from swarmpipe.operations.run_file import RunFile, check_config
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.entries import LabSettingsChanged, SettingsChanged
@@ -68,7 +74,7 @@ async def update_run(
         check_memory(estimate_memory(settings.config), estimate_memory(config))
     datasets = await _resolve_mix(client, lab, run_file, config, settings, is_confirmed, report)
     is_mix_changed = datasets != settings.datasets
-    lab_change = LabSettingsChanged(lab_settings, time.time()) if lab_keys else None
+    lab_change = await client.query(SealLabSettings(lab_settings), LabSettingsChanged) if lab_keys else None
     if changes or is_mix_changed:
         await client.commit_entry(
             SettingsChanged(changes, datasets if is_mix_changed else [], lab_change), is_confirmed

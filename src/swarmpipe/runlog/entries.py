@@ -400,8 +400,9 @@ class PublicNameChanged(BaseEntry, frozen=True):
 
 
 class LabSettingsChanged(BaseEntry, frozen=True):
-    settings: LabSettings
+    settings: LabSettings  # It has alert_webhook only up to 0.6.0.
     unix_time: float
+    sealed_webhook: bytes = b""  # alert_webhook, encrypted with the lab's secret
 
 
 class BenchmarksMeasured(BaseEntry, frozen=True):

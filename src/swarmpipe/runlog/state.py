@@ -121,6 +121,7 @@ class RunState(msgspec.Struct):
     revoked_invite_ids: set[bytes] = set()
     replaced_invite_ids: set[bytes] = set()
     lab_settings: LabSettings | None = None  # Until it is set, those of the lab's description apply.
+    sealed_webhook: bytes = b""  # of the latest LabSettingsChanged
     signups: Table[str, Signup] = msgspec.field(default_factory=Table)  # by account
     signup_queue: SignupQueue = msgspec.field(default_factory=SignupQueue)
     revoked_accounts: set[str] = set()  # By canonical name. The operator has revoked them, or their latest invite.

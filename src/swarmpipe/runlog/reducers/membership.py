@@ -62,6 +62,7 @@ def reduce_accounts(state: RunState, entry: entries.Entry) -> None:
             state.accounts.set_public_name(state.accounts.resolve_name(entry.account), entry.name)
         case entries.LabSettingsChanged():
             state.lab_settings, signup_settings = entry.settings, entry.settings.signup
+            state.sealed_webhook = entry.sealed_webhook
             daily_limit = signup_settings.daily_limit if signup_settings else 0
             state.signup_queue = state.signup_queue.admit_signups(entry.unix_time, daily_limit)
 

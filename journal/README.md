@@ -174,6 +174,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 ## Launch
 
 - [signup](signup.md): one account for each identity, from a process that can do nothing else
+- [security-limits](security-limits.md): which documented limits of 0.6.0 have a fix
 - [staged-evaluation](staged-evaluation.md): benchmarks of a model that exceeds the memory
 
 ## Testing

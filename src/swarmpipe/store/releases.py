@@ -1,5 +1,7 @@
 """The published releases in the store. The one with the highest serial is served."""
 
+import re
+
 import msgspec
 
 from swarmpipe.protocol.encoding import decode
@@ -8,6 +10,7 @@ from swarmpipe.store.base import Store
 
 RELEASES_PREFIX = "releases/"
 INDEX_PREFIX = f"{RELEASES_PREFIX}indices/"
+_INDEX_KEY_PATTERN = re.compile(rf"{INDEX_PREFIX}\d{{16}}")
 
 
 class ReleaseIndex(msgspec.Struct, frozen=True):
@@ -27,8 +30,13 @@ def get_build_key(name: str) -> str:
     return f"{RELEASES_PREFIX}builds/{name}"
 
 
+async def list_index_keys(store: Store, start_after: str = "") -> list[str]:
+    """Skip the keys that another program has written."""
+    return list(filter(_INDEX_KEY_PATTERN.fullmatch, await store.list_keys(INDEX_PREFIX, start_after)))
+
+
 async def fetch_latest_index(store: Store, known: ReleaseIndex | None = None) -> ReleaseIndex | None:
-    if not (keys := await store.list_keys(INDEX_PREFIX, get_index_key(known.serial) if known else "")):
+    if not (keys := await list_index_keys(store, get_index_key(known.serial) if known else "")):
         return known
     return await fetch_index(store, keys[-1])
 

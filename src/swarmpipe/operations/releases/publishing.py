@@ -17,7 +17,7 @@ from swarmpipe.protocol.releases import TERMS_FIELD, ReleaseTerms, parse_version
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.store.base import MAX_OBJECT_BYTES, Store
 from swarmpipe.store.blobs import put_file
-from swarmpipe.store.releases import INDEX_PREFIX, ReleaseIndex, fetch_index, get_build_key, get_index_key
+from swarmpipe.store.releases import ReleaseIndex, fetch_index, get_build_key, get_index_key, list_index_keys
 
 MAX_CLOCK_ERROR_S = 600
 
@@ -83,7 +83,7 @@ def check_succession(published: ReleaseIndex, index: ReleaseIndex, is_confirmed:
 
 async def publish_release(store: Store, directory: Path, index: ReleaseIndex, is_confirmed: bool) -> None:
     """It is safe to repeat."""
-    if keys := await store.list_keys(INDEX_PREFIX):
+    if keys := await list_index_keys(store):
         check_succession(await fetch_index(store, keys[-1]), index, is_confirmed)
     for key in keys[:-1]:  # Workers may still run a withdrawn build.
         check_build_names(await fetch_index(store, key), index)

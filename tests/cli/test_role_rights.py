@@ -1,6 +1,7 @@
 """The key of every role sends every message type to every kind of node of a real run."""
 
 import itertools
+import signal
 
 import pytest
 
@@ -79,12 +80,23 @@ def test_each_role_reaches_only_its_own_handlers(tmp_path, dataset):
         receivers = {"coordinator": lab.coordinators[0], "referee": lab.referees[0], "relay": lab.relays[0]}
         receivers["worker"] = Contact(Credentials.load(tmp_path / "worker").peer.node_id, "127.0.0.1", worker_port)
         names = sorted(list_struct_names())
-        for (sender, directory), (receiver, contact) in itertools.product(directories.items(), receivers.items()):
-            admitted_names = list_admitted_names(Credentials.load(directory), contact, names)
+
+        def check_rights(sender, receiver):
+            admitted_names = list_admitted_names(Credentials.load(directories[sender]), receivers[receiver], names)
             if sender in ADMITTED_NAMES:
-                expected_names = set(ADMITTED_NAMES[sender].get(receiver, "").split())
-                assert (admitted_names or set()) == expected_names, (sender, receiver)
+                assert admitted_names == set(ADMITTED_NAMES[sender].get(receiver, "").split()), (sender, receiver)
             else:
                 refused_names = set(REFUSED_NAMES[sender].get(receiver, "").split())
                 assert admitted_names and refused_names <= set(names) - admitted_names, (sender, receiver)
+
+        for sender, receiver in itertools.product(("portal", "supervisor", "worker", "admin"), receivers):
+            check_rights(sender, receiver)
+        supervisor_key = Credentials.load(directories["supervisor"])
+        for sender, process_name in (("relay", "relay-0"), ("referee", "referee")):
+            check_rights(sender, sender)
+            run.stop_process(process_name, signal.SIGKILL)  # Two processes with one key close each other's connections.
+            for receiver in sorted(receivers.keys() - {sender}):
+                check_rights(sender, receiver)
+            run.start_lab(process_name)
+            run.wait_until(lambda: list_admitted_names(supervisor_key, receivers["relay"], ["AccessList"]))
         run.check_logs()

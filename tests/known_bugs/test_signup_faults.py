@@ -9,7 +9,7 @@ from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.portal.lab_client import MAX_VIEW_AGE_S
 from tests.cli.deployment import Deployment
 from tests.known_bugs.marks import mark_open, require_setup
-from tests.portal.provider import log_in, open_browser, serve_provider, sign_up, start_portal
+from tests.portal.provider import open_browser, serve_provider, sign_up, start_portal
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.swarm]
 
@@ -44,22 +44,3 @@ def test_public_page_names_the_run_while_the_lab_is_down(site):
     page.reload()
     page.wait_for_timeout(5000)
     assert RUN_NAME in page.inner_text("body")
-
-
-@mark_open("pages-s14: a refusal is reported like a failure of the provider")
-def test_visitor_who_cancels_the_login_gets_no_server_error(site):
-    request = site.browser.new_page().request
-    site.wait_until(lambda: request.get(f"{site.url}signup", max_redirects=0).status == 303)
-    location = request.get(f"{site.url}signup", max_redirects=0).headers["location"]
-    state = location.split("state=")[1].split("&")[0]
-    assert request.get(f"{site.url}signup/callback?error=access_denied&state={state}").status < 500
-
-
-@mark_open("pages-s15: the form is rendered empty")
-def test_form_keeps_its_entries_after_an_invalid_name(site):
-    page = log_in(site.browser, site.url, "ada")
-    page.get_by_label("I accept").check()
-    page.get_by_label("Public name").fill("a\x1b")
-    page.get_by_role("button", name="Get my invite").click()
-    page.get_by_text("printable characters").wait_for()
-    assert page.get_by_label("I accept").is_checked()

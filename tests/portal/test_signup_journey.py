@@ -130,6 +130,16 @@ def test_visitor_beyond_the_daily_limit_waits_and_is_admitted_when_it_rises(site
         assert sign_up(browser, site.url, "carol").inner_text("#invite")
 
 
+def test_form_keeps_its_entries_after_an_invalid_name(site):
+    with open_browser() as browser:
+        page = log_in(browser, site.url, "fred")
+        page.get_by_label("I accept").check()
+        page.get_by_label("Public name").fill("a\x1b")
+        page.get_by_role("button", name="Get my invite").click()
+        page.get_by_text("printable characters").wait_for()
+        assert page.get_by_label("I accept").is_checked()
+
+
 def test_requests_without_login_consent_or_form_token_get_no_invite(site):
     with open_browser() as browser:
         page, url = log_in(browser, site.url, "dave"), f"{site.url}signup/terms"

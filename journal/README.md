@@ -104,7 +104,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [thin-uplinks](thin-uplinks.md): fewer bits from thin uplinks, and more tiles for fast ones
 - [referee-roots](referee-roots.md): hashing 160 GB a step without delaying its commit
 - [saturated-rounds](saturated-rounds.md): deadlines on saturated machines, saves with a flag, and the slowest joins
-- [late-flags](late-flags.md): flags repeat a step's rounds at most once
+- [late-flags](late-flags.md): how flags repeated a step's rounds at most once in 0.6.0
+- [flags-before-steps](flags-before-steps.md): every flag repeats the rounds, and what that costs
 - [suspect-waits](suspect-waits.md): whether other nodes' work waits behind a suspect
 - [cheap-faults](cheap-faults.md): what a flag or a departure costs
 - [one-restore](one-restore.md): a restore as a failover with new keys, and backups as copies of the store

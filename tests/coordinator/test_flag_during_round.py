@@ -1,10 +1,12 @@
-"""A flag restarts only the rounds that it invalidates, and flags restart each once."""
+"""A flag restarts only the rounds that it invalidates, and each repetition keeps the valid contributions."""
 
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.protocol.encoding import pack_ids
 from swarmpipe.runlog import entries
+from swarmpipe.verification.round_rules import get_round_prefix
 from tests.coordinator.scripted_stage import CONFIG, UPSTREAM_ID, ScriptedStage
 
 IDLE_ID = 98  # of the other stage; no update depends on it
@@ -108,18 +110,32 @@ def test_wait_for_repeated_passes_counts_from_the_first_flag_and_grows_with_the_
     assert expected_s <= stage.context.now - flag_time <= expected_s + 0.6
 
 
-@pytest.mark.parametrize(("is_expiring", "has_other_work"), [(False, True), (True, True), (False, False)])
-def test_round_that_starts_after_a_conviction_omits_its_work_if_a_later_step_can_salvage_it(
-    is_expiring, has_other_work
-):
+def test_each_flag_repeats_the_round_under_a_new_id_and_with_the_other_contributions():
+    stage = ScriptedStage(member_count=24)
+    stage.save_steps(3)
+    round_ids, leader = [stage.prepare_record().round_id], Leader(stage.state, stage.statuses, 0.0)
+    contributors = dict(stage.supervisor.saver.round.plan.contributors)
+    for node_id in range(100, 104):
+        leader.pending_flags[node_id] = entries.Flag(node_id, "forward", b"")
+        stage.apply_entry(leader.propose_entry(0.0, 0.0)[0])
+        round_ids.append(stage.prepare_record().round_id)
+        del contributors[node_id]
+        assert stage.supervisor.saver.round.plan.contributors == contributors
+    assert list_saved_ids(stage.commit_record()) == contributors.keys()
+    assert len(set(round_ids)) == len(round_ids) and len(set(map(get_round_prefix, round_ids))) == 1
+
+
+def test_conviction_in_a_log_of_0_6_0_is_flagged_before_its_step():
     stage = ScriptedStage()
-    stage.save_steps(4)
-    stage.apply_entry(entries.RoundsRepeated(stage.state.next_step))
-    stage.apply_entry(entries.NodesConvicted([entries.Flag(100 if has_other_work else UPSTREAM_ID, "forward", b"")]))
-    update = stage.submit_update(101, 50, version=stage.state.step - is_expiring * CONFIG.pipeline.max_staleness)
-    update.header = replace(update.header, dependencies=pack_ids([UPSTREAM_ID, 100, 101]))
-    saved_ids = list_saved_ids(stage.prepare_record())
-    assert 102 in saved_ids and (101 in saved_ids) == (is_expiring or not has_other_work)
+    stage.save_steps(3)
+    stage.prepare_record()
+    flag_node(stage, 100)
+    stage.prepare_record()
+    stage.apply_entry(entries.NodesConvicted([flag := entries.Flag(101, "forward", b"")]))
+    entry, _ = Leader(stage.state, stage.statuses, 0.0).propose_entry(0.0, 0.0)
+    assert entry == entries.NodesFlagged([flag])
+    stage.apply_entry(entry)
+    assert list_saved_ids(stage.save_steps()[0]) == stage.members.keys() - {100, 101}
 
 
 @pytest.mark.parametrize("is_paused", [False, True])

@@ -1,4 +1,4 @@
-"""The checker allows a verdict to follow a step only where promise 4 does."""
+"""The checker allows a verdict to follow a step only where 0.6.0 saved that step and its promise 4 allowed it."""
 
 import pytest
 from msgspec.structs import replace
@@ -16,8 +16,8 @@ FLAGGED, REPEATED, CONVICTED = (
 )
 
 
-def create_step(*late_flags):
-    return entries.StepSaved(5, [], 0.0, 1.0, 1.0, 0.1, late_flags=list(late_flags))
+def create_step(*late_flags, is_new=False):
+    return entries.StepSaved(5, [], 0.0, 1.0, 1.0, 0.1, late_flags=list(late_flags), excludes_convicted_nodes=is_new)
 
 
 @pytest.mark.parametrize(
@@ -31,7 +31,10 @@ def create_step(*late_flags):
         ([FLAGGED, REPEATED, create_step(), CONVICTED], "has not repeated its rounds"),
         ([FLAGGED, create_step(), REPEATED], "without a flag"),
         ([FLAGGED, REPEATED, entries.RolesAssigned(1, [1]), REPEATED], "a second time"),
-        ([FLAGGED, REPEATED, entries.NodesFlagged([SECOND])], "a second time"),
+        ([FLAGGED, REPEATED, entries.NodesFlagged([SECOND]), REPEATED, create_step(is_new=True)], ""),
+        ([FLAGGED, REPEATED, CONVICTED, entries.NodesFlagged([SECOND]), create_step(is_new=True)], ""),
+        ([FLAGGED, REPEATED, CONVICTED, create_step(SECOND, is_new=True)], "between the verdicts"),
+        ([FLAGGED, REPEATED, CONVICTED, create_step(is_new=True)], "were convicted"),
         ([FLAGGED, REPEATED, CONVICTED, entries.TrainingEnded(), entries.RunFinished()], "without the flags"),
     ],
 )

@@ -1,14 +1,13 @@
-"""The first verdict during a step repeats its rounds, and the others follow that step, also across a failover."""
+"""Each verdict during a step precedes that step and repeats its rounds, also across a failover."""
 
 import asyncio
-from collections import Counter
 from types import SimpleNamespace
 
 import pytest
 
 from swarmpipe.coordinator.leader.save_delays import StoredVerdicts
+from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.referee.convictions import ConvictionStore
-from swarmpipe.runlog import entries
 from swarmpipe.testbed import history
 from swarmpipe.testbed.checker.check import examine_run
 from swarmpipe.testbed.scenario import CheaterGroup, Profile, Scenario, SwarmTable
@@ -79,28 +78,30 @@ def repeat_round(case, released_ids):
     return step
 
 
-@pytest.mark.parametrize("crash_entry", [None, "RoundsRepeated", "NodesConvicted"])
-def test_further_verdicts_follow_the_repeated_step(tmp_path, released_ids, crash_entry):
-    case, log = create_case(tmp_path), []
+@pytest.mark.parametrize("crash_entry", [None, "RoundsRepeated", "NodesFlagged"])
+def test_further_verdicts_precede_the_repeated_step(tmp_path, released_ids, crash_entry):
+    case, saved_records = create_case(tmp_path), []
     with case.enter_environment():
         case.start_swarm()
-        case.oracle.listeners.append(lambda entry, records: log.append(entry))
+        case.oracle.listeners.append(lambda entry, records: saved_records.extend(records))
         step = repeat_round(case, released_ids)
-        late_ids = set(case.list_cheater_ids()) - released_ids
-        released_ids.update(late_ids)
-        final_credit = sum(case.state.ledger.get_credit(node_id).final for node_id in late_ids)
+        cheater_ids = set(case.list_cheater_ids())
+        later_ids = cheater_ids - released_ids
+        final_credit = sum(case.state.ledger.get_credit(node_id).final for node_id in later_ids)
+        case.advance_time(1.0)  # The repetition has started.
+        released_ids.update(later_ids)
         if crash_entry:
-            case.wait_until(lambda: case.oracle.entry_counts[crash_entry], lambda: crash_entry)
+            case.wait_until(lambda: case.oracle.entry_counts[crash_entry] > 1, lambda: crash_entry)
             case.world.kill_machine(case.world.coordinators[case.state.leader_index], is_silent=False)
         case.wait_for_steps(3)
         history.append_history(tmp_path, "stopped", seconds=case.world.scheduler.now)
         findings = examine_run(tmp_path)
-    restarts = [event for event in case.list_events("round_restarted") if "flagged" in event["reason"]]
-    assert set(Counter((event["stage_index"], event["step"]) for event in restarts).values()) == {1}
-    saves = [entry for entry in log if isinstance(entry, entries.StepSaved) and entry.late_flags]
-    assert [(entry.step, {flag.node_id for flag in entry.late_flags}) for entry in saves] == [(step, late_ids)]
-    assert case.sum_credit(late_ids) == final_credit
-    assert findings.coverage["steps with late flags"] == 1
+    dependency_ids = {key for item in saved_records if item.step >= step for key in unpack_ids(item.dependencies)}
+    assert dependency_ids and dependency_ids.isdisjoint(cheater_ids)
+    assert {case.state.ledger.get_balance(node_id).flag_step for node_id in cheater_ids} == {step - 1}
+    assert case.sum_credit(later_ids) == final_credit and case.state.last_saved.excludes_convicted_nodes
+    round_ids = [event["round_id"] for event in case.list_events("round_started")]
+    assert len(set(round_ids)) == len(round_ids)
     violations = findings.list_violations()  # The fixture has concealed each verdict for at least one step.
     assert len(violations) == CHEATER_COUNT and all("between the stored verdict" in text for text in violations)
 
@@ -127,4 +128,32 @@ def test_repetition_sends_only_the_tiles_whose_aggregator_has_changed(tmp_path, 
     }
     _, repeated_tiles = tiles_by_plan.get(record.round_id, (None, []))
     assert len(repeated_tiles) < len(first_tiles) / 2 and {index for _, index in repeated_tiles} <= moved_indices
+    assert {work.delivered_share for work in record.work if work.updates} == {1.0}
+
+
+def test_second_repetition_also_reuses_the_contributions(tmp_path, released_ids, monkeypatch):
+    case, sign_tile, signed_tiles, records = create_case(tmp_path), Contributor._sign_tile, [], []
+
+    def record_tile(self, tile):
+        signed_tiles.append((self._plan.round_id, self._plan.tiles[tile.index].has_inputs))
+        return sign_tile(self, tile)
+
+    def list_round_ids():
+        events = [item for item in case.list_events("round_started") if item["step"] == step]
+        return [bytes.fromhex(item["round_id"]) for item in events if item["stage_index"] == 0]
+
+    monkeypatch.setattr(Contributor, "_sign_tile", record_tile)
+    with case.enter_environment():
+        case.start_swarm()
+        case.oracle.listeners.append(lambda entry, saved: records.extend(saved))
+        cheater_ids = sorted(case.list_cheater_ids(), key=lambda node_id: case.state.nodes[node_id].stage_index)
+        monkeypatch.setattr(case, "list_cheater_ids", lambda: cheater_ids)  # The first two are in stage 0.
+        step = repeat_round(case, released_ids)
+        case.wait_until(lambda: len(list_round_ids()) == 2, lambda: "the first repetition")
+        released_ids.add(cheater_ids[1])
+        case.wait_for_steps(1)
+    (record,) = [item for item in records if (item.step, item.stage_index) == (step, 0)]
+    first_id, *repetition_ids = list_round_ids()
+    assert repetition_ids == [get_repetition_id(first_id, 1), get_repetition_id(first_id, 2)]
+    assert record.round_id == repetition_ids[-1] and (record.round_id, True) not in signed_tiles
     assert {work.delivered_share for work in record.work if work.updates} == {1.0}

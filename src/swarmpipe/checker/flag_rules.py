@@ -1,8 +1,8 @@
-"""When promise 4 lets a verdict follow a step: only after flags have made that step repeat its rounds."""
+"""A verdict precedes the next step. Only 0.6.0 let it follow a step that had repeated its rounds."""
 
 from collections.abc import Iterable, Iterator, Sequence
 
-from swarmpipe.checker.findings import Findings, Promise, Rule
+from swarmpipe.checker.findings import Findings, Promise
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import Flag, StageRecord
 
@@ -16,8 +16,8 @@ class LateFlags(entries.NodesFlagged, frozen=True):
 class FlagRules:
     def __init__(self, findings: Findings) -> None:
         self._findings = findings
-        self._has_flag = self._is_repeated = False  # since the latest step
-        self._is_rolling_back = self._has_training_ended = False
+        self._has_flag = False  # since the latest step or repetition
+        self._is_repeated = False  # since the latest step
         self._convictions: dict[int, Flag] = {}
 
     def check_entries(self, items: Iterable[LogItem]) -> Iterator[LogItem]:
@@ -31,37 +31,33 @@ class FlagRules:
     def check_entry(self, entry: entries.Entry) -> None:
         match entry:
             case entries.NodesFlagged():
-                if self._is_repeated and not (self._is_rolling_back or self._has_training_ended):
-                    self._findings.add_violation(Rule.BOUNDED_DAMAGE, "a flag can repeat a step's rounds a second time")
                 self._has_flag = True
                 for flag in entry.flags:
                     self._convictions.pop(flag.node_id, None)
             case entries.RoundsRepeated():
-                if self._is_repeated or not self._has_flag:
-                    cause = "a second time" if self._is_repeated else "without a flag"
+                if not self._has_flag:
+                    cause = "a second time for the same flags" if self._is_repeated else "without a flag"
                     self._report(f"the rounds of step {entry.step} are repeated {cause}")
-                self._is_repeated = True
+                self._has_flag, self._is_repeated = False, True
             case entries.NodesConvicted():
                 node_ids = [flag.node_id for flag in entry.flags]
                 if not self._is_repeated:
                     self._report(f"the flags of nodes {node_ids} wait for a step that has not repeated its rounds")
                 self._convictions.update(zip(node_ids, entry.flags, strict=True))
-            case entries.RollbackRequested() | entries.RollbackCancelled():
-                self._is_rolling_back = isinstance(entry, entries.RollbackRequested)
-            case entries.TrainingEnded():
-                self._has_training_ended = True
             case entries.RunFinished() if self._convictions:
                 self._report(f"the run finished without the flags of the convicted nodes {sorted(self._convictions)}")
             case entries.StepSaved():
                 self._check_step(entry)
-                self._has_flag = self._is_repeated = self._is_rolling_back = False
+                self._has_flag = self._is_repeated = False
                 self._convictions = {}
 
     def _check_step(self, entry: entries.StepSaved) -> None:
         late_ids = sorted(flag.node_id for flag in entry.late_flags)
         if entry.late_flags != list(self._convictions.values()):
             self._report(f"step {entry.step} flags {late_ids}, but nodes {sorted(self._convictions)} were convicted")
-        if late_ids:
+        if late_ids and entry.excludes_convicted_nodes:
+            self._report(f"step {entry.step} was saved between the verdicts against nodes {late_ids} and their flags")
+        elif late_ids:
             self._findings.coverage["steps with late flags"] += 1
             self._findings.add_warning(
                 f"step {entry.step} had repeated its rounds when nodes {late_ids} were convicted, so it can contain "

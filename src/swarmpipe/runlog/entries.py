@@ -274,6 +274,7 @@ class StepSaved(BaseEntry, frozen=True, rename={"cutoff_delay_s": "cut_delay_s"}
     round_trip_s: float = 0.0  # of a microbatch
     training_loss: float = 0.0  # as the last stage reports it, smoothed; 0 if unknown
     late_flags: list[Flag] = []  # Those of each NodesConvicted since the previous step. They apply after this one.
+    excludes_convicted_nodes: bool = False  # For `check`: late_flags would be a violation. False up to 0.6.0.
 
 
 class NodesFlagged(BaseEntry, frozen=True):
@@ -282,13 +283,13 @@ class NodesFlagged(BaseEntry, frozen=True):
 
 
 class RoundsRepeated(BaseEntry, frozen=True):
-    """Starts the one repetition of the rounds that flags have abandoned. No flag follows before step is saved."""
+    """Starts a repetition of the rounds that flags have abandoned."""
 
     step: int
 
 
 class NodesConvicted(BaseEntry, frozen=True):
-    """Verdicts after RoundsRepeated. Their nodes get no more work, and are flagged by StepSaved.late_flags."""
+    """Only 0.6.0 wrote it, after RoundsRepeated. StepSaved.late_flags or a NodesFlagged then flags its nodes."""
 
     flags: list[Flag]
 

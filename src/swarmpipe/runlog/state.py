@@ -112,8 +112,8 @@ class RunState(msgspec.Struct):
     node_ids: Table[bytes, int] = msgspec.field(default_factory=Table)  # by public key
     accounts: Accounts = msgspec.field(default_factory=Accounts)
     flags: Table[int, Flag] = msgspec.field(default_factory=Table)
-    is_step_repeated: bool = False  # The next step has its RoundsRepeated.
-    convictions: dict[int, Flag] = {}  # By node id. They become flags with the next step.
+    is_step_repeated: bool = False  # The next step has a RoundsRepeated, and no flag has followed that.
+    convictions: dict[int, Flag] = {}  # By node id. Those of NodesConvicted, until they become flags.
     recent_flag_steps: dict[int, int] = {}  # Of the flags within flag_lifetime_steps, by node id. Workers get these.
     appeals: Table[int, Appeal] = msgspec.field(default_factory=Table)  # each node's latest
     open_appeal_ids: set[int] = set()

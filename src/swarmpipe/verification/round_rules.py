@@ -12,16 +12,23 @@ from swarmpipe.protocol.work import AggregateInput, AggregateStatement, Contribu
 from swarmpipe.runtime.errors import ProtocolError
 
 EMPTY_DIGEST = hash_bytes(b"")  # of a tile that gets a zero update
+REPETITION_COUNTER_SIZE = 4  # bytes at the end of a round id
 
 
-def get_repetition_id(round_id: bytes) -> bytes:
-    """Return the id of the round that repeats this one after a flag. A contribution to either is valid in both."""
-    return round_id[:-1] + bytes([round_id[-1] ^ 1])
+def get_repetition_id(first_round_id: bytes, repetition_count: int = 1) -> bytes:
+    """Return the id of a round that flags have repeated repetition_count times. No two attempts share an id."""
+    suffix = int.from_bytes(first_round_id[-REPETITION_COUNTER_SIZE:]) ^ repetition_count
+    return get_round_prefix(first_round_id) + suffix.to_bytes(REPETITION_COUNTER_SIZE)
+
+
+def get_round_prefix(round_id: bytes) -> bytes:
+    """Return the part of an id that a round shares with its repetitions. A contribution to one is valid in all."""
+    return round_id[:-REPETITION_COUNTER_SIZE]
 
 
 def is_planned(statement: ContributionStatement, round_id: bytes, admitted: Sequence[tuple[bytes, int]]) -> bool:
     """admitted lists (update id, hop count) of its signer."""
-    is_current = statement.round_id in (round_id, get_repetition_id(round_id))
+    is_current = get_round_prefix(statement.round_id) == get_round_prefix(round_id)
     return is_current and bool(admitted) and statement.update_ids == [update_id for update_id, _ in admitted]
 
 
@@ -36,12 +43,11 @@ def validate_contribution(
     config: RunConfig, tile: Tile, round_id: bytes, admitted: Sequence[tuple[bytes, int]], item: AggregateInput
 ) -> None:
     """Check an input whose signature is verified. admitted lists (update id, hop count) of its signer."""
-    update_ids = [update_id for update_id, _ in admitted]
-    round_ids, digest = (round_id, get_repetition_id(round_id)), hash_bytes(item.payload)
-    expected = [ContributionStatement(key, tile.index, update_ids, digest) for key in round_ids]
+    statement = item.statement.read(ContributionStatement)
+    expected = ContributionStatement(statement.round_id, tile.index, statement.update_ids, hash_bytes(item.payload))
     if (
-        not admitted
-        or item.statement.read(ContributionStatement) not in expected
+        not is_planned(statement, round_id, admitted)
+        or statement != expected
         or item.hop_counts != [hop_count for _, hop_count in admitted]
     ):
         raise ProtocolError(

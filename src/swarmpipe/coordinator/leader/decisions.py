@@ -149,14 +149,12 @@ class Leader:
         # The operator may have paused at total_steps in order to raise it.
         return entries.TrainingEnded() if (state.has_last_step and not state.is_paused) or is_forgone else None
 
-    def _propose_flags(self) -> entries.NodesFlagged | entries.NodesConvicted | None:
-        """Once a step has repeated its rounds, further flags wait for it, unless a rollback or the end replaces it."""
+    def _propose_flags(self) -> entries.NodesFlagged | None:
+        """Flags precede every other proposal. Only a log that 0.6.0 has written can have convictions."""
         state = self.state
         self.pending_flags = {n: flag for n, flag in self.pending_flags.items() if state.accepts_flag(flag)}
-        flags = list(self.pending_flags.values())
-        if state.is_step_repeated and not (state.rollback or state.has_training_ended):
-            return entries.NodesConvicted(flags) if flags else None
-        return entries.NodesFlagged([*state.convictions.values(), *flags]) if flags or state.convictions else None
+        flags = [*state.convictions.values(), *self.pending_flags.values()]
+        return entries.NodesFlagged(flags) if flags else None
 
     def _propose_repetition(self) -> entries.RoundsRepeated | None:
         """It comes as late as possible, since the repetition excludes the work of each node that is flagged before."""
@@ -188,8 +186,7 @@ class Leader:
         schedule = unix_time, interval_s, cutoff_delay_s, learning_rate
         last_status = self._statuses.get(config.model.stage_count - 1)
         figures = worker_count, round_trip_s, last_status.training_loss if last_status else 0.0
-        late_flags = list(state.convictions.values())
-        return entries.StepSaved(state.next_step, digests, *schedule, *figures, late_flags), blobs
+        return entries.StepSaved(state.next_step, digests, *schedule, *figures, excludes_convicted_nodes=True), blobs
 
     def _schedule_cutoff(self, now: float, has_returned_work: bool) -> tuple[float, float]:
         """Return the smoothed step interval, and the delay from a commit at now to the next cutoff.

@@ -8,7 +8,7 @@ import contextlib
 import time
 from collections.abc import Callable, Collection
 
-from swarmpipe.runlog.entries import Entry, Flag, NodesConvicted, NodesFlagged, RunFinished, StepSaved
+from swarmpipe.runlog.entries import Entry, Flag, NodesFlagged, RunFinished, StepSaved
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.timeouts import RESEND_INTERVAL_S
@@ -23,25 +23,10 @@ class SaveDelays:
     def __init__(self, state: RunState) -> None:
         self._state = state
         self._requests: dict[int, tuple[Flag, float]] = {}  # by the id of a convicted node, with the time of arrival
-        self._ready_digests: list[bytes] = []  # of the records that could last have been committed
-        self._earlier_ids: set[int] = set()  # the requests at the first such moment
 
     def add_request(self, node_id: int, entry_count: int, now: float) -> None:
         self._requests[node_id] = Flag(node_id, "", b"", entry_count), now
         self.list_awaited_ids((), now)
-
-    def add_unfinished_verdict(self, flag: Flag, now: float) -> None:
-        """Unless a referee is completing it, even a ready step waits. Only a fault of the lab leaves such a verdict."""
-        if flag.node_id not in self.list_awaited_ids((), now):
-            self.add_request(flag.node_id, flag.entry_count, now)
-            self._earlier_ids.add(flag.node_id)
-
-    def delays_step(self, entry: StepSaved, pending_flag_ids: Collection[int], now: float) -> bool:
-        """A step waits only for the verdicts from before it was ready, or a series of them would stop all saves."""
-        node_ids = set(self.list_awaited_ids(pending_flag_ids, now))
-        if entry.record_digests != self._ready_digests:
-            self._ready_digests, self._earlier_ids = entry.record_digests, node_ids
-        return bool(node_ids & self._earlier_ids)
 
     def list_awaited_ids(self, pending_flag_ids: Collection[int], now: float) -> list[int]:
         """Return the convicted nodes whose flag the leader still lacks."""
@@ -92,14 +77,11 @@ class StoredVerdicts:
     def delays_entry(self, entry: Entry | None, pending_flag_ids: Collection[int], now: float) -> bool:
         """Return whether entry waits for a verdict or for a read. Call it for each proposal, even an empty one."""
         is_read = self._is_read
-        self._is_read &= isinstance(entry, NodesFlagged | NodesConvicted)
-        if isinstance(entry, StepSaved):
-            is_delayed = self._delays.delays_step(entry, pending_flag_ids, now)
-        elif isinstance(entry, RunFinished):
-            is_delayed = bool(self._delays.list_awaited_ids(pending_flag_ids, now))
-        else:
+        self._is_read &= isinstance(entry, NodesFlagged)
+        if not isinstance(entry, StepSaved | RunFinished):
             self._error = ""
             return False
+        is_delayed = bool(self._delays.list_awaited_ids(pending_flag_ids, now))
         if not (is_delayed or is_read):
             self._read_request.set()
         return is_delayed or not is_read
@@ -124,5 +106,5 @@ class StoredVerdicts:
                 return self._add_flag(flag)
         checks = self._state.ledger.get_balance(flag.node_id).open_checks.items()
         if any((check_id == flag.check_id or check.is_disputed) and not check.is_held for check_id, check in checks):
-            self._delays.add_unfinished_verdict(flag, time.monotonic())
+            self._delays.add_request(flag.node_id, flag.entry_count, time.monotonic())
         return None

@@ -1,7 +1,7 @@
-"""A stage's response to flags: the wait for repeated passes, and the one repetition of its round.
+"""A stage's response to flags: the wait for repeated passes, and the repetitions of its round.
 
-A flag abandons the rounds that depend on its node. They start again only after the entry RoundsRepeated, which no
-flag of the same step follows. Flags therefore repeat a round at most once; journal/late-flags.md.
+Each flag abandons the rounds that depend on its node. They start again after the next entry RoundsRepeated, and keep
+the contributions that are still valid; journal/flags-before-steps.md.
 """
 
 import statistics
@@ -11,7 +11,6 @@ from swarmpipe.coordinator.sessions import Member, SubmittedUpdate
 from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.admission import NodeAdmission, admit_updates
 from swarmpipe.coordinator.supervisor.round import Round
-from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.runlog.entries import StageRecord
 
 SALVAGE_RATIO = 0.4  # A stage waits for repeated passes at most this share of the time in which they were computed.
@@ -66,10 +65,6 @@ class Repetition:
         return start_time + wait_s if wait_s else 0.0
 
     def reduce_admissions(self, admissions: dict[int, NodeAdmission]) -> dict[int, NodeAdmission]:
-        """Leave for the next step what would make this one slower or false, unless it would expire."""
-        return self._omit_convicted_work(self._subtract_updates(admissions))
-
-    def _subtract_updates(self, admissions: dict[int, NodeAdmission]) -> dict[int, NodeAdmission]:
         """Keep the first round's valid contributions, which the aggregators have, unless it has lost most hops."""
         if (first := self.first_round) is None:
             return admissions
@@ -86,19 +81,6 @@ class Repetition:
             max_sequences |= {key: admissions[key].resolved_sequence for key, updates in expiring.items() if updates}
         node_ids = [node_id for node_id in admissions if node_id in max_sequences]
         return self._admit_updates(node_ids, lambda update: update.header.sequence > max_sequences[update.node_id])
-
-    def _omit_convicted_work(self, admissions: dict[int, NodeAdmission]) -> dict[int, NodeAdmission]:
-        """Only a saved step flags the convicted nodes, so a stage that has no other work keeps theirs."""
-        if not (convicted_ids := self._stage.state.convictions.keys()):
-            return admissions
-
-        def is_blocked(update: SubmittedUpdate) -> bool:
-            is_false = not convicted_ids.isdisjoint(unpack_ids(update.header.dependencies))
-            is_omitted = update.header.sequence > admissions[update.node_id].resolved_sequence
-            return is_omitted or (is_false and not self._is_expiring(update.header.version))
-
-        reduced = self._admit_updates(admissions, is_blocked)
-        return reduced if any(item.admitted for item in reduced.values()) else admissions
 
     def _admit_updates(
         self, node_ids: Iterable[int], is_blocked: Callable[[SubmittedUpdate], bool]

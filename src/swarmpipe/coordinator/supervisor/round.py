@@ -124,10 +124,11 @@ class Round:
         self.admissions = admissions
         self.admitted = {node_id: item.admitted for node_id, item in admissions.items() if item.admitted}
         self.assignments = assignments
-        self.round_id = hash_bytes(encode((stage.stage_index, self.step, stage.random.randbytes(16))))
+        new_round_id = hash_bytes(encode((stage.stage_index, self.step, stage.random.randbytes(16))))
+        self._original_id: bytes = first_round._original_id if first_round else new_round_id
+        self._repetition_count: int = first_round._repetition_count + 1 if first_round else 0
+        self.round_id = get_repetition_id(self._original_id, self._repetition_count)
         first_owners = first_round.list_owners() if first_round else []
-        if first_round:
-            self.round_id = get_repetition_id(first_round.round_id)
         self.plan = create_plan(
             stage, offenses, self.round_id, replicas, self.admitted, assignments, first_owners, timeout_count
         )

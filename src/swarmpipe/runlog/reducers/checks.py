@@ -27,6 +27,7 @@ def reduce_checks(state: RunState, entry: entries.Entry, records: Sequence[Stage
         case entries.NodesFlagged():
             unix_time = entry.unix_time or (state.last_saved.unix_time if state.last_saved else 0.0)
             _apply_flags(state, entry.flags, unix_time, is_late=False)
+            state.is_step_repeated = False
         case entries.RoundsRepeated():
             state.is_step_repeated = True
         case entries.NodesConvicted():

@@ -29,7 +29,7 @@ class BoundaryRules:
         self._step_time = 0.0
         self._false_aggregator_ids = {item.node_id for item in observations.forgeries if item.value == "aggregate"}
         self._checks = CheckTracker()
-        self._is_repeated = False  # by flags, since the latest step
+        self._repetition_count = 0  # by flags, since the latest step
         self._attributed_ids: set[int] = set()  # with a penalty, a held check or a flag
         self._replica_counts: Counter[int] = Counter()  # the most with work in one step, by stage
 
@@ -37,7 +37,7 @@ class BoundaryRules:
         if isinstance(entry, entries.NodesFlagged):
             self._attributed_ids.update(flag.node_id for flag in entry.flags)
         elif isinstance(entry, entries.RoundsRepeated):
-            self._is_repeated = True
+            self._repetition_count += 1
         elif isinstance(entry, entries.AuditsRecorded):
             self._check_audits(entry.audits)
         for record in records:
@@ -48,7 +48,8 @@ class BoundaryRules:
             self._check_round_count(record)
             if replica_count > MIN_OTHER_REPLICA_COUNT:
                 self._check_aggregators(record)
-        self._is_repeated &= not records
+        if records:
+            self._repetition_count = 0
 
     def check_end(self) -> None:
         truth = self._truth
@@ -98,7 +99,7 @@ class BoundaryRules:
         round_count = self._observations.round_counts[record.stage_index, record.step]
         start_time = self._observations.save_times.get(record.step - 1, 0.0)
         has_faults = any(fault.overlaps(start_time, self._step_time) for fault in self._truth.faults)
-        if round_count > MAX_ROUND_COUNT + self._is_repeated and self._observations.cheats and not has_faults:
+        if round_count > MAX_ROUND_COUNT + self._repetition_count and self._observations.cheats and not has_faults:
             self._findings.add_violation(
                 Rule.BOUNDED_DAMAGE, f"stage {record.stage_index} needed {round_count} rounds for step {record.step}"
             )

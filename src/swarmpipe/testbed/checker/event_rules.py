@@ -9,7 +9,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import NodeWork, SavedUpdate, StageRecord
 from swarmpipe.testbed.checker.observations import Observations
 from swarmpipe.testbed.checker.truth import TIME_TOLERANCE_S, GroundTruth
-from swarmpipe.verification.round_rules import get_repetition_id
+from swarmpipe.verification.round_rules import get_round_prefix
 
 
 class EventRules:
@@ -98,8 +98,7 @@ class EventRules:
         """A cheater's messages need not match the events of its production components."""
         observations, is_cheater = self._observations, self._truth.is_cheater(work.node_id)
         if record.step % observations.periods["contributed"] == 0 and not is_cheater:
-            round_ids = record.round_id, get_repetition_id(record.round_id)  # A repetition reuses contributions.
-            contributed = [sorted(observations.contributions.get((work.node_id, key.hex()), [])) for key in round_ids]
+            contributed = observations.contributions.get((work.node_id, get_round_prefix(record.round_id)), [])
             if sorted(update.update_id.hex() for update in work.updates) not in contributed:
                 self._report_mismatch(f"other updates of node {work.node_id} than those that it contributed")
         for update in () if is_cheater else work.updates:

@@ -14,6 +14,7 @@ from swarmpipe.testbed.checker.truth import GroundTruth
 from swarmpipe.testbed.forgeries import Forgery
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.results.bundle import SAMPLING_KEYS, get_sampling_period
+from swarmpipe.verification.round_rules import get_round_prefix
 
 LOCAL_WEIGHT_EVENTS = ("started", "synced", "update_lodged", "updates_dropped")
 
@@ -21,7 +22,8 @@ LOCAL_WEIGHT_EVENTS = ("started", "synced", "update_lodged", "updates_dropped")
 class Observations:
     def __init__(self, directory: Path, truth: GroundTruth) -> None:
         self.submitted: dict[tuple[int, int], Event] = {}  # by node id and sequence
-        self.contributions: dict[tuple[int, str], list[str]] = {}  # update ids by node id and round id
+        # The sorted update ids in a round and in each repetition, by node id and the prefix of their round ids.
+        self.contributions: dict[tuple[int, bytes], list[list[str]]] = {}
         self.stored_roots: set[tuple[int, int, str]] = set()  # node id, step, weights root
         self.applied_roots: defaultdict[tuple[int, int], dict[str, int]] = defaultdict(dict)  # step, stage: root, node
         self.cheats: dict[int, list[float]] = {}  # of each node that cheated: the times of its observable cheats
@@ -56,7 +58,8 @@ class Observations:
             if event.event == "update_lodged":
                 self.submitted[event.node_id, event.sequence] = event
             elif event.event == "contributed":
-                self.contributions[event.node_id, event.round_id] = event.update_ids
+                round_prefix = get_round_prefix(bytes.fromhex(event.round_id))
+                self.contributions.setdefault((event.node_id, round_prefix), []).append(sorted(event.update_ids))
             elif event.event == "step_stored":
                 self.stored_roots.add((event.node_id, event.step, event.weights_root))
             elif event.event == "step_applied":

@@ -25,7 +25,7 @@ from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.transport.endpoint import Connection
-from swarmpipe.verification.round_rules import get_repetition_id
+from swarmpipe.verification.round_rules import get_round_prefix
 from swarmpipe.worker.averaging.aggregator import Aggregator
 from swarmpipe.worker.averaging.contributor import Contributor
 from swarmpipe.worker.averaging.documents import DocumentReceiver
@@ -85,7 +85,7 @@ class Averager:
         self.round = driver = RoundDriver(context, plan, aggregator, sender, self._store_if_current)
         if previous := self._previous_round:
             driver.machine.inherit_unreachable(previous.machine)
-        if previous and get_repetition_id(previous.plan.round_id) == plan.round_id:
+        if previous and get_round_prefix(previous.plan.round_id) == get_round_prefix(plan.round_id):
             driver.reuse_contributions(previous)
         else:
             tiles = self.tiles[plan.step % len(self.tiles) :] + self.tiles[: plan.step % len(self.tiles)]

@@ -57,7 +57,13 @@ class RoundDriver:
         self.machine.reuse_inputs(first.machine)
         node_id = self._context.node_id
         if self.plan.contributors.get(node_id) == first.plan.contributors.get(node_id):
-            self.delivered_indices = {index for index in first.delivered_indices if self.plan.tiles[index].has_inputs}
+            # has_inputs refers to the preceding plan, which this replica may have missed.
+            self.delivered_indices = {
+                index
+                for index in first.delivered_indices
+                if (duty := self.plan.tiles[index]).has_inputs
+                and duty.aggregator_id == first.plan.tiles[index].aggregator_id
+            }
 
     def release_inputs(self) -> None:
         self.machine.inputs.clear()

@@ -15,7 +15,7 @@ from swarmpipe.runtime.errors import UserError
 
 CONFIG = create_config({"model": "tiny", "stage_count": 2})
 COORDINATOR, REFEREE = SimpleNamespace(host="127.0.0.1", port=7000), SimpleNamespace(host="127.0.0.1", port=7010)
-LAB = SimpleNamespace(dataset="/first", coordinators=[COORDINATOR], relays=[])
+LAB = SimpleNamespace(dataset="/first", coordinators=[COORDINATOR], relays=[], store="")
 RECORDS = [DatasetRecord("", b"first", 1.0), DatasetRecord("/second", b"second", 1.0), DatasetRecord("/off", b"off", 0)]
 
 

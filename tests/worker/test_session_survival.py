@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 from msgspec.structs import replace
 
 from swarmpipe.protocol.contact import Contact
@@ -46,6 +47,9 @@ def test_member_waits_while_another_lab_has_the_address_of_its_own(tmp_path, mon
         network.endpoints.append(stranger := await other_network.start_node(1, "coordinator"))
         invite, errors = Invite([stranger.contact], network.authority.fingerprint, bytes(16)), []
         settings = WorkerSettings(directory=tmp_path / "original", invite=invite)
+        known = identity.read_identity(settings.directory)
+        known.coordinators = invite.coordinators  # It would otherwise find its own lab at the address that it knows.
+        (settings.directory / identity.IDENTITY_FILE_NAME).write_bytes(msgspec.json.encode(known))
         poll = asyncio.create_task(identity.wait_for_restore(settings, None, lambda: False))
         await wait_until(
             lambda: poll.done() or stranger.sent_bytes["GetAuthority"] > 3 * len(stranger.credentials.authority_pem)

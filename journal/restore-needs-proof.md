@@ -9,7 +9,7 @@ an old bucket and another run's directory all passed for the lab's store. The re
 
 A restore is lossless, and reports a fence, only if one store passes both tests. Otherwise the run gets a new id, and payouts need the latest file.
 
-1. **A lab uses this store.** Its coordinators serve it, or its description names the bucket's URL, or most directories are the files on which they have run. It has every entry of the backup, of the caches and of `missing/`.
+1. **A lab uses this store.** Most of its coordinators serve it from the files on which they have run, or its description names the bucket's URL, or most directories are the files on which they have run. It has every entry of the backup, of the caches and of `missing/`.
 2. **That lab is the latest.** No marker, `Successor`, authority or answering coordinator has a higher generation, except those of restores that are proven to have published no lab.
 
 ## Decisions

@@ -58,6 +58,7 @@ from swarmpipe.store.gateway import LAB_ROLES, serve_gateway
 from swarmpipe.store.locations import connect_store
 from swarmpipe.store.messages import PAGE_KEY_COUNT, ListDamagedKeys
 from swarmpipe.store.node import StoreNode
+from swarmpipe.store.original import CheckOriginal, is_original
 from swarmpipe.store.s3 import S3Store
 from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
@@ -184,6 +185,8 @@ class Coordinator:
         follow_access_list(self.replica, self.endpoint)  # before the handlers that a retired key must not reach
         serve_gateway(self.store, self.endpoint, lambda key: archive.run_in_thread(read_stored_object, archive, key))
         self.endpoint.register(ListDamagedKeys, lambda *_: self._list_damaged_keys(), ["referee"])
+        store_path = self.settings.directory / STORE_DIRECTORY_NAME
+        self.endpoint.register(CheckOriginal, lambda *_: is_original(store_path), ["admin"])
         early_errors = tasks.spawn_service(self.endpoint.watch_handlers())
         await self._join_log(dataset)
         early_errors.cancel()

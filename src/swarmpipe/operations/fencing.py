@@ -17,7 +17,7 @@ from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.store.base import Store
 from swarmpipe.store.directory import STORE_DIRECTORY_NAME
-from swarmpipe.store.original import mark_original
+from swarmpipe.store.original import is_copy, mark_original
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority, call_anonymously
 from swarmpipe.transport.certificates import compute_fingerprint, list_fingerprints, read_rank
 from swarmpipe.transport.endpoint import Connection, Endpoint
@@ -48,14 +48,19 @@ async def probe_authorities(contacts: Iterable[Contact], authority_pems: Iterabl
 
 
 async def claim_store(coordinator: Coordinator) -> None:
-    """Leave the proof, which a restore needs, that this lab uses its store. A possibly old copy gets none."""
-    lab = coordinator.lab
+    """Leave the proof, which a restore needs, that this lab uses its store. A possibly old copy gets none.
+
+    A referee or a peer can be as old as a copy, so that needs a new step, whose workers have shown their save receipts.
+    """
+    lab, store_path = coordinator.lab, coordinator.lab.path / STORE_DIRECTORY_NAME
+    first_step = coordinator.state.step
     while True:
         with contextlib.suppress(UnavailableError, OSError):
             if lab.description.store:
                 return await put_lab_record(coordinator.store, lab)
-            if not coordinator.log.find_missing_witness():
-                return await asyncio.to_thread(mark_original, lab.path / STORE_DIRECTORY_NAME)
+            is_idle_copy = coordinator.state.step <= max(first_step, 0) and is_copy(store_path)
+            if not (is_idle_copy or coordinator.log.find_missing_witness()):
+                return await asyncio.to_thread(mark_original, store_path)
         await asyncio.sleep(CLAIM_RETRY_DELAY_S)
 
 

@@ -168,7 +168,7 @@ class _Restore:
         if doubt := predecessor.describe_doubt(self._source.generation):  # The invites of later labs are lost.
             consequences["authority"] = doubt
         if self._loss_reason and not self._request.is_outdated and (search.request_errors or running_pems):
-            cause = search.request_errors[0] if search.request_errors else "a coordinator answers, but its store not"
+            cause = next(iter(search.request_errors), "a coordinator answers, but has not proved its store current")
             consequences["failed_request"] = f"The cause of the loss may be temporary ({cause})."
 
     def _require_consent(self) -> None:
@@ -176,7 +176,8 @@ class _Restore:
         if consequences and not (self._request.is_outdated or self._current_store):
             consequences["loss"] += (
                 " If the latest lab's store still exists, nothing need be lost: make its bucket reachable, or start "
-                "most of its coordinators on their own machines, and give that lab's directory as the source."
+                "most of its coordinators on their own machines, and give that lab's directory as the source. Start "
+                "none on an old copy."
             )
         entry_count = self._state.entry_count
         self._confirmation.require_consent(consequences | self._consequences, entry_count, self._request.is_outdated)

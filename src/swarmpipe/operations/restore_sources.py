@@ -1,5 +1,6 @@
 """Opens a copy of a run's store, a backup or a lab's, with the evidence of whether it is that lab's current store."""
 
+import asyncio
 import contextlib
 import os
 from collections.abc import Iterator
@@ -9,21 +10,23 @@ from pathlib import Path
 
 import msgspec
 
-from swarmpipe.operations.client import LiveRun
+from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.operations.live_archive import LOG_CACHE_FILE_NAME
 from swarmpipe.operations.restore_records import RestoreRecords, Successor
 from swarmpipe.operations.store_copy import ORIGIN_FILE_NAME, fetch_manifest
 from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, DESCRIPTION_FILE_NAME, LabDirectory, RunDescription
 from swarmpipe.runlog.lab_records import fetch_lab_files
 from swarmpipe.runlog.stored_log import read_generation
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import Store
 from swarmpipe.store.locations import count_complete_directories, list_store_directories, open_store
-from swarmpipe.store.original import is_original
+from swarmpipe.store.original import CheckOriginal, is_original
 from swarmpipe.transport.certificates import AUTHORITY_FILE, Credentials
 
 SOURCE_ERRORS = (UserError, UnavailableError, OSError)
@@ -140,7 +143,8 @@ async def _open_directory(directory: Path, stack: AsyncExitStack) -> Source:
         with contextlib.suppress(*SOURCE_ERRORS):
             client = await stack.enter_async_context(LiveRun(node, description.coordinators).connect())
             await read_generation(client.store)
-            return Source(str(directory), client.store, files=files, cached_positions=positions)
+            doubt = await _find_live_doubt(client)
+            return Source(str(directory), client.store, files=files, cached_positions=positions, doubt=doubt)
         if node.path == directory:
             directory = directory.resolve().parent
             positions += _read_cached_positions(directory)
@@ -155,6 +159,23 @@ async def _open_directory(directory: Path, stack: AsyncExitStack) -> Source:
         if copy_paths := [path for path in source.directories if not is_original(path)]:
             source.doubt += f" ({copy_paths[0]} is a copy, or no coordinator of this release has run on it)"
     return source
+
+
+async def _find_live_doubt(client: AdminClient) -> str:
+    """A coordinator also serves a copy, so most must have the proof that stopped directories need."""
+
+    async def check_original(contact: Contact) -> bool:
+        with contextlib.suppress(UnavailableError):
+            return await client.endpoint.call(contact, CheckOriginal(), bool, REQUEST_TIMEOUT_S)
+        return False
+
+    count, total_count = sum(await asyncio.gather(*map(check_original, client.contacts))), len(client.contacts)
+    if count > total_count // 2:
+        return ""
+    return (
+        f"{count} of its {total_count} coordinators answer, and run on their original directories; a copy counts once "
+        "the lab has saved a step on it"
+    )
 
 
 async def _open_stored(directory: Path, stack: AsyncExitStack) -> Store:

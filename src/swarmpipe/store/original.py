@@ -7,6 +7,8 @@ change time of files, so the coordinator records them. An image of the whole fil
 import contextlib
 from pathlib import Path
 
+import msgspec
+
 from swarmpipe.storage.files import write_durably
 from swarmpipe.store.directory import INDEX_FILE_NAME
 
@@ -14,7 +16,13 @@ ANCHOR_FILE_NAME = "original"
 IDENTITY_FILE_NAME = "original.id"
 
 
+class CheckOriginal(msgspec.Struct, frozen=True):
+    """To a coordinator. Reply: the result of is_original for its store directory."""
+
+
 def mark_original(store_path: Path) -> None:
+    if is_original(store_path):  # Between the two writes, the directory would look like a copy.
+        return
     write_durably(store_path / ANCHOR_FILE_NAME, [])
     write_durably(store_path / IDENTITY_FILE_NAME, [_read_identity(store_path)])
 
@@ -24,6 +32,11 @@ def is_original(store_path: Path) -> bool:
     with contextlib.suppress(FileNotFoundError):
         return (store_path / IDENTITY_FILE_NAME).read_bytes() == _read_identity(store_path)
     return False
+
+
+def is_copy(store_path: Path) -> bool:
+    """Return whether mark_original was called on other files, of which these are a copy."""
+    return (store_path / IDENTITY_FILE_NAME).exists() and not is_original(store_path)
 
 
 def _read_identity(store_path: Path) -> bytes:

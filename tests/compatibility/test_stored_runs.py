@@ -9,6 +9,7 @@ import pytest
 
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.operations.upgrade import stored_run
+from swarmpipe.replication.retention import list_needed_steps
 from swarmpipe.reports import statements
 from swarmpipe.runlog import replica
 from swarmpipe.runlog.replica import load_state
@@ -231,3 +232,14 @@ def test_volunteers_continue_a_restored_lab_with_their_directories_and_invite(ru
     assert (len(state.nodes), set(state.flags)) == (len(earlier.nodes), run.flagged_ids)
     assert_same_exports(run.directory / "coordinator-0", list_closed_exports(run.directory))
     run_command("check", run.directory / "coordinator-0")
+
+
+def test_first_start_after_an_upgrade_needs_every_step_that_the_earlier_release_kept(tmp_path, monkeypatch):
+    """The stored lab has 35 steps, so the default of 64 is lowered."""
+    monkeypatch.setattr("swarmpipe.config.run.MIN_RETAINED_STEPS", 2)
+    monkeypatch.setattr("swarmpipe.config.run.MAX_RETAINED_STEPS", 2)
+    with open_stored_run("run-1903c3bc", tmp_path / "run"):
+        run_command("admin", "upgrade", lab := tmp_path / "run/lab")
+        kept_steps = {int(line.split()[0]) for line in run_command("admin", "steps", lab).splitlines()[1:]}
+        state = read_state(lab)
+    assert kept_steps <= list_needed_steps(state, state.step, [])[0], kept_steps

@@ -14,11 +14,8 @@ from tuf.api.metadata import Metadata
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.releases import signing
-from swarmpipe.replication.retention import list_needed_steps
 from tests.cli.commands import capture_command, run_command
 from tests.cli.deployment import Deployment
-from tests.compatibility.archives import open_stored_run
-from tests.compatibility.test_stored_runs import read_state
 from tests.dashboard.synthetic_run import COORDINATORS, SyntheticRun
 from tests.known_bugs.marks import mark_open
 from tests.volunteer.releases import ReleaseServer
@@ -101,15 +98,3 @@ def test_status_prefers_a_current_reply_to_that_of_a_coordinator_with_a_failed_d
     location = Mock(live=Mock(execute=lambda operation: asyncio.run(operation(client))))
     monkeypatch.setattr("swarmpipe.cli.status.get_run_location", lambda _: location)
     assert json.loads(run_command("status", "lab:1", "--json"))["step"] == run.log.state.step
-
-
-@mark_open("t-operator-8: only `admin update` on a running lab can raise retained_steps")
-def test_first_start_after_an_upgrade_needs_every_step_that_the_earlier_release_kept(tmp_path, monkeypatch):
-    """The stored lab has 35 steps, so the default of 64 is lowered."""
-    monkeypatch.setattr("swarmpipe.config.run.MIN_RETAINED_STEPS", 2)
-    monkeypatch.setattr("swarmpipe.config.run.MAX_RETAINED_STEPS", 2)
-    with open_stored_run("run-1903c3bc", tmp_path / "run"):
-        run_command("admin", "upgrade", lab := tmp_path / "run/lab")
-        kept_steps = {int(line.split()[0]) for line in run_command("admin", "steps", lab).splitlines()[1:]}
-        state = read_state(lab)
-    assert kept_steps <= list_needed_steps(state, state.step, [])[0], kept_steps

@@ -21,7 +21,7 @@ from swarmpipe.config.model import replace_inexact
 from swarmpipe.config.run import RUN_KEYS
 from swarmpipe.operations.upgrade.run_keys import migrate_values
 from swarmpipe.operations.upgrade.source_log import LOG_FILE_NAMES, SourceLog
-from swarmpipe.operations.upgrade.stored_run import Report, write_evidence, write_log, write_weights
+from swarmpipe.operations.upgrade.stored_run import Report, extend_retention, write_evidence, write_log, write_weights
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.encoding import decode_json, encode_json
 from swarmpipe.protocol.secret import RunSecret
@@ -215,6 +215,7 @@ async def _stage_store(directory: Path, nodes: Sequence[Node], holders: Sequence
         state = await write_log(store, archive, source, grant_key, report)
         report("Copying the weights and the evidence.")
         await write_weights(store, archive, state, sources, report)
+        await extend_retention(store, archive, state, report)
         referee_count = len(holders[0].description.referees) + len(state.added_referees)
         if not holders[0].is_backup and (count := sum(node.role == "referee" for node in nodes)) < referee_count:
             report(

@@ -12,12 +12,14 @@ from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.operations.upgrade.converter import LogConverter
 from swarmpipe.operations.upgrade.source_log import SourceLog
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.log_position import LogPosition
 from swarmpipe.replication.checkpoints import Checkpoints
-from swarmpipe.replication.stored_steps import MissingStepError, load_step, put_snapshot, put_update
+from swarmpipe.replication.stored_steps import MissingStepError, list_stored_steps, load_step, put_snapshot, put_update
 from swarmpipe.runlog.decoding import decode_entry
-from swarmpipe.runlog.entries import list_flags
-from swarmpipe.runlog.replica import READ_LIMIT, Replay, read_summaries
+from swarmpipe.runlog.entries import SettingsChanged, list_flags
+from swarmpipe.runlog.reducers.entry import apply_entry
+from swarmpipe.runlog.replica import READ_LIMIT, Replay, read_saves, read_summaries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import fetch_entries, put_entry, put_records, write_marker
 from swarmpipe.runtime.errors import UserError
@@ -87,6 +89,24 @@ async def write_weights(
                     "shows that the referees have the latest step; or copy a worker's directory into DIR/workers/"
                 )
             report(f"warning: {message}, so this run's last weights cannot be exported")
+
+
+async def extend_retention(store: Store, archive: Archive, state: RunState, report: Report) -> None:
+    """Log a retained_steps that covers the consecutive saved steps of store. Earlier releases did not log theirs."""
+    first_step = state.step
+    for stage_index in range(len(state.stages)):
+        stored_steps = await list_stored_steps(store, archive, stage_index, state.step)
+        saves = read_saves(archive, range(min(stored_steps, default=state.step), state.step + 1))
+        latest_steps = itertools.takewhile(stored_steps.__contains__, (save.step for save in reversed(saves)))
+        first_step = min([first_step, *latest_steps])
+    if (step_count := state.step - first_step) > state.config.retained_step_count:
+        data = encode(entry := SettingsChanged({"retained_steps": step_count}))
+        await put_entry(store, 0, archive.read_position(), data)
+        archive.append_entries(state.entry_count, [data])
+        apply_entry(state, entry)
+        report(
+            f"Set retained_steps = {step_count}, which keeps the steps from {first_step}; `admin update` changes it."
+        )
 
 
 async def write_evidence(

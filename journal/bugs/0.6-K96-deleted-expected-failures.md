@@ -13,6 +13,7 @@ The two runs with heavy churn and with 1,008 workers were not run again.
 
 **Wrong guesses.** The first test of K27 failed by noise alone: the victim had 9 credits, and the others 7 to 20. With a larger window and coalition, it has 11, and the others 30 to 56. Each new failure was therefore read with `--runxfail`, and a test's preconditions use `require_setup`, which an expected failure does not absorb.
 The unpaid auditor of K35 did not reproduce in a scripted stage.
+The test of steps at `max_staleness = 1` (K65) began to pass, although no change addressed it, and so did 21 other seeds with that setting. It stays an expected failure, with the same seed and bound, and is no longer strict.
 
 **Cost.** The scripted tests add a few seconds to the unit tests. Those with a simulated or real swarm or a browser have the mark `known_bug`.
 

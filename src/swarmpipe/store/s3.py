@@ -52,6 +52,7 @@ class S3Store:
 
     def __init__(self, url: str, environment: Mapping[str, str] = os.environ) -> None:
         self._url, self._environment = url, dict(environment)
+        self._timeout_s = s3_client.REQUEST_TIMEOUT_S  # as its client has it
         self._damage_times: dict[str, float] = {}  # of the latest read, by key
         self._client = create_s3_client(
             f"the store {url}", *parse_url(url), environment, transfer_timeout_s=MAX_OBJECT_BYTES / MIN_BYTES_PER_S
@@ -119,7 +120,7 @@ class S3Store:
         """Turn each failure into UnavailableError. Yield a function that restarts the timeout after some progress."""
         from obstore.exceptions import BaseError
 
-        timeout_s = s3_client.REQUEST_TIMEOUT_S + byte_count // MIN_BYTES_PER_S
+        timeout_s = self._timeout_s + byte_count // MIN_BYTES_PER_S
         try:
             async with asyncio.timeout(timeout_s) as timeout:
                 yield lambda: timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)

@@ -7,6 +7,7 @@ import random
 import shutil
 import sqlite3
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -224,3 +225,45 @@ async def test_empty_copy_refills_from_a_peer_that_cannot_write(tmp_path, monkey
         await cluster.start_node(1)
         await cluster.wait_for_votes()
         assert [cluster.read_copy(1, key) for key in keys] == [key.encode() for key in keys]
+
+
+@pytest.mark.parametrize("is_file_lost", [False, True], ids=["missed put", "lost file"])
+@run_async
+async def test_full_copy_votes_after_a_restart_and_fetches_its_files_later(tmp_path, monkeypatch, is_file_lost):
+    keys = KEYS[-2:]
+    async with start_cluster(tmp_path) as (cluster, store):
+        await fill_cluster(cluster, store, keys if is_file_lost else keys[:1])
+        await cluster.stop_node(0)
+        await store.put(keys[1], keys[1].encode())
+        await wait_until(lambda: cluster.read_copy(1, keys[1]))
+        await cluster.stop_node(2)
+        (cluster.get_path(0) / "objects" / keys[1]).unlink(missing_ok=True)
+        with monkeypatch.context() as patch:
+            patch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=10**12, free=10**8))
+            await cluster.start_node(0)
+            await cluster.wait_for_votes()
+            assert cluster.nodes[0].damaged_keys == {keys[1]}
+            assert await store.get(keys[1]) == keys[1].encode()
+            with pytest.raises(UnavailableError, match="No space left"):
+                await store.put(keys[1], keys[1].encode())
+            await store.put("log/1", b"release")
+            await store.delete(keys[0])
+        await wait_until(lambda: cluster.read_copy(0, keys[1]))
+
+
+@run_async
+async def test_empty_copy_does_not_vote_without_space_for_its_files(tmp_path, monkeypatch):
+    refused_paths = []
+
+    def get_disk_usage(path):
+        refused_paths.append(path)
+        return SimpleNamespace(total=10**12, free=10**8)
+
+    async with start_cluster(tmp_path) as (cluster, store):
+        await fill_cluster(cluster, store, KEYS[-1:])
+        await cluster.replace_disk(0)
+        monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+        await cluster.start_node(0)
+        await wait_until(lambda: len(refused_paths) >= 6)
+        member = cluster.nodes[0].member
+        assert member.refusal and member.directory.list_keys("", "") == []

@@ -42,6 +42,7 @@ class StoreNode:
     A complete directory needs enough peers for a majority. An empty one, or an old image, has forgotten changes that
     it acknowledged, so it needs a peer from every majority. A peer's cursor reveals an old image, which lacks that row.
     It also first asks each of those peers for the files that its index names and its disk lacks.
+    A complete directory records a file that it cannot write as damaged, since only a majority can free a full store.
     """
 
     def __init__(self, path: Path, endpoint: Endpoint, peers: Sequence[Contact]) -> None:
@@ -163,7 +164,12 @@ class StoreNode:
         async def copy_file(key: str) -> None:
             copy = await self._fetch_copy(peer, key) if is_present(versions[key]) else ObjectCopy(versions[key])
             version = max(versions[key], copy.version)
-            await run_in_thread(directory.write_object, key, version, copy.data, False, byte_count=copy.byte_count)
+            try:
+                await run_in_thread(directory.write_object, key, version, copy.data, False, byte_count=copy.byte_count)
+            except UnavailableError:
+                if not (self.member.refusal and directory.is_complete):
+                    raise
+                await run_in_thread(directory.write_object, key, version, None, False)
             copied.append((key, version))
 
         if await list_new_keys():

@@ -11,6 +11,7 @@ from swarmpipe.referee import convictions, verdicts
 from swarmpipe.referee.convictions import ConvictionStore
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.store.majority import MajorityStore
 from swarmpipe.testbed.scenario import CheaterGroup
 from swarmpipe.testbed.simulation.environment import replace_environment
 from swarmpipe.verification.evidence import replay_evidence
@@ -135,4 +136,22 @@ def test_evidence_includes_the_weights_of_a_recent_step_that_the_store_lacks(tmp
     monkeypatch.setattr("swarmpipe.referee.stages.is_step_retained", lambda *_: False, raising=False)
     with start_copy_case(tmp_path, 4, 1, CHEATERS, audit_rate=1.0) as case:
         case.wait_for_flag(60.0)
+    assert any("-weights" in path.parent.name for path in list_evidence_files(case))
+
+
+def test_failing_request_for_an_old_update_blocks_neither_a_flag_nor_saves(tmp_path, monkeypatch):
+    get_byte_count = MajorityStore.get_byte_count
+
+    async def fail_for_old_update(store, key):
+        if key.startswith("steps/001/0000000001/update"):
+            raise UnavailableError("500 Internal Server Error")
+        return await get_byte_count(store, key)
+
+    cheaters = [CheaterGroup(strategy="random_update", stage=1, start_s=30.0)]
+    with start_copy_case(tmp_path, 4, 1, cheaters, audit_rate=1.0, snapshot_steps=4, pause_on_divergence=False) as case:
+        case.wait_for_steps(10)
+        assert not case.list_events("dispute_judged")
+        monkeypatch.setattr(MajorityStore, "get_byte_count", fail_for_old_update)
+        case.wait_for_flag(90.0)
+        case.wait_for_steps(2)
     assert any("-weights" in path.parent.name for path in list_evidence_files(case))

@@ -182,12 +182,18 @@ class StageCopy:
                 self._base_step = max(self._base_step, base.step)
 
     async def is_step_stored(self, step: int) -> bool:
-        """Return whether the log retains step and the store's files rebuild it, whatever the cache has."""
+        """Return whether the log retains step and the store's files rebuild it, whatever the cache has.
+
+        A failed request gives False, since it can concern any older file of the segment, and may never succeed.
+        """
         index = self.layout.stage_index
         if not is_step_retained(self._state, index, step):
             return False
         first_step = get_segment_start(self._state.stages[index].segments, step)
-        stored_steps = await list_stored_steps(self._store, self._archive, index, step, first_step)
+        try:
+            stored_steps = await list_stored_steps(self._store, self._archive, index, step, first_step)
+        except UnavailableError:
+            return False
         return step in stored_steps and is_step_retained(self._state, index, step)
 
     async def load_step(self, step: int) -> SavedWeights:

@@ -15,11 +15,16 @@ from safetensors.numpy import load_file
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations import backup, store_copy
 from swarmpipe.operations.runs import locate_run
+from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.lab_directories import LabDirectory
+from swarmpipe.runlog.lab_records import put_lab_record
 from swarmpipe.runlog.stored_log import put_entry
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.store import blobs, s3
 from swarmpipe.store.majority import MajorityStore
+from swarmpipe.store.releases import ReleaseIndex, get_build_key, get_index_key
+from swarmpipe.verification.evidence_keys import get_evidence_name
 from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.stored_lab import StoredLab, read_state, use_store
 
@@ -221,3 +226,57 @@ def test_destination_inside_a_store_or_around_a_backup_is_refused(lab):
     assert "overlaps" in get_error("admin", "backup", lab.lab, "--output-directory", inner_path)
     run_command("admin", "backup", lab.lab, "--output-directory", BUCKET_URL)
     assert "no manifest" in get_error("admin", "backup", lab.lab, "--output-directory", "s3://bucket")
+
+
+@pytest.mark.parametrize("outer_url", [BUCKET_URL, "s3://bucket"])
+def test_destination_inside_another_backup_is_refused(lab, outer_url):
+    run_command("admin", "backup", lab.lab, "--output-directory", outer_url)
+    assert "overlaps" in get_error("admin", "backup", lab.lab, "--output-directory", f"{outer_url}/old/weekly")
+    assert "Warning" not in run_command("admin", "backup", lab.lab, "--output-directory", outer_url)
+
+
+def test_destination_inside_the_store_of_another_backup_is_refused(lab):
+    lab.back_up()
+    assert "overlaps" in get_error("admin", "backup", lab.lab, "--output-directory", lab.backup / "store/objects/a")
+
+
+def damage_manifest(patch, lab, location):
+    (key,) = [key for key in list_object_keys(get_object_directory(lab, location)) if key.startswith("backups/")]
+    inject_fault(patch, lab, location, key, "flip", random.Random(SEED))
+
+
+@pytest.mark.parametrize("form", ["directory", "bucket"])
+def test_backup_whose_manifest_is_damaged_is_restored_up_to_that_manifest(lab, monkeypatch, form):
+    destination, node = BUCKET_URL if form == "bucket" else lab.backup, LabDirectory.open(lab.coordinators[0])
+    use_store(node.path, lambda store: put_lab_record(store, node))
+    run_command("admin", "backup", lab.lab, "--output-directory", destination)
+    position = lab.archive.read_position()
+    lab.save_work()  # An interrupted backup has copied one further entry.
+    use_store(destination, lambda store: put_entry(store, 0, position, *lab.archive.read_entries(position[0], 1)))
+    damage_manifest(monkeypatch, lab, destination)
+    exit_status, _, errors = capture_command("admin", "backup", destination, "--output-directory", lab.root / "copy")
+    assert exit_status == 0 and ("exported" in errors) == (form == "bucket")
+    assert (lab.root / "copy/authority.pem").read_bytes() == node.credentials.authority_pem
+    check_restore(lab, destination, 1)
+
+
+def test_directory_whose_manifest_is_damaged_still_leads_to_its_lab(lab, monkeypatch):
+    lab.back_up()
+    lab.save_work(), lab.write_stores()
+    damage_manifest(monkeypatch, lab, lab.backup)
+    assert "continues from step 2" in run_command(*lab.get_restore_command())
+
+
+def test_backup_names_absent_evidence_unless_the_log_has_released_it(lab):
+    lab.flag_node(min(lab.state.nodes))
+    assert f"has the file {get_evidence_name(bytes(32))}." in lab.back_up()
+    lab.append_entry(entries.ObjectsReleased([[(0, 1)]] * 2, [get_evidence_name(bytes(32))]))
+    assert "Warning" not in lab.back_up()
+
+
+def test_backup_names_the_absent_builds_of_the_latest_release(lab):
+    for serial, names in enumerate([["old"], ["absent", "present"]]):
+        data = encode(ReleaseIndex(serial, "1.0", {}, names))
+        use_store(lab.coordinators[0], lambda store, serial=serial, data=data: store.put(get_index_key(serial), data))
+    use_store(lab.coordinators[0], lambda store: blobs.put_file(store, get_build_key("present"), iter([b"build"])))
+    assert re.findall(r"has the file (\S+)\.", lab.back_up()) == [get_build_key("absent")]

@@ -30,7 +30,7 @@ from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import ObjectsReleased
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, RunState
-from swarmpipe.runlog.stored_log import fetch_entries, list_last_entry_keys, write_marker
+from swarmpipe.runlog.stored_log import fetch_entries, list_last_entry_keys, read_generation, write_marker
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.runtime.tasks import map_concurrently
@@ -91,14 +91,28 @@ def _check_outside_store(location: RunLocation, destination: str) -> None:
         target, stores = PurePosixPath(*parse_url(destination)), [PurePosixPath(*parse_url(url)) for url in urls]
     else:
         target = PurePosixPath(Path(destination).resolve())
-        stores = [PurePosixPath(path.resolve()) for path in list_store_directories(Path(location.name))]
+        directories = Path(location.name), *(path for path in Path(target).parents if path.name == STORE_DIRECTORY_NAME)
+        stores = [PurePosixPath(path.resolve()) for item in directories for path in list_store_directories(item)]
     if any(target.is_relative_to(store) or ("://" in destination and store.is_relative_to(target)) for store in stores):
-        raise UserError(f"{destination} overlaps the run's own store; choose another destination")
+        raise UserError(f"{destination} overlaps the run's own store or another one; choose another destination")
 
 
 async def _check_destination(destination: str, archive: Archive) -> None:
     async with open_store(destination, writable=True) as target:
+        if "://" in destination and not await list_manifests(target):
+            await _check_no_outer_store(destination)
         await _find_previous_backup(target, destination, archive)
+
+
+async def _check_no_outer_store(url: str) -> None:
+    bucket, prefix = parse_url(url)
+    for parent in PurePosixPath(prefix).parents:
+        with contextlib.suppress(UnavailableError):  # The credentials may be limited to prefix.
+            async with open_store(outer_url := f"s3://{PurePosixPath(bucket, parent)}") as store:
+                if await list_manifests(store) or await read_generation(store) is not None:
+                    raise UserError(
+                        f"{url} overlaps the backup or the store in {outer_url}; choose another destination"
+                    )
 
 
 def _lock_destination(destination: str) -> contextlib.AbstractContextManager[object]:

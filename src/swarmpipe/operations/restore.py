@@ -29,7 +29,7 @@ from swarmpipe.operations.restore_settings import describe_unapplied_settings
 from swarmpipe.operations.restore_sources import SOURCE_ERRORS, Source, is_same_url
 from swarmpipe.operations.run_file import load_run_file, read_toml
 from swarmpipe.operations.store_check import TrackedStore, Verification, verify_store
-from swarmpipe.operations.store_copy import copy_log, copy_objects, fetch_manifest
+from swarmpipe.operations.store_copy import copy_log, copy_objects, list_manifests
 from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
 from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.contact import Contact
@@ -366,7 +366,7 @@ def _read_staged_generation(staged_path: Path) -> int:
 
 async def _check_unused(store: Store, url: str, loss_reason: str) -> None:
     """An interrupted restore leaves objects, but no marker."""
-    if await read_generation(store) is not None or await fetch_manifest(store):
+    if await read_generation(store) is not None or await list_manifests(store):
         cause = f" ({loss_reason})" * bool(loss_reason)
         raise UserError(
             f"[lab] store={url} holds a log that this restore does not continue{cause}; name an unused prefix"

@@ -13,8 +13,7 @@ import msgspec
 from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.operations.live_archive import LOG_CACHE_FILE_NAME
 from swarmpipe.operations.restore_records import RestoreRecords, Successor
-from swarmpipe.operations.store_copy import ORIGIN_FILE_NAME, fetch_manifest
-from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
+from swarmpipe.operations.store_copy import MANIFEST_FILE_PATTERNS, ORIGIN_FILE_NAME, fetch_manifest
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.protocol.log_position import LogPosition
@@ -104,7 +103,7 @@ async def open_source(location: str, stack: AsyncExitStack) -> Source:
         source = Source(location.rstrip("/"), await stack.enter_async_context(open_store(location)))
     else:
         source = await _open_directory(Path(location), stack)
-    if manifest := await fetch_manifest(source.store):
+    if manifest := await fetch_manifest(source.store, location):
         if not manifest.position.entry_count:
             raise UserError(f"the first backup to {location} has not finished; repeat `swarmpipe admin backup`")
         source.is_backup, source.entry_count, source.files = True, manifest.position.entry_count, manifest.files
@@ -126,7 +125,7 @@ async def _open_directory(directory: Path, stack: AsyncExitStack) -> Source:
     if not directory.is_dir():
         raise UnusableSourceError(f"{directory} is not a directory")
     files: dict[str, bytes] = {}
-    for pattern in (DESCRIPTION_FILE_NAME, AUTHORITY_FILE, ORIGIN_FILE_NAME, DATE_FILE_PATTERN):
+    for pattern in MANIFEST_FILE_PATTERNS:
         for path in find_files(directory, pattern):
             with contextlib.suppress(OSError):
                 files.setdefault(path.name, path.read_bytes())

@@ -74,7 +74,7 @@ class RunLocation:
 
         async def fetch_stored_manifest() -> Manifest | None:
             async with open_store(self.store_location) as store:
-                return await fetch_manifest(store)
+                return await fetch_manifest(store, self.store_location)
 
         return _run_in_thread(fetch_stored_manifest()) if self.store_location and not self.live else None
 

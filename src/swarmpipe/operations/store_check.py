@@ -1,5 +1,6 @@
 """Decides whether a store can rebuild its log and its retained steps, after repairing it from other copies."""
 
+import contextlib
 import itertools
 import sys
 from collections.abc import Callable, Iterable, Sequence
@@ -7,7 +8,7 @@ from dataclasses import dataclass, field
 
 from swarmpipe.model.layout import create_layout
 from swarmpipe.operations.store_copy import UNCOPIED_PREFIXES, map_with_progress, retry_request
-from swarmpipe.replication.retention import is_step_retained
+from swarmpipe.replication.retention import is_step_retained, list_kept_flags
 from swarmpipe.replication.stored_steps import (
     STEPS_PREFIX,
     MissingStepError,
@@ -16,13 +17,15 @@ from swarmpipe.replication.stored_steps import (
     list_stored_steps,
 )
 from swarmpipe.runlog.decoding import decode_entry
-from swarmpipe.runlog.entries import StepSaved
+from swarmpipe.runlog.entries import ObjectsReleased, StepSaved
 from swarmpipe.runlog.replica import read_stored_object
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import DIRECTORY_ENTRY_COUNT, RECORD_PREFIX, find_entry_keys, get_record_key
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import LostObjectError, Store, require_object
 from swarmpipe.store.blobs import get_file_name, is_first_part, select_whole_files
+from swarmpipe.store.releases import fetch_latest_index, get_build_key
+from swarmpipe.verification.evidence_keys import get_evidence_name
 
 
 class TrackedStore:
@@ -81,7 +84,7 @@ async def verify_store(
     objects. damaged_keys is the result of copy_objects, which must have run for each of sources.
     """
     verifier = _Verifier(store, archive, sources, report)
-    log_keys, saved_steps = await _list_log_keys(store, archive, state, entry_count)
+    log_keys, saved_steps, evidence_names = await _list_log_keys(store, archive, state, entry_count)
     if lost_keys := await verifier.repair_objects(log_keys):
         return Verification(f"its log needs {len(lost_keys)} lost objects: {verifier.errors[lost_keys[0]]}")
     other_keys = [key for key in await store.list_keys("") if not key.startswith((*UNCOPIED_PREFIXES, RECORD_PREFIX))]
@@ -98,10 +101,11 @@ async def verify_store(
         if steps := retained_steps - await list_stored_steps(store, archive, stage_index, state.step):
             result.losses.append(f"stage {stage_index} of the retained steps {_format_ranges(steps)}")
     file_keys = [key for key in other_keys if not key.startswith(STEPS_PREFIX) and key not in store.lost_keys]
-    names = set(map(get_file_name, filter(is_first_part, file_keys))).difference(
-        await select_whole_files(store, file_keys)
-    )
+    listed_names = set(map(get_file_name, filter(is_first_part, file_keys)))
+    names = listed_names.difference(await select_whole_files(store, file_keys))
     result.losses += [f"a part of the file {name}" for name in sorted(names)]
+    absent_names = (evidence_names | await _list_build_names(store)) - listed_names
+    result.losses += [f"the file {name}" for name in sorted(absent_names)]
     result.losses += [f"the object {key}" for key in sorted(store.lost_keys)]
     return result
 
@@ -184,11 +188,20 @@ class _Verifier:
         return data
 
 
+async def _list_build_names(store: Store) -> set[str]:
+    """Return the files of the release that is served."""
+    with contextlib.suppress(LostObjectError):  # The backup whose shard has the index repairs or reports it.
+        if index := await retry_request(fetch_latest_index, store):
+            return set(map(get_build_key, index.build_names))
+    return set()
+
+
 async def _list_log_keys(
     store: Store, archive: Archive, state: RunState, entry_count: int
-) -> tuple[list[str], list[int]]:
-    """Return the keys of the first entry_count entries and of all stage records, and the saved steps."""
+) -> tuple[list[str], list[int], set[str]]:
+    """Return the keys of the first entry_count entries and all stage records, the saved steps and kept evidence."""
     keys, steps = list[str](), list[int]()
+    evidence_names = {get_evidence_name(flag.evidence_id) for flag in list_kept_flags(state)}
     for start in range(0, state.entry_count, DIRECTORY_ENTRY_COUNT):
         entries = archive.read_entries(start, min(DIRECTORY_ENTRY_COUNT, state.entry_count - start))
         if stored_entries := entries[: max(0, entry_count - start)]:
@@ -197,7 +210,9 @@ async def _list_log_keys(
             if isinstance(entry, StepSaved):
                 keys += map(get_record_key, entry.record_digests)
                 steps.append(entry.step)
-    return keys, steps
+            elif isinstance(entry, ObjectsReleased):
+                evidence_names.difference_update(entry.names)
+    return keys, steps, evidence_names
 
 
 def _format_ranges(steps: Iterable[int]) -> str:

@@ -1,28 +1,36 @@
 """Copies one store to another, and defines the manifest that marks the end of a complete backup."""
 
 import asyncio
+import contextlib
 import re
+import sys
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.protocol.log_position import LogPosition
+from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
+from swarmpipe.runlog.lab_records import fetch_lab_files
 from swarmpipe.runlog.replica import READ_LIMIT
 from swarmpipe.runlog.stored_log import GENERATION_PREFIX, LOG_PREFIX, put_entry
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import DamagedObjectError, LostObjectError, Store, require_object
+from swarmpipe.transport.certificates import AUTHORITY_FILE
 
 T = TypeVar("T")
 
 MANIFEST_PREFIX = "backups/"
 SUCCESSOR_PREFIX = "successors/"
 ORIGIN_FILE_NAME = "origin"  # the directory that a backup was read through
+MANIFEST_FILE_PATTERNS = (DESCRIPTION_FILE_NAME, AUTHORITY_FILE, ORIGIN_FILE_NAME, DATE_FILE_PATTERN)
 UNCOPIED_PREFIXES = (LOG_PREFIX, GENERATION_PREFIX, MANIFEST_PREFIX, SUCCESSOR_PREFIX)
 PROGRESS_OBJECT_COUNT = 2000
 RETRY_TIMEOUT_S = 30.0  # after the first failure of a request
@@ -59,10 +67,23 @@ async def put_manifest(store: Store, manifest: Manifest, backup_count: int = 0) 
     await map_concurrently(store.delete, earlier_keys)
 
 
-async def fetch_manifest(store: Store) -> Manifest | None:
-    """Return the manifest of the latest complete backup in store."""
-    manifests = await list_manifests(store)
-    return decode(await require_object(store, manifests[-1].key), Manifest) if manifests else None
+async def fetch_manifest(store: Store, location: str) -> Manifest | None:
+    """Return the manifest of the latest complete backup in store, which was opened from location.
+
+    A damaged one is rebuilt, without the digest of its position, from its key and from the other copies of its files.
+    """
+    if not (manifests := await list_manifests(store)):
+        return None
+    with contextlib.suppress(DamagedObjectError):
+        return decode(await require_object(store, manifests[-1].key), Manifest)
+    paths = [] if "://" in location else [path for item in MANIFEST_FILE_PATTERNS for path in Path(location).glob(item)]
+    if not (files := {path.name: path.read_bytes() for path in paths}):
+        notice = (
+            f"the manifest of {location} is damaged, so the directory of its lab and any date that was exported "
+            "while no leader ran are unknown; a backup of the lab repairs it"
+        )
+        print(f"swarmpipe: {notice}", file=sys.stderr)
+    return Manifest(LogPosition(manifests[-1].entry_count), files or await fetch_lab_files(store))
 
 
 async def retry_request(request: Callable[..., Awaitable[T]], *arguments: object) -> T:
